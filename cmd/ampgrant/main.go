@@ -1,0 +1,13 @@
+// Command ampgrant runs every role of the control plane, and the operator's client.
+package main
+
+import (
+	"os"
+	_ "time/tzdata" // Depots' time zones must load on hosts without a zone database.
+
+	"github.com/veltra-depots/ampgrant/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Execute(os.Args[1:]))
+}
