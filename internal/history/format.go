@@ -1,0 +1,43 @@
+// Package history writes and reads the event files of a history directory.
+//
+// A history directory holds topology.json and any number of event files, which
+// may lie in subdirectories. docs/history.md describes the format.
+package history
+
+import "hash/crc32"
+
+const (
+	// TopologyFileName is the name of the fleet's topology in a history directory.
+	TopologyFileName = "topology.json"
+	// FileExtension ends the name of an event file.
+	FileExtension = ".events"
+	// CompressedFileExtension ends the name of a zstd-compressed event file.
+	CompressedFileExtension = FileExtension + ".zst"
+)
+
+// The kinds of historypb.Marker that the verifier interprets.
+const (
+	MarkerMeasureStart = "measure_start"
+	MarkerMeasureEnd   = "measure_end"
+	MarkerFaultStart   = "fault_start"
+	MarkerFaultEnd     = "fault_end"
+)
+
+// An event file is a header followed by records. Integers are little-endian.
+const (
+	magic         = "AMPGHIST"
+	formatVersion = 1
+
+	versionOffset = 8
+	// committedOffset locates the size of the header and all complete records.
+	committedOffset = 16
+	// hostOffset locates the recording machine's name, padded with zero bytes.
+	hostOffset  = 24
+	headerBytes = 128
+
+	// A record is the length and the CRC-32C of an Event, and then the Event.
+	recordHeaderBytes = 8
+	maxEventBytes     = 256 << 20
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
