@@ -1,0 +1,88 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	monitorReadTimeout = 10 * time.Second
+	monitorIdleTimeout = 2 * time.Minute
+	maxScrapesInFlight = 8
+)
+
+// monitor is the HTTP server of the monitoring endpoints.
+type monitor struct {
+	server  http.Server
+	address net.Addr
+	serving sync.WaitGroup
+}
+
+// SetReadinessCheck sets the function behind /readyz, which returns why the node
+// cannot serve, or nil. It is called concurrently. A node without one is not ready.
+func (n *Node) SetReadinessCheck(check func() error) {
+	n.readinessCheck.Store(&check)
+}
+
+// CheckReadiness returns the result of the readiness check.
+func (n *Node) CheckReadiness() error {
+	check := n.readinessCheck.Load()
+	if check == nil {
+		return errors.New("node is starting")
+	}
+	return (*check)()
+}
+
+func (n *Node) startMonitor(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	m := &monitor{address: listener.Addr()}
+	m.server.Handler = n.newMonitorHandler(listener.Addr().(*net.TCPAddr).IP)
+	m.server.ReadHeaderTimeout = monitorReadTimeout
+	m.server.IdleTimeout = monitorIdleTimeout
+	m.serving.Go(func() {
+		if err := m.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.Logger.Error("monitoring endpoints stopped", "error", err)
+		}
+	})
+	n.monitor = m
+	return nil
+}
+
+func (m *monitor) stop() {
+	_ = m.server.Close() // It reports only a failure to close the listener.
+	m.serving.Wait()
+}
+
+// newMonitorHandler serves pprof only if listenIP is a loopback address, since
+// it is unauthenticated and a profile slows the process.
+func (n *Node) newMonitorHandler(listenIP net.IP) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapesInFlight}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "ok")
+	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.CheckReadiness(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	if listenIP.IsLoopback() {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}

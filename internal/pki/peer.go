@@ -1,0 +1,99 @@
+// Package pki issues and loads the TLS credentials of nodes and chargers.
+//
+// A cluster has two certificate authorities (CAs), one for nodes and one for
+// chargers. Each signs leaf certificates directly, so a full handshake verifies
+// a single certificate signature. All keys are Ed25519. A leaf's subject holds
+// the role (organizational unit) and the name (common name). A role is valid
+// only under its own CA, so whoever holds the charger CA's key cannot create a
+// node.
+package pki
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Role is the kind of process or device that a certificate identifies.
+type Role string
+
+// The roles that a certificate can have.
+const (
+	RoleStore      Role = "store"
+	RoleController Role = "controller"
+	RoleGateway    Role = "gateway"
+	RoleAPI        Role = "api"
+	RoleCharger    Role = "charger"
+)
+
+// NodeRoles lists the roles that the node CA issues.
+var NodeRoles = []Role{RoleStore, RoleController, RoleGateway, RoleAPI}
+
+// The common names of the two CAs.
+const (
+	nodeCAName    = "ampgrant node CA"
+	chargerCAName = "ampgrant charger CA"
+)
+
+// getServerName returns the DNS name in the certificates of all nodes with this
+// role. Clients verify it instead of a host name, so a node may change its
+// address and a charger may resume a session at any gateway.
+func (r Role) getServerName() string {
+	return string(r) + ".ampgrant"
+}
+
+// getCAName returns the name of the CA that may issue this role, or "" for an
+// unknown role.
+func (r Role) getCAName() string {
+	switch {
+	case r == RoleCharger:
+		return chargerCAName
+	case slices.Contains(NodeRoles, r):
+		return nodeCAName
+	default:
+		return ""
+	}
+}
+
+// Peer is the authenticated identity of the other end of a connection.
+type Peer struct {
+	Role Role
+	// Name is the node's name or the charger's id.
+	Name string
+	// DeviceID is the SHA-256 of the certificate's SubjectPublicKeyInfo (S12).
+	DeviceID []byte
+}
+
+// GetPeer returns the identity that a full or a resumed handshake has verified.
+func GetPeer(state tls.ConnectionState) (Peer, error) {
+	if len(state.VerifiedChains) == 0 {
+		return Peer{}, errors.New("peer has no verified certificate")
+	}
+	return getIdentity(state.VerifiedChains[0])
+}
+
+// getIdentity reads the identity in a verified chain, which ends at its CA.
+func getIdentity(chain []*x509.Certificate) (Peer, error) {
+	leaf, ca := chain[0], chain[len(chain)-1]
+	name, units := leaf.Subject.CommonName, leaf.Subject.OrganizationalUnit
+	if name == "" || len(units) != 1 {
+		return Peer{}, fmt.Errorf("certificate subject %q must have a name and exactly one role", leaf.Subject)
+	}
+	role := Role(units[0])
+	if role.getCAName() != ca.Subject.CommonName {
+		return Peer{}, fmt.Errorf("certificate of %q has role %q, which %q may not issue", name, role, ca.Subject.CommonName)
+	}
+	deviceID := sha256.Sum256(leaf.RawSubjectPublicKeyInfo)
+	return Peer{Role: role, Name: name, DeviceID: deviceID[:]}, nil
+}
+
+// CheckRole returns an error unless the peer has one of the allowed roles.
+func (p Peer) CheckRole(allowed ...Role) error {
+	if !slices.Contains(allowed, p.Role) {
+		return fmt.Errorf("peer %q has role %q, expected one of %v", p.Name, p.Role, allowed)
+	}
+	return nil
+}

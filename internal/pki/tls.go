@@ -1,0 +1,43 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+)
+
+// newConfig returns the settings that both ends of every link share.
+func newConfig(peerRoles ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The default also offers ML-KEM, which costs CPU and a kilobyte each
+		// way in every handshake, resumed ones included. These links need
+		// authenticity; their traffic has no long-term secrecy to protect.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		DynamicRecordSizingDisabled: true,
+		// Unlike VerifyPeerCertificate, this also runs for resumed sessions.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := GetPeer(state)
+			if err != nil {
+				return err
+			}
+			return peer.CheckRole(peerRoles...)
+		},
+	}
+}
+
+func newClientConfig(certificate tls.Certificate, nodeCAs *x509.CertPool, server Role) *tls.Config {
+	config := newConfig(server)
+	config.RootCAs = nodeCAs
+	config.ServerName = server.getServerName()
+	// Config.Certificates would parse the leaf in every handshake to select it.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &certificate, nil
+	}
+	return config
+}
+
+func newPool(certificate *x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(certificate)
+	return pool
+}
