@@ -1,0 +1,223 @@
+// Package charger is the reference implementation of the charger's side of the
+// grant protocol: safety rules S1, S2, S3 and S11 of docs/protocol.md.
+//
+// It does no I/O. Each method takes a reading of the charger's monotonic clock,
+// in microseconds, and returns Actions for the firmware to perform. The clock
+// must never decrease or stop within a boot, and may be at most 1% slow.
+package charger
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// maxPendingGrants bounds the grants that wait for the apply delay. Further
+// ones are discarded, and the owner resends the newest.
+const maxPendingGrants = 64
+
+// Persistent is the state that survives a reboot. A new charger has the zero
+// value, so it boots at 0 A.
+type Persistent struct {
+	BootID       uint64
+	FallbackAmps int32
+}
+
+// Limit is what a charger enforces.
+type Limit struct {
+	Epoch       uint64
+	Sequence    uint64
+	RuleVersion uint64
+	// ActiveAmps equals FallbackAmps if there is no lease.
+	ActiveAmps   int32
+	FallbackAmps int32
+	// ExpiresAt is the end of the lease, or 0 if there is none.
+	ExpiresAt int64
+}
+
+// Actions are to be performed in the order of the fields. The pointers are
+// valid until the next call of a method of the Charger.
+type Actions struct {
+	// Persist, if not nil, must be durable before the other actions (S3).
+	Persist *Persistent
+	// CommandAmps is the limit to signal to the vehicle from now on. The vehicle
+	// must follow it within the apply delay.
+	CommandAmps int32
+	// Status, if not nil, is to be sent to the gateway.
+	Status *chargerpb.Status
+	// Deadline is the clock reading at which to call Advance.
+	Deadline int64
+}
+
+// Charger is the state of one boot. It is not safe for concurrent use.
+type Charger struct {
+	persistent       Persistent
+	isPersisted      bool
+	applyDelayMicros int64
+	inForce          Limit
+	// pending holds what was accepted and is not yet in force, in increasing
+	// order of (epoch, sequence) and of inForceAt.
+	pending  []transition
+	reporter reporter
+}
+
+// transition is an accepted Grant or Fence.
+type transition struct {
+	inForceAt int64
+	limit     Limit
+}
+
+// Boot starts a charger at its stored fallback (S3). The caller must call
+// Advance next, which asks it to persist the new boot id.
+func Boot(stored Persistent) *Charger {
+	return &Charger{
+		persistent: Persistent{BootID: stored.BootID + 1, FallbackAmps: stored.FallbackAmps},
+		inForce:    Limit{ActiveAmps: stored.FallbackAmps, FallbackAmps: stored.FallbackAmps},
+	}
+}
+
+// GetLimit returns the limit in force as of the latest call.
+func (c *Charger) GetLimit() Limit {
+	return c.inForce
+}
+
+// SetApplyDelay sets the longest time that the vehicle takes to follow a
+// command. The default is 0.
+func (c *Charger) SetApplyDelay(delay time.Duration) {
+	c.applyDelayMicros = delay.Microseconds()
+}
+
+// HandleConnect is called after Hello has been sent on a new connection.
+func (c *Charger) HandleConnect(now int64) Actions {
+	c.reporter.isConnected = true
+	c.reporter.requestEcho(ConnectResendDelay)
+	return c.Advance(now)
+}
+
+// HandleDisconnect is called when the connection ends. The lease keeps running.
+func (c *Charger) HandleDisconnect(now int64) Actions {
+	c.reporter.isConnected = false
+	return c.Advance(now)
+}
+
+// HandleDemand is called when the vehicle's demand or session energy changes.
+func (c *Charger) HandleDemand(now int64, demand Demand) Actions {
+	c.reporter.setDemand(demand)
+	return c.Advance(now)
+}
+
+// HandleGrant accepts or discards a grant. A Status answers an accepted grant
+// once it is in force (S2), and a discarded one at once.
+func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
+	if grant.BootId == c.persistent.BootID {
+		c.reporter.handleEcho(grant.SeenClock)
+	}
+	newest := c.getNewestTransition()
+	inForceAt := max(now+c.applyDelayMicros, newest.inForceAt)
+
+	// S1: the lease belongs to this boot and outlasts the apply delay.
+	isLive := grant.BootId == c.persistent.BootID && inForceAt < grant.ExpiresAt
+	// S2: a late grant never replaces a later one.
+	isNewer := grant.Epoch > newest.limit.Epoch || grant.Epoch == newest.limit.Epoch && grant.Sequence > newest.limit.Sequence
+	// S3: neither expiry nor a reboot raises the limit.
+	isWellFormed := 0 <= grant.FallbackAmps && grant.FallbackAmps <= grant.LimitAmps
+
+	if isLive && isNewer && isWellFormed && len(c.pending) < maxPendingGrants {
+		c.pending = append(c.pending, transition{inForceAt, Limit{
+			Epoch:        grant.Epoch,
+			Sequence:     grant.Sequence,
+			RuleVersion:  grant.RuleVersion,
+			ActiveAmps:   grant.LimitAmps,
+			FallbackAmps: grant.FallbackAmps,
+			ExpiresAt:    grant.ExpiresAt,
+		}})
+	} else {
+		c.reporter.isDue = true
+	}
+	return c.Advance(now)
+}
+
+// HandleFence discards grants of lower epochs from now on. A Status carries the
+// new epoch only when every accepted grant is in force (S11).
+func (c *Charger) HandleFence(now int64, fence *chargerpb.Fence) Actions {
+	newest := c.getNewestTransition()
+	if fence.Epoch > newest.limit.Epoch {
+		newest.limit.Epoch, newest.limit.Sequence = fence.Epoch, 0
+	}
+	if len(c.pending) == 0 {
+		c.inForce = newest.limit
+		c.reporter.isDue = true
+	} else {
+		c.pending[len(c.pending)-1] = newest
+	}
+	return c.Advance(now)
+}
+
+// Advance performs what is due at now. It may be called at any time.
+func (c *Charger) Advance(now int64) Actions {
+	dueCount := c.countDueTransitions(now)
+	c.inForce = c.predictLimit(now)
+	if dueCount > 0 {
+		c.pending = append(c.pending[:0], c.pending[dueCount:]...)
+		c.reporter.isDue = true
+	}
+
+	// Commands run one apply delay ahead, so that the fallback is in force by
+	// the end of the lease (S11).
+	actions := Actions{CommandAmps: c.predictLimit(now + c.applyDelayMicros).ActiveAmps}
+	// A fallback is stored when it comes into force and not on acceptance, so a
+	// reboot in between does not raise the limit.
+	if !c.isPersisted || c.persistent.FallbackAmps != c.inForce.FallbackAmps {
+		c.persistent.FallbackAmps, c.isPersisted = c.inForce.FallbackAmps, true
+		actions.Persist = &c.persistent
+	}
+	actions.Status = c.reporter.takeStatus(now, c.persistent.BootID, c.inForce)
+	actions.Deadline = c.getDeadline(now)
+	return actions
+}
+
+func (c *Charger) getNewestTransition() transition {
+	if len(c.pending) == 0 {
+		return transition{limit: c.inForce}
+	}
+	return c.pending[len(c.pending)-1]
+}
+
+func (c *Charger) countDueTransitions(clock int64) int {
+	count := 0
+	for count < len(c.pending) && c.pending[count].inForceAt <= clock {
+		count++
+	}
+	return count
+}
+
+// predictLimit returns the limit in force at clock if no other message arrives.
+func (c *Charger) predictLimit(clock int64) Limit {
+	limit := c.inForce
+	if dueCount := c.countDueTransitions(clock); dueCount > 0 {
+		limit = c.pending[dueCount-1].limit
+	}
+	if limit.ExpiresAt <= clock {
+		limit.ActiveAmps, limit.ExpiresAt = limit.FallbackAmps, 0
+	}
+	return limit
+}
+
+// getDeadline returns the next time at which the command or the limit in force
+// can change, or a Status is due.
+func (c *Charger) getDeadline(now int64) int64 {
+	deadline := c.reporter.getDeadline()
+	includeChange := func(inForceAt int64) {
+		for _, clock := range [...]int64{inForceAt - c.applyDelayMicros, inForceAt} {
+			if clock > now {
+				deadline = min(deadline, clock)
+			}
+		}
+	}
+	includeChange(c.inForce.ExpiresAt)
+	for _, pending := range c.pending {
+		includeChange(pending.inForceAt)
+		includeChange(pending.limit.ExpiresAt)
+	}
+	return deadline
+}

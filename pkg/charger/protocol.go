@@ -1,0 +1,33 @@
+package charger
+
+import "time"
+
+// ProtocolVersion is the value of Hello.protocol_version.
+const ProtocolVersion = 1
+
+const (
+	// LeaseDuration is the longest time for which a grant holds, counted from
+	// the Status that anchors it.
+	LeaseDuration = 30 * time.Second
+	// DriftMargin is 1% of a lease. The owner sets expires_at that much early,
+	// so the lease of a charger whose clock is up to 1% slow still ends in time.
+	DriftMargin = LeaseDuration / 100
+	// GrantDuration is expires_at minus the clock of the anchoring Status.
+	GrantDuration = LeaseDuration - DriftMargin
+	// StatusPeriod is the longest interval between two Status messages.
+	StatusPeriod = 5 * time.Second
+	// DemandResendDelay is the first interval at which a changed demand is
+	// resent. It doubles up to StatusPeriod until a Grant echoes the change.
+	DemandResendDelay = 150 * time.Millisecond
+	// ConnectResendDelay is the same for the first Status of a connection. It is
+	// longer because many chargers reconnect at once when a gateway fails.
+	ConnectResendDelay = time.Second
+	// HeartbeatPeriod is the longest time for which a gateway sends no frame.
+	HeartbeatPeriod = 5 * time.Second
+	// SilenceTimeout is the time without any frame after which a charger moves
+	// to another gateway.
+	SilenceTimeout = 7 * time.Second
+)
+
+// EnergyStepWh is the granularity at which session energy affects allocation.
+const EnergyStepWh = 2000
