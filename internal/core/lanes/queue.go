@@ -45,6 +45,11 @@ func (q *Queue[K, V]) Len() int {
 	return len(q.items)
 }
 
+// Contains reports whether a value is queued for key.
+func (q *Queue[K, V]) Contains(key K) bool {
+	return q.items[key] != nil
+}
+
 // Put queues value for key and reports whether it replaced a queued value.
 // A lane that this version does not know is treated as the nearest known one.
 func (q *Queue[K, V]) Put(key K, lane wire.Lane, value V) (superseded bool) {

@@ -1,0 +1,135 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/lanes"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// Stream is one relay stream to a controller.
+//
+// It queues connection ids, not events: PopUplink sends the difference between
+// a connection's state and what the controller was told. A controller that
+// does not read therefore costs at most one entry for each connection.
+type Stream struct {
+	isClosed       bool
+	lastReceivedAt time.Duration
+	changed        lanes.Queue[ConnectionID, struct{}]
+	// sentClaims has the claim of each Attachment that was sent and not yet
+	// followed by a detachment.
+	sentClaims map[ConnectionID]*claim
+}
+
+// IsClosed reports whether CloseStream or StreamTimeout has closed the stream.
+func (s *Stream) IsClosed() bool {
+	return s.isClosed
+}
+
+// HasUplink reports whether PopUplink would return a message.
+func (s *Stream) HasUplink() bool {
+	return s.changed.Len() > 0
+}
+
+func (s *Stream) markChanged(id ConnectionID) (wasQueued bool) {
+	return s.changed.Put(id, wire.Lane_LANE_ROUTINE, struct{}{})
+}
+
+func (s *Stream) markDetached(id ConnectionID) {
+	if s.sentClaims[id] == nil {
+		s.changed.Remove(id)
+	} else {
+		s.markChanged(id)
+	}
+}
+
+// OpenStream adds a stream. It has no connections until it delivers a claim.
+func (r *Router) OpenStream() *Stream {
+	stream := &Stream{lastReceivedAt: r.now, sentClaims: make(map[ConnectionID]*claim)}
+	r.streams = append(r.streams, stream)
+	return stream
+}
+
+// CloseStream detaches the connections of stream. They stay open, and are
+// attached again by the next claim. Closing a closed stream has no effect.
+func (r *Router) CloseStream(stream *Stream) {
+	r.streams = slices.DeleteFunc(r.streams, func(other *Stream) bool { return other == stream })
+	*stream = Stream{isClosed: true}
+	// The iteration order has no effect: a closed stream queues nothing.
+	for _, depotClaim := range r.claimsByDepot {
+		if depotClaim.stream == stream {
+			r.suspendClaim(depotClaim)
+		}
+	}
+}
+
+// StreamCount returns the number of open streams.
+func (r *Router) StreamCount() int {
+	return len(r.streams)
+}
+
+// HandleDownlink processes a message from a controller, and retains its
+// claims and frames. It ignores a message on a closed stream.
+func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
+	if stream.isClosed {
+		return
+	}
+	stream.lastReceivedAt = r.now
+	for _, depotClaim := range message.Claims {
+		r.handleClaim(stream, depotClaim)
+	}
+	for _, delivery := range message.Deliveries {
+		r.handleDelivery(stream, delivery)
+	}
+}
+
+func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
+	c := r.connectionsByID[delivery.ConnectionId]
+	switch {
+	case c == nil || c.stream != stream || delivery.Frame == nil:
+		// A deposed owner must not supersede a frame of its successor.
+		r.counters.DroppedDeliveries++
+	case delivery.Frame.Close != nil:
+		r.closeWithFrame(c, ReasonClosedByOwner, delivery.Frame)
+	case r.queueFrame(c, delivery.Lane, delivery.Frame):
+		r.counters.SupersededDeliveries++
+	}
+}
+
+// PopUplink returns the next message for the controller of stream, or nil if
+// there is none. The caller must not modify the statuses in it.
+func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
+	connectionCount := min(stream.changed.Len(), MaxBatchSize)
+	if connectionCount == 0 {
+		return nil
+	}
+	message := &wire.RelayUplink{Statuses: make([]*wire.RelayedStatus, 0, connectionCount)}
+	for range connectionCount {
+		id, _, _, _ := stream.changed.Pop()
+		r.appendChanges(message, stream, id)
+	}
+	return message
+}
+
+func (r *Router) appendChanges(message *wire.RelayUplink, stream *Stream, id ConnectionID) {
+	c := r.connectionsByID[id]
+	if c == nil || c.stream != stream {
+		delete(stream.sentClaims, id)
+		message.DetachedConnectionIds = append(message.DetachedConnectionIds, id)
+		return
+	}
+	if owner := r.claimsByCharger[c.chargerID]; stream.sentClaims[id] != owner {
+		stream.sentClaims[id] = owner
+		message.Attachments = append(message.Attachments, &wire.Attachment{
+			ConnectionId: id,
+			DepotId:      owner.depotID,
+			Epoch:        owner.epoch,
+			ChargerId:    c.chargerID,
+			DeviceId:     c.deviceID,
+		})
+	}
+	if c.status != nil {
+		message.Statuses = append(message.Statuses, &wire.RelayedStatus{ConnectionId: id, Status: c.status})
+	}
+}
