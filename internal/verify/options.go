@@ -1,0 +1,56 @@
+package verify
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// DefaultRecoveryTime is the default of Options.RecoveryTime.
+	DefaultRecoveryTime = 5 * time.Second
+
+	// convergenceLimit is the p99 that P4 promises.
+	convergenceLimit = int64(time.Second)
+	// leaseDuration is the time that P5 promises.
+	leaseDuration = int64(30 * time.Second)
+)
+
+// Options select what the figures cover. Only RecoveryTime and Shard affect
+// the check of a promise. The zero value suits the peak workload.
+type Options struct {
+	// LatencyPerDepot takes one convergence sample for each depot that a change
+	// affects, and leaves safety writes to Figures.SafetyCutMs (flip).
+	LatencyPerDepot bool
+	// FaultWindow, if positive, limits Figures.ConvergenceMs to the changes
+	// scheduled at most this long after a fault_start marker (failover).
+	FaultWindow time.Duration
+	// PlugDepotID, if set, limits Figures.PlugToLimitMs to this depot (hub).
+	PlugDepotID string
+	// MeasureRecovery computes Figures.RecoveryMs for the first fault (storm).
+	MeasureRecovery bool
+	// SeriesInterval, if positive, is the bucket width of Report.Series.
+	SeriesInterval time.Duration
+	// RecoveryTime is how long after a fault_end marker the network still counts
+	// as unhealthy for P4. 0 means DefaultRecoveryTime.
+	RecoveryTime time.Duration
+	// Shard limits all checks but P2 to some of the depots.
+	Shard Shard
+}
+
+// Shard selects the depots whose index in the topology, modulo Count, is Index.
+// The zero value selects all.
+type Shard struct {
+	Index int
+	Count int
+}
+
+func (s Shard) containsDepot(depotIndex int) bool {
+	return s.Count == 0 || depotIndex%s.Count == s.Index
+}
+
+func (s Shard) validate() error {
+	if s != (Shard{}) && (s.Index < 0 || s.Index >= s.Count) {
+		return fmt.Errorf("shard is %d/%d, expected INDEX/COUNT with 0 <= INDEX < COUNT", s.Index, s.Count)
+	}
+	return nil
+}

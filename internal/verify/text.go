@@ -1,0 +1,82 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// FormatPromises returns a table of the checks, then the violations and warnings.
+func (r *Report) FormatPromises() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PROMISE\tCHECK\tCHECKED\tVIOLATIONS\tRESULT")
+	for _, promise := range PromiseNames {
+		checks := r.Promises[promise].Checks
+		for _, name := range slices.Sorted(maps.Keys(checks)) {
+			counts := checks[name]
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\n", promise, name, counts.CheckedCount, counts.ViolationCount, counts.formatResult())
+		}
+	}
+	table.Flush()
+	for _, violation := range r.Violations {
+		fmt.Fprintf(&text, "violation: %s %s at %s: %s\n", violation.Promise, violation.Check, formatTime(violation.UnixNanos), violation.Message)
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(&text, "warning: %s\n", warning)
+	}
+	return text.String()
+}
+
+func (c Counts) formatResult() string {
+	switch {
+	case c.ViolationCount > 0:
+		return "FAILED"
+	case c.CheckedCount == 0:
+		return "not exercised"
+	default:
+		return "ok"
+	}
+}
+
+// FormatFigures returns a table of the latencies and a list of the other figures.
+func (r *Report) FormatFigures() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "LATENCY (ms)\tP50\tP99\tMAX\tCOUNT")
+	writeRow := func(name string, d Distribution) {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\n", name, formatMs(d.P50), formatMs(d.P99), formatMs(d.Max), d.Count)
+	}
+	writeRow("convergence", r.ConvergenceMs)
+	writeRow("convergence outside faults", r.HealthyConvergenceMs)
+	writeRow("convergence, hottest depot", r.HottestDepotConvergenceMs)
+	writeRow("safety cut", r.SafetyCutMs)
+	writeRow("plug to limit", r.PlugToLimitMs)
+	writeRow("write acknowledgement", r.WriteAckMs)
+	table.Flush()
+	fmt.Fprintf(&text, "%d chargers, %.1f s, %.0f changes/s (%.1f%% without effect), %.0f grants/s (%.0f renewals/s)\n",
+		r.ChargerCount, r.DurationSeconds, r.ChangesPerSecond, 100*r.NoEffectFraction, r.GrantsPerSecond, r.RenewalsPerSecond)
+	fmt.Fprintf(&text, "utilization %.2f%%, mismatch %.3f%%, %d failed writes, %d lease expiries\n",
+		100*r.Utilization, 100*r.MismatchFraction, r.FailedWriteCount, r.LeaseExpiryCount)
+	if r.RecoveryChargerCount > 0 {
+		fmt.Fprintf(&text, "recovery of %d chargers: %s ms\n", r.RecoveryChargerCount, formatMs(r.RecoveryMs))
+	}
+	if r.HostCount > 1 {
+		fmt.Fprintf(&text, "%d hosts, clock error %.2f ms\n", r.HostCount, r.ClockErrorMs)
+	}
+	return text.String()
+}
+
+func formatMs(milliseconds float64) string {
+	if milliseconds >= NeverMs {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f", milliseconds)
+}
+
+func formatTime(unixNanos int64) string {
+	return time.Unix(0, unixNanos).UTC().Format("15:04:05.000000")
+}
