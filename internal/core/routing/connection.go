@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const (
-	protocolVersion = 1
 	// creditPerFrame is the number of answers that a frame permits. It leaves
 	// room for a network that duplicates both the frame and its answers.
 	creditPerFrame = 4
@@ -73,7 +73,7 @@ func (r *Router) limitDuplicates(added *connection) {
 		fmt.Sprintf("charger_id %q has more than %d connections", added.chargerID, MaxConnectionsPerCharger))
 }
 
-// HandleFrame processes a frame from a charger and retains frame.Status. It
+// HandleFrame processes a frame from a charger without retaining it, and
 // reports whether the connection is still open.
 func (r *Router) HandleFrame(id ConnectionID, frame *chargerpb.Uplink) (isOpen bool) {
 	c := r.connectionsByID[id]
@@ -108,9 +108,9 @@ func (c *connection) takeCredit(now time.Duration) bool {
 
 func (r *Router) handleHello(c *connection, hello *chargerpb.Hello) {
 	switch {
-	case hello.ProtocolVersion != protocolVersion:
+	case hello.ProtocolVersion != charger.ProtocolVersion:
 		r.Close(c.id, ReasonUnsupportedVersion,
-			fmt.Sprintf("protocol_version is %d, expected %d", hello.ProtocolVersion, protocolVersion))
+			fmt.Sprintf("protocol_version is %d, expected %d", hello.ProtocolVersion, charger.ProtocolVersion))
 	case hello.ChargerId != c.chargerID:
 		r.Close(c.id, ReasonHelloMismatch, fmt.Sprintf("charger_id must be %q, as in the certificate", c.chargerID))
 	case !c.hasHello:
@@ -124,7 +124,7 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 		r.counters.SupersededStatuses++
 		return
 	}
-	c.status = status
+	c.status = status.CloneVT()
 	if c.stream != nil && c.stream.markChanged(c.id) {
 		r.counters.SupersededStatuses++
 	}

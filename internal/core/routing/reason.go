@@ -8,7 +8,6 @@ const (
 	ReasonDisconnected CloseReason = iota
 	ReasonSlowReader
 	ReasonMalformedFrame
-	ReasonOversizedFrame
 	ReasonRateLimit
 	ReasonHelloTimeout
 	ReasonHelloMismatch
@@ -30,7 +29,6 @@ var reasons = [CloseReasonCount]struct {
 	ReasonDisconnected:       {"disconnected", false},
 	ReasonSlowReader:         {"slow_reader", false},
 	ReasonMalformedFrame:     {"malformed_frame", false},
-	ReasonOversizedFrame:     {"oversized_frame", false},
 	ReasonRateLimit:          {"rate_limit", false},
 	ReasonHelloTimeout:       {"hello_timeout", false},
 	ReasonHelloMismatch:      {"hello_mismatch", true},

@@ -19,9 +19,6 @@ import (
 
 // Timeouts. Each one can expire up to SweepInterval late.
 const (
-	// HeartbeatInterval is the time without a frame after which a charger is
-	// sent a Heartbeat.
-	HeartbeatInterval = 5 * time.Second
 	// HelloTimeout is the time from Connect within which the Hello must arrive.
 	HelloTimeout = 10 * time.Second
 	// IdleTimeout is the time without a frame from a charger after which its

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -83,7 +84,7 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
 	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
-	case r.now-c.lastSentAt >= HeartbeatInterval && !r.frames.Contains(c.id):
+	case r.now-c.lastSentAt >= charger.HeartbeatPeriod && !r.frames.Contains(c.id):
 		r.queueFrame(c, wire.Lane_LANE_ROUTINE, heartbeat)
 	}
 }

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+const reopenDelay = 50 * time.Millisecond
+
+var errStreamTimeout = fmt.Errorf("no message for %v", routing.StreamTimeout)
+
+// controllerKey identifies a controller process.
+type controllerKey struct {
+	name        string
+	incarnation uint64
+	address     string
+}
+
+// relayStream is the I/O side of a routing.Stream.
+type relayStream struct {
+	routed       *routing.Stream
+	uplinkSignal chan struct{}
+	cancel       context.CancelCauseFunc
+}
+
+// runLinks keeps one link to each controller in the directory until ctx ends.
+func (g *gateway) runLinks(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	running := make(map[controllerKey]context.CancelFunc)
+	g.directory.WatchDirectory(ctx, func(directory *wire.Directory) {
+		g.mutex.Lock()
+		g.router.SetDirectory(directory)
+		g.unlockAndSignal()
+
+		listed := make(map[controllerKey]bool, len(directory.Controllers))
+		for _, entry := range directory.Controllers {
+			key := controllerKey{entry.Name, entry.Incarnation, entry.Address}
+			listed[key] = true
+			if running[key] == nil {
+				linkCtx, cancel := context.WithCancel(ctx)
+				running[key] = cancel
+				links.Go(func() { g.runLink(linkCtx, key) })
+			}
+		}
+		for key, cancel := range running {
+			if !listed[key] {
+				cancel()
+				delete(running, key)
+			}
+		}
+	})
+}
+
+// runLink reopens the stream to one controller until ctx ends.
+func (g *gateway) runLink(ctx context.Context, controller controllerKey) {
+	for {
+		err := g.relay(ctx, controller)
+		if ctx.Err() != nil {
+			return
+		}
+		g.metrics.brokenStreams.Inc()
+		g.logger.Warn("relay stream failed", "controller", controller.name, "address", controller.address, "error", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(reopenDelay):
+		}
+	}
+}
+
+// relay runs one stream until it fails. Each stream has its own TCP connection,
+// because after a partition the old one may be deep in retransmission backoff.
+func (g *gateway) relay(ctx context.Context, controller controllerKey) error {
+	client, err := g.node.Dial(controller.address, pki.RoleController)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	transport, err := rpc.NewControllerClient(client).Relay(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	stream := g.openStream(cancel)
+	defer g.closeStream(stream)
+	g.logger.Info("relay stream opened", "controller", controller.name, "address", controller.address)
+
+	var sender sync.WaitGroup
+	sender.Go(func() { g.sendUplinks(ctx, stream, transport) })
+	cancel(g.receiveDownlinks(stream, transport))
+	sender.Wait()
+	return context.Cause(ctx)
+}
+
+func (g *gateway) openStream(cancel context.CancelCauseFunc) *relayStream {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	stream := &relayStream{routed: g.router.OpenStream(), uplinkSignal: make(chan struct{}, 1), cancel: cancel}
+	g.streams = append(g.streams, stream)
+	return stream
+}
+
+func (g *gateway) closeStream(stream *relayStream) {
+	g.mutex.Lock()
+	defer g.unlockAndSignal()
+	g.streams = slices.DeleteFunc(g.streams, func(other *relayStream) bool { return other == stream })
+	g.router.CloseStream(stream.routed)
+}
+
+func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller_RelayClient) error {
+	for {
+		message, err := transport.Recv()
+		if err != nil {
+			return err
+		}
+		g.mutex.Lock()
+		g.router.HandleDownlink(stream.routed, message)
+		g.unlockAndSignal()
+	}
+}
+
+// sendUplinks batches without a timer: each message carries whatever has
+// changed since the previous one. While Send blocks, changes merge in the router.
+func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transport rpc.Controller_RelayClient) {
+	for {
+		g.mutex.Lock()
+		message := g.router.PopUplink(stream.routed)
+		g.mutex.Unlock()
+		if message != nil {
+			if transport.Send(message) != nil {
+				return // Recv returns the cause.
+			}
+			g.metrics.uplinkBatches.Inc()
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-stream.uplinkSignal:
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/veltra-depots/ampgrant/internal/core/routing"
+)
+
+// metrics holds the counters of events that the router does not see.
+type metrics struct {
+	fullHandshakes      prometheus.Counter
+	failedHandshakes    prometheus.Counter
+	rejectedConnections prometheus.Counter
+	brokenStreams       prometheus.Counter
+	uplinkBatches       prometheus.Counter
+}
+
+func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("ampgrant_gateway_", registry))
+	registerRouterMetrics(factory, g)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	handshakes := factory.NewCounterVec(prometheus.CounterOpts{Name: "handshakes_total", Help: "TLS handshakes with chargers, by result."}, []string{"result"})
+	return &metrics{
+		fullHandshakes:      handshakes.WithLabelValues("full"),
+		failedHandshakes:    handshakes.WithLabelValues("failed"),
+		rejectedConnections: newCounter("rejected_connections_total", "Connections closed before the handshake because of --max-connections."),
+		brokenStreams:       newCounter("broken_streams_total", "Streams to controllers that failed or timed out."),
+		uplinkBatches:       newCounter("uplink_batches_total", "Messages sent to controllers."),
+	}
+}
+
+func registerRouterMetrics(factory promauto.Factory, g *gateway) {
+	addGauge := func(name, help string, get func(*routing.Router) int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			return float64(get(g.router))
+		})
+	}
+	addGauge("connections", "Authenticated connections of chargers.", (*routing.Router).ConnectionCount)
+	addGauge("streams", "Open streams to controllers.", (*routing.Router).StreamCount)
+	addGauge("queued_frames", "Frames that wait to be written to chargers.", (*routing.Router).QueuedFrameCount)
+
+	addCounter := func(name, help string, labels prometheus.Labels, get func(routing.Counters) uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			return float64(get(g.router.Counters()))
+		})
+	}
+	addCounter("received_frames_total", "Frames received from chargers.", nil,
+		func(c routing.Counters) uint64 { return c.ReceivedFrames })
+	addCounter("sent_frames_total", "Frames sent to chargers, heartbeats included.", nil,
+		func(c routing.Counters) uint64 { return c.SentFrames })
+	addCounter("superseded_deliveries_total", "Queued frames that a newer one replaced before they were sent.", nil,
+		func(c routing.Counters) uint64 { return c.SupersededDeliveries })
+	addCounter("dropped_deliveries_total", "Frames for a connection that was closed or attached to another controller.", nil,
+		func(c routing.Counters) uint64 { return c.DroppedDeliveries })
+	addCounter("superseded_statuses_total", "Statuses that were not relayed because a newer one had arrived.", nil,
+		func(c routing.Counters) uint64 { return c.SupersededStatuses })
+	for reason := range routing.CloseReasonCount {
+		addCounter("closed_connections_total", "Authenticated connections that ended, by reason.", prometheus.Labels{"reason": reason.String()},
+			func(c routing.Counters) uint64 { return c.Closes[reason] })
+	}
+}
