@@ -40,9 +40,9 @@ type Rule struct {
 type Scope struct {
 	Fleet   bool              `json:"fleet,omitempty"`
 	Labels  map[string]string `json:"labels,omitempty"`
-	Depot   string            `json:"depot,omitempty"`
-	Circuit string            `json:"circuit,omitempty"`
-	Charger string            `json:"charger,omitempty"`
+	Depot   string            `json:"depot,omitempty" minLength:"1"`
+	Circuit string            `json:"circuit,omitempty" minLength:"1"`
+	Charger string            `json:"charger,omitempty" minLength:"1"`
 }
 
 // DailyWindow is the interval from Start up to End, as "HH:MM" in each depot's
@@ -50,4 +50,36 @@ type Scope struct {
 type DailyWindow struct {
 	Start string `json:"start"`
 	End   string `json:"end"`
+}
+
+// MatchesLabels reports whether this is a label scope and a depot with labels
+// has every label of it.
+func (s *Scope) MatchesLabels(labels map[string]string) bool {
+	for key, expected := range s.Labels {
+		if actual, exists := labels[key]; !exists || actual != expected {
+			return false
+		}
+	}
+	return len(s.Labels) > 0
+}
+
+// Contains reports whether a valid window includes minuteOfDay, which counts
+// from 0 at local midnight.
+func (w *DailyWindow) Contains(minuteOfDay int) bool {
+	start, end := parseMinuteOfDay(w.Start), parseMinuteOfDay(w.End)
+	if start < end {
+		return start <= minuteOfDay && minuteOfDay < end
+	}
+	return start <= minuteOfDay || minuteOfDay < end
+}
+
+const invalidMinute = -1
+
+// parseMinuteOfDay converts "HH:MM", or returns invalidMinute.
+func parseMinuteOfDay(text string) int {
+	clock, err := time.Parse("15:04", text)
+	if err != nil {
+		return invalidMinute
+	}
+	return clock.Hour()*60 + clock.Minute()
 }

@@ -1,0 +1,79 @@
+// Package invalid defines the error that every check of user input returns.
+package invalid
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// maxValueBytes bounds how much of a refused value an error repeats.
+const maxValueBytes = 160
+
+// Error names the field and the value that were refused.
+type Error struct {
+	// Field is a path such as "depots[0].chargers[3].max_amps". It is empty if
+	// the error concerns the whole input.
+	Field string
+	// Value is empty if the field is missing or is not a scalar.
+	Value   string
+	Message string
+	// Line is the 1-based line in the input file, or 0 if there is no file.
+	Line int
+}
+
+// Errorf returns an *Error for field and value with a formatted message.
+func Errorf(field string, value any, format string, arguments ...any) *Error {
+	return &Error{Field: shorten(field), Value: shorten(fmt.Sprint(value)), Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error returns, for example, `line 7: circuits[2].parent "x": no such circuit`.
+func (e *Error) Error() string {
+	subject := e.Field
+	if e.Value != "" {
+		subject = strings.TrimSpace(fmt.Sprintf("%s %q", e.Field, e.Value))
+	}
+	text := e.Message
+	if subject != "" {
+		text = subject + ": " + text
+	}
+	if e.Line > 0 {
+		text = fmt.Sprintf("line %d: %s", e.Line, text)
+	}
+	return text
+}
+
+// PrefixField prepends parent to the field path of the *Error in err, if there
+// is one, and returns err.
+func PrefixField(parent string, err error) error {
+	if fieldError, ok := errors.AsType[*Error](err); ok {
+		if fieldError.Field != "" && fieldError.Field[0] != '[' {
+			parent += "."
+		}
+		fieldError.Field = parent + fieldError.Field
+	}
+	return err
+}
+
+// PrefixElement is PrefixField for the element at index of the list named parent.
+func PrefixElement(parent string, index int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return PrefixField(fmt.Sprintf("%s[%d]", parent, index), err)
+}
+
+// CheckRange returns an *Error unless minimum <= value <= maximum.
+func CheckRange(field string, value, minimum, maximum int32) error {
+	if value < minimum || value > maximum {
+		return Errorf(field, value, "must be from %d to %d", minimum, maximum)
+	}
+	return nil
+}
+
+func shorten(text string) string {
+	if len(text) > maxValueBytes {
+		text = text[:maxValueBytes] + "..."
+	}
+	return strings.ToValidUTF8(text, "\uFFFD")
+}
