@@ -1,0 +1,213 @@
+package localcluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/token"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	// chargerPollInterval is longer, since each poll encodes every charger.
+	chargerPollInterval = 200 * time.Millisecond
+	probeTimeout        = 2 * time.Second
+	logTailLineCount    = 10
+	// leaderSample is the line in the metrics of a store that is the Raft leader.
+	leaderSample = "\nampgrant_store_is_leader 1\n"
+)
+
+// errExited marks a failure that no further poll can cure.
+var errExited = errors.New("has exited")
+
+// ChargerState is a simulated charger's own view of itself.
+type ChargerState struct {
+	ID           string `json:"id"`
+	ActiveAmps   int32  `json:"active_amps"`
+	FallbackAmps int32  `json:"fallback_amps"`
+	RuleVersion  uint64 `json:"rule_version"`
+	Connected    bool   `json:"connected"`
+}
+
+// Request sends body, unless it is nil, as JSON with the admin token to an api
+// node or a simulator. It decodes a 2xx response into result, unless that is nil.
+func (c *Cluster) Request(ctx context.Context, method, url string, body, result any) error {
+	var content []byte
+	if body != nil {
+		var err error
+		if content, err = json.Marshal(body); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Tokens[token.RoleAdmin])
+	request.Header.Set("Content-Type", "application/json")
+	if content, err = sendRequest(request); err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal(content, result)
+}
+
+// sendRequest returns the body of a 2xx response, or an error that quotes the body.
+func sendRequest(request *http.Request) ([]byte, error) {
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode/100 != 2 {
+		err = fmt.Errorf("%s %s: %s: %s", request.Method, request.URL, response.Status, bytes.TrimSpace(content))
+	}
+	return content, err
+}
+
+// probe reads one of the monitoring endpoints.
+func probe(ctx context.Context, url string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	return sendRequest(request)
+}
+
+// poll calls check until it succeeds or fails with errExited. If ctx ends first,
+// the error includes the last failure.
+func poll(ctx context.Context, interval time.Duration, check func() error) error {
+	var lastErr error
+	for {
+		err := check()
+		if err == nil || errors.Is(err, errExited) {
+			return err
+		}
+		if ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
+		case <-time.After(interval):
+		}
+	}
+}
+
+// checkRunning returns errExited with the end of the log if the node is down.
+func (n *Node) checkRunning() error {
+	if n.IsRunning() {
+		return nil
+	}
+	return fmt.Errorf("%s %w; %s ends with:\n%s", n.Name, errExited, n.LogFile, n.ReadLogTail(logTailLineCount))
+}
+
+// ReadLogTail returns the last lines of the node's log, or why it is unreadable.
+func (n *Node) ReadLogTail(lineCount int) string {
+	content, err := os.ReadFile(n.LogFile)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
+}
+
+// WaitUntilReady polls /readyz until it succeeds. It fails if the node exits.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	return poll(ctx, pollInterval, func() error {
+		if err := n.checkRunning(); err != nil {
+			return err
+		}
+		if _, err := probe(ctx, n.MonitorURL+"/readyz"); err != nil {
+			return fmt.Errorf("%s is not ready: %w", n.Name, err)
+		}
+		return nil
+	})
+}
+
+// WaitUntilReady waits until every node is ready. It fails if one is down.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return waitUntilReady(ctx, c.GetNodes())
+}
+
+func waitUntilReady(ctx context.Context, nodes []*Node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range nodes {
+		group.Go(func() error { return node.WaitUntilReady(ctx) })
+	}
+	return group.Wait()
+}
+
+// ListChargers returns the chargers of one simulator.
+func (c *Cluster) ListChargers(ctx context.Context, simulator *Node) ([]ChargerState, error) {
+	var response struct {
+		Chargers []ChargerState `json:"chargers"`
+	}
+	err := c.Request(ctx, http.MethodGet, "http://"+simulator.Address+"/v1/chargers", nil, &response)
+	return response.Chargers, err
+}
+
+// WaitUntilConnected waits until each simulator has reported all its chargers
+// connected.
+func (c *Cluster) WaitUntilConnected(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, simulator := range c.GetNodes(RoleSimulator) {
+		group.Go(func() error {
+			return poll(ctx, chargerPollInterval, func() error { return c.checkConnected(ctx, simulator) })
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) checkConnected(ctx context.Context, simulator *Node) error {
+	if err := simulator.checkRunning(); err != nil {
+		return err
+	}
+	chargers, err := c.ListChargers(ctx, simulator)
+	if err != nil {
+		return err
+	}
+	disconnected := slices.DeleteFunc(chargers, func(charger ChargerState) bool { return charger.Connected })
+	if len(disconnected) > 0 {
+		return fmt.Errorf("%d chargers of %s are not connected, for example %q", len(disconnected), simulator.Name, disconnected[0].ID)
+	}
+	return nil
+}
+
+// FindStoreLeader waits until exactly one of the running, unpaused stores reports
+// that it is the leader, and returns it.
+func (c *Cluster) FindStoreLeader(ctx context.Context) (*Node, error) {
+	var leaders []*Node
+	err := poll(ctx, pollInterval, func() error {
+		leaders = slices.DeleteFunc(c.GetNodes(RoleStore), func(store *Node) bool { return !store.isLeader(ctx) })
+		if len(leaders) != 1 {
+			return fmt.Errorf("%d stores report that they are the leader", len(leaders))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return leaders[0], nil
+}
+
+func (n *Node) isLeader(ctx context.Context) bool {
+	if !n.IsRunning() || n.IsPaused() {
+		return false
+	}
+	metrics, err := probe(ctx, n.MetricsURL)
+	return err == nil && bytes.Contains(metrics, []byte(leaderSample))
+}

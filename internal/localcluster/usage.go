@@ -1,0 +1,67 @@
+package localcluster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is the resource consumption of one or more nodes.
+type Usage struct {
+	// CPUSeconds is user and system time since the cluster started, including
+	// that of processes that have exited.
+	CPUSeconds float64
+	// RSSBytes is the current resident memory.
+	RSSBytes int64
+}
+
+// GetUsage returns the node's consumption.
+func (n *Node) GetUsage() (Usage, error) {
+	n.mutex.Lock()
+	current, pastCPUTime := n.process, n.pastCPUTime
+	n.mutex.Unlock()
+	if current == nil {
+		return Usage{}, nil
+	}
+	usage, err := current.getUsage()
+	usage.CPUSeconds += pastCPUTime.Seconds()
+	return usage, err
+}
+
+func (p *process) getUsage() (Usage, error) {
+	stat, err := readProcessStat(p.command.Process.Pid)
+	if err == nil && !p.hasExited() {
+		return Usage{CPUSeconds: stat.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}, nil
+	}
+	// A child's entry in /proc disappears just before runProcess closes exited.
+	select {
+	case <-p.exited:
+		return Usage{CPUSeconds: p.getFinalCPUTime().Seconds()}, nil
+	case <-time.After(probeTimeout):
+		return Usage{}, err
+	}
+}
+
+func readProcessStat(pid int) (procfs.ProcStat, error) {
+	entry, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return entry.Stat()
+}
+
+// GetUsage returns the sum over the nodes that have one of the roles, or over all
+// nodes if no role is given.
+func (c *Cluster) GetUsage(roles ...Role) (Usage, error) {
+	var total Usage
+	for _, node := range c.GetNodes(roles...) {
+		usage, err := node.GetUsage()
+		if err != nil {
+			return Usage{}, fmt.Errorf("read usage of %s: %w", node.Name, err)
+		}
+		total.CPUSeconds += usage.CPUSeconds
+		total.RSSBytes += usage.RSSBytes
+	}
+	return total, nil
+}
