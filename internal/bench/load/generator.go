@@ -1,0 +1,193 @@
+// Package load sends a workload's events to a cluster, open loop, and records
+// each rule request in a history.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/history"
+	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/workload"
+)
+
+// retryTimeout is how long after its scheduled time a request is still attempted.
+const retryTimeout = 10 * time.Second
+
+// Target is the part of a cluster that one generator drives.
+type Target struct {
+	// APIURLs is empty for a generator that only drives simulators.
+	APIURLs []string
+	// SimulatorURLs get the events of their own chargers. The events of other
+	// chargers are left to other generators.
+	SimulatorURLs []string
+	// Tokens maps roles to bearer tokens. A missing tier uses the admin token.
+	Tokens map[string]string
+}
+
+// Config describes one generator.
+type Config struct {
+	Target
+	Workload *workload.Workload
+	History  *history.Writer
+	// The generator sends the rule changes of one in ShardCount depots. Shard 0
+	// also creates the topology and the initial rules, and reads the rules back.
+	ShardIndex, ShardCount int
+	// ConnectionCount is the number of connections for routine writes. Safety
+	// writes have a quarter as many of their own.
+	ConnectionCount int
+}
+
+// Generator drives one run: Prepare, then Run, then ReadBackRules.
+type Generator struct {
+	config       Config
+	apiEndpoints []endpoint
+	simulators   []endpoint
+	// simulatorIndexes maps a charger id to its index in simulators. Prepare fills it.
+	simulatorIndexes map[string]int
+	keyPrefix        string
+	keyCount         atomic.Uint64
+	recorder         statisticsRecorder
+}
+
+// NewGenerator checks config and opens no connection.
+func NewGenerator(config Config) (*Generator, error) {
+	if config.ShardIndex < 0 || config.ShardIndex >= config.ShardCount {
+		return nil, fmt.Errorf("shard index %d must be at least 0 and below the shard count %d", config.ShardIndex, config.ShardCount)
+	}
+	if config.ConnectionCount < 1 {
+		return nil, fmt.Errorf("connection count %d must be at least 1", config.ConnectionCount)
+	}
+	generator := &Generator{config: config, simulatorIndexes: make(map[string]int), keyPrefix: rand.Text()[:10]}
+	var err error
+	if generator.apiEndpoints, err = parseEndpoints(config.APIURLs); err != nil {
+		return nil, err
+	}
+	if generator.simulators, err = parseEndpoints(config.SimulatorURLs); err != nil {
+		return nil, err
+	}
+	return generator, nil
+}
+
+// GetStatistics returns the counts so far. It may be called at any time.
+func (g *Generator) GetStatistics() Statistics { return g.recorder.getStatistics() }
+
+// RecordMarker adds a marker with the current time to the history.
+func (g *Generator) RecordMarker(kind, description string) {
+	g.config.History.Record(&historypb.Event{Marker: &historypb.Marker{Kind: kind, Description: description}})
+}
+
+func (g *Generator) isCoordinator() bool { return g.config.ShardIndex == 0 && len(g.apiEndpoints) > 0 }
+
+func (g *Generator) sendsRulesOf(depotID string) bool {
+	return len(g.apiEndpoints) > 0 && int(crc32.ChecksumIEEE([]byte(depotID)))%g.config.ShardCount == g.config.ShardIndex
+}
+
+func (g *Generator) newRequest(method, path string, body any, scheduled time.Time) *Request {
+	request := &Request{
+		Method: method, Path: path, Token: g.config.Tokens[token.RoleAdmin],
+		Scheduled: scheduled, Deadline: scheduled.Add(retryTimeout),
+	}
+	if body != nil {
+		var err error
+		if request.Body, err = json.Marshal(body); err != nil {
+			panic(fmt.Sprintf("encode the body of %s %s: %v", method, path, err))
+		}
+	}
+	return request
+}
+
+// newRuleRequest converts an event with Put, Delete or Batch.
+func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *Request {
+	var request *Request
+	switch {
+	case event.Put != nil:
+		request = g.newRequest(http.MethodPut, "/v1/rules/"+event.Put.ID, &event.Put.Rule, scheduled)
+		request.tier, request.changeCount = event.Put.Tier, 1
+	case event.Delete != nil:
+		request = g.newRequest(http.MethodDelete, "/v1/rules/"+event.Delete.ID, nil, scheduled)
+		request.tier, request.changeCount = event.Delete.Tier, 1
+	default:
+		request = g.newRequest(http.MethodPost, "/v1/rules:batch", event.Batch, scheduled)
+		request.tier, request.changeCount = rules.TierOperator, len(event.Batch.Put)+len(event.Batch.Delete)
+	}
+	// A batch may mix tiers, so it keeps the admin token.
+	if tierToken := g.config.Tokens[string(request.tier)]; tierToken != "" && event.Batch == nil {
+		request.Token = tierToken
+	}
+	request.IdempotencyKey = g.keyPrefix + strconv.FormatUint(g.keyCount.Add(1), 36)
+	return request
+}
+
+func (g *Generator) recordRequest(request *Request, reply *Reply) {
+	if reply.AttemptCount == 0 {
+		return
+	}
+	g.config.History.Record(&historypb.Event{UnixNanos: reply.Received.UnixNano(), Request: &historypb.Request{
+		ScheduledUnixNanos: request.Scheduled.UnixNano(),
+		SentUnixNanos:      reply.Sent.UnixNano(),
+		Method:             request.Method,
+		Path:               request.Path,
+		Body:               request.Body,
+		StatusCode:         int32(reply.StatusCode),
+		ResponseBody:       reply.Body,
+	}})
+}
+
+// sendOnce sends a request on a connection of its own.
+func sendOnce(ctx context.Context, endpoints []endpoint, request *Request) *Reply {
+	connection := &connection{endpoints: endpoints}
+	defer connection.close()
+	return new(connection.send(ctx, request))
+}
+
+// Query decodes the api's answer to a GET into result, and records nothing.
+func (g *Generator) Query(ctx context.Context, path string, result any) error {
+	request := g.newRequest(http.MethodGet, path, nil, time.Now())
+	return sendOnce(ctx, g.apiEndpoints, request).decode(request, result)
+}
+
+// ReadRule reads a rule, which need not exist, and records the request.
+func (g *Generator) ReadRule(ctx context.Context, id string) {
+	request := g.newRequest(http.MethodGet, "/v1/rules/"+id, nil, time.Now())
+	g.recordRequest(request, sendOnce(ctx, g.apiEndpoints, request))
+}
+
+// WriteRule sends a rule change outside the workload and records the request.
+// query is empty or starts with "?".
+func (g *Generator) WriteRule(ctx context.Context, event workload.Event, query string) error {
+	request := g.newRuleRequest(&event, time.Now())
+	request.Path += query
+	reply := sendOnce(ctx, g.apiEndpoints, request)
+	g.recordRequest(request, reply)
+	return reply.decode(request, nil)
+}
+
+// ReadBackRules lists all rules and records the requests, so that the verifier
+// can find every acknowledged write.
+func (g *Generator) ReadBackRules(ctx context.Context) error {
+	if !g.isCoordinator() {
+		return nil
+	}
+	for query := ""; ; {
+		request := g.newRequest(http.MethodGet, "/v1/rules?limit=1000"+query, nil, time.Now())
+		reply := sendOnce(ctx, g.apiEndpoints, request)
+		g.recordRequest(request, reply)
+		var page struct {
+			Next string `json:"next"`
+		}
+		if err := reply.decode(request, &page); err != nil || page.Next == "" {
+			return err
+		}
+		query = "&after=" + page.Next
+	}
+}

@@ -1,0 +1,60 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// maxQueuedRequests covers several seconds of the highest rate.
+const maxQueuedRequests = 1 << 18
+
+var errNotSent = errors.New("no connection was free before the request's deadline")
+
+// pool sends requests in order of submission over connections that it opens in
+// advance. Each lane has its own pool, so it never waits for another lane.
+type pool struct {
+	queue   chan *Request
+	workers sync.WaitGroup
+	// handleReply is called concurrently, once for each request. A request
+	// that was never sent has an AttemptCount of 0.
+	handleReply func(*Request, *Reply)
+}
+
+func openPool(ctx context.Context, endpoints []endpoint, connectionCount int, handleReply func(*Request, *Reply)) *pool {
+	p := &pool{queue: make(chan *Request, maxQueuedRequests), handleReply: handleReply}
+	for index := range connectionCount {
+		connection := &connection{endpoints: endpoints, endpointIndex: index}
+		// The first request dials again and reports the error.
+		_ = connection.open(ctx)
+		p.workers.Go(func() { p.runWorker(ctx, connection) })
+	}
+	return p
+}
+
+func (p *pool) runWorker(ctx context.Context, connection *connection) {
+	defer connection.close()
+	for request := range p.queue {
+		reply := Reply{Err: errNotSent}
+		if ctx.Err() == nil && time.Now().Before(request.Deadline) {
+			reply = connection.send(ctx, request)
+		}
+		p.handleReply(request, &reply)
+	}
+}
+
+// submit never blocks, which keeps the load open loop.
+func (p *pool) submit(request *Request) {
+	select {
+	case p.queue <- request:
+	default:
+		p.handleReply(request, &Reply{Err: errNotSent})
+	}
+}
+
+// close returns once every submitted request has been handled.
+func (p *pool) close() {
+	close(p.queue)
+	p.workers.Wait()
+}

@@ -1,0 +1,185 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/workload"
+)
+
+const (
+	prepareTimeout      = 3 * time.Minute
+	pollInterval        = 200 * time.Millisecond
+	maxChargerBatchSize = 1000
+)
+
+// ChargerState is what a simulator reports about a charger.
+type ChargerState struct {
+	ID           string `json:"id"`
+	ActiveAmps   int32  `json:"active_amps"`
+	FallbackAmps int32  `json:"fallback_amps"`
+	Connected    bool   `json:"connected"`
+}
+
+// Prepare applies the workload's setup and waits until the fleet has converged.
+func (g *Generator) Prepare(ctx context.Context) error {
+	if err := g.ensureTopology(ctx); err != nil {
+		return err
+	}
+	if err := g.locateChargers(ctx); err != nil {
+		return err
+	}
+	var patches []*workload.ChargerPatch
+	for _, event := range g.config.Workload.Setup {
+		if event.Charger != nil {
+			patches = append(patches, event.Charger)
+		} else if g.isCoordinator() {
+			if err := g.WriteRule(ctx, event, ""); err != nil {
+				return err
+			}
+		}
+	}
+	if err := g.PatchChargers(ctx, patches); err != nil {
+		return err
+	}
+	return g.WaitForConvergence(ctx, prepareTimeout)
+}
+
+// ensureTopology creates the fleet in an empty cluster. It never replaces one,
+// since the cluster may serve real chargers.
+func (g *Generator) ensureTopology(ctx context.Context) error {
+	if !g.isCoordinator() {
+		return nil
+	}
+	expected := g.config.Workload.Fleet
+	var actual topology.Fleet
+	if err := g.Query(ctx, "/v1/topology", &actual); err != nil {
+		return err
+	}
+	if len(actual.Depots) == 0 {
+		request := g.newRequest(http.MethodPut, "/v1/topology", expected, time.Now())
+		return sendOnce(ctx, g.apiEndpoints, request).decode(request, nil)
+	}
+	if !slices.Equal(listPlacements(&actual), listPlacements(expected)) {
+		return fmt.Errorf("the cluster's %d depots differ from the workload's %d; start it on the file that --write-topology writes for the same workload, scale and seed",
+			len(actual.Depots), len(expected.Depots))
+	}
+	return nil
+}
+
+func listPlacements(fleet *topology.Fleet) []string {
+	var placements []string
+	for _, depot := range fleet.Depots {
+		for _, charger := range depot.Chargers {
+			placements = append(placements, fmt.Sprintln(depot.ID, charger.Circuit, charger.ID, charger.MaxAmps))
+		}
+	}
+	slices.Sort(placements)
+	return placements
+}
+
+func (g *Generator) locateChargers(ctx context.Context) error {
+	for index := range g.simulators {
+		states, err := g.listSimulatorChargers(ctx, index)
+		if err != nil {
+			return err
+		}
+		for _, state := range states {
+			g.simulatorIndexes[state.ID] = index
+		}
+	}
+	return nil
+}
+
+func (g *Generator) listSimulatorChargers(ctx context.Context, simulatorIndex int) ([]ChargerState, error) {
+	var list struct {
+		Chargers []ChargerState `json:"chargers"`
+	}
+	request := g.newRequest(http.MethodGet, "/v1/chargers", nil, time.Now())
+	err := g.callSimulator(ctx, simulatorIndex, request, &list)
+	return list.Chargers, err
+}
+
+func (g *Generator) callSimulator(ctx context.Context, simulatorIndex int, request *Request, result any) error {
+	return sendOnce(ctx, []endpoint{g.simulators[simulatorIndex]}, request).decode(request, result)
+}
+
+// ListChargers returns the state of the chargers of all the generator's simulators.
+func (g *Generator) ListChargers(ctx context.Context) ([]ChargerState, error) {
+	var all []ChargerState
+	for index := range g.simulators {
+		states, err := g.listSimulatorChargers(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, states...)
+	}
+	return all, nil
+}
+
+// PatchChargers changes those of the chargers that the generator's simulators hold.
+func (g *Generator) PatchChargers(ctx context.Context, patches []*workload.ChargerPatch) error {
+	bySimulator := make(map[int][]*workload.ChargerPatch)
+	for _, patch := range patches {
+		if index, isOwn := g.simulatorIndexes[patch.ID]; isOwn {
+			bySimulator[index] = append(bySimulator[index], patch)
+		}
+	}
+	for index, own := range bySimulator {
+		for batch := range slices.Chunk(own, maxChargerBatchSize) {
+			if err := g.callSimulator(ctx, index, g.newChargerRequest(batch, time.Now()), nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// RebootCharger restarts a charger of one of the generator's simulators.
+func (g *Generator) RebootCharger(ctx context.Context, id string, downtime time.Duration) error {
+	body := map[string]int64{"downtime_ms": downtime.Milliseconds()}
+	return g.callSimulator(ctx, g.simulatorIndexes[id], g.newRequest(http.MethodPost, "/v1/chargers/"+id+"/reboot", body, time.Now()), nil)
+}
+
+// WaitForConvergence returns once each depot of the generator's shard has been
+// seen with all its chargers connected and at their targets.
+func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duration) error {
+	deadline := time.Now().Add(timeout)
+	for _, depot := range g.config.Workload.Fleet.Depots {
+		for g.sendsRulesOf(depot.ID) {
+			err := g.checkDepotConvergence(ctx, depot.ID)
+			if err == nil {
+				break
+			}
+			if time.Now().After(deadline) || Sleep(ctx, pollInterval) != nil {
+				return errors.Join(fmt.Errorf("depot %s has not converged within %v: %w", depot.ID, timeout, err), context.Cause(ctx))
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string) error {
+	var status struct {
+		Chargers []struct {
+			ID         string `json:"id"`
+			TargetAmps int32  `json:"target_amps"`
+			LimitAmps  int32  `json:"limit_amps"`
+			Connected  bool   `json:"connected"`
+		} `json:"chargers"`
+	}
+	if err := g.Query(ctx, "/v1/depots/"+depotID+"/status", &status); err != nil {
+		return err
+	}
+	for _, charger := range status.Chargers {
+		if !charger.Connected || charger.LimitAmps != charger.TargetAmps {
+			return fmt.Errorf("charger %s has limit %d A and target %d A, connected %t", charger.ID, charger.LimitAmps, charger.TargetAmps, charger.Connected)
+		}
+	}
+	return nil
+}
