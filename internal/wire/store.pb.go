@@ -104,7 +104,10 @@ type Write struct {
 	//	*Write_IsolateChargerId
 	//	*Write_CreateToken
 	//	*Write_RevokeTokenId
-	Change        isWrite_Change `protobuf_oneof:"change"`
+	Change isWrite_Change `protobuf_oneof:"change"`
+	// Uses the safety lane although the write puts no safety rule, for example
+	// because it deletes one.
+	SafetyLane    bool `protobuf:"varint,10,opt,name=safety_lane,json=safetyLane,proto3" json:"safety_lane,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +222,13 @@ func (x *Write) GetRevokeTokenId() string {
 		}
 	}
 	return ""
+}
+
+func (x *Write) GetSafetyLane() bool {
+	if x != nil {
+		return x.SafetyLane
+	}
+	return false
 }
 
 type isWrite_Change interface {
@@ -1398,7 +1408,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xa9\x03\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xca\x03\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -1408,7 +1418,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11retire_charger_id\x18\x06 \x01(\tH\x00R\x0fretireChargerId\x12.\n" +
 	"\x12isolate_charger_id\x18\a \x01(\tH\x00R\x10isolateChargerId\x12<\n" +
 	"\fcreate_token\x18\b \x01(\v2\x17.ampgrant.wire.v1.TokenH\x00R\vcreateToken\x12(\n" +
-	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenIdB\b\n" +
+	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12\x1f\n" +
+	"\vsafety_lane\x18\n" +
+	" \x01(\bR\n" +
+	"safetyLaneB\b\n" +
 	"\x06change\"L\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +

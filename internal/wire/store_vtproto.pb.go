@@ -27,6 +27,7 @@ func (m *Write) CloneVT() *Write {
 	r.TokenId = m.TokenId
 	r.IdempotencyKey = m.IdempotencyKey
 	r.DryRun = m.DryRun
+	r.SafetyLane = m.SafetyLane
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
 	}
@@ -554,6 +555,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.DryRun != that.DryRun {
+		return false
+	}
+	if this.SafetyLane != that.SafetyLane {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1429,6 +1433,16 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SafetyLane {
+		i--
+		if m.SafetyLane {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.DryRun {
 		i--
@@ -2641,6 +2655,9 @@ func (m *Write) SizeVT() (n int) {
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.SafetyLane {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3503,6 +3520,26 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Change = &Write_RevokeTokenId{RevokeTokenId: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafetyLane", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafetyLane = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,123 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+// ErrMembershipRefused wraps the reason why the leader refused to add or remove
+// a member.
+var ErrMembershipRefused = errors.New("membership change refused")
+
+// ListMembers returns the members in name order, and whether this client
+// reaches each. Without a leader it returns the list of any reachable member,
+// so that an operator can see which ones are missing.
+func (c *Client) ListMembers(ctx context.Context) ([]*wire.Member, error) {
+	members, err := c.fetchMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	statuses := c.tracker.getStatuses()
+	for _, member := range members {
+		member.Reachable = statuses[member.Address] != nil
+		member.UnavailableReason = statuses[member.Address].GetUnavailableReason()
+	}
+	return members, nil
+}
+
+func (c *Client) fetchMembers(ctx context.Context) (members []*wire.Member, err error) {
+	if leader, _ := c.tracker.getLeader(); leader == nil {
+		statuses := c.tracker.getStatuses()
+		for _, address := range slices.Sorted(maps.Keys(statuses)) {
+			if len(statuses[address].Members) > 0 {
+				return statuses[address].CloneVT().Members, nil
+			}
+		}
+	}
+	err = c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+		response, err := store.ListMembers(ctx, &wire.ListMembersRequest{})
+		members = response.GetMembers()
+		return err
+	})
+	return members, err
+}
+
+// AddMember adds a member, which votes once it has been started and has caught up.
+// The errors are ErrMembershipRefused, ErrNotSaved and ErrOutcomeUnknown.
+func (c *Client) AddMember(ctx context.Context, name, address string) error {
+	return c.changeMembership(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+		_, err := store.AddMember(ctx, &wire.AddMemberRequest{Name: name, Address: address})
+		return err
+	})
+}
+
+// RemoveMember removes a member. It has the errors of AddMember.
+func (c *Client) RemoveMember(ctx context.Context, name string) error {
+	return c.changeMembership(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+		_, err := store.RemoveMember(ctx, &wire.RemoveMemberRequest{Name: name})
+		return err
+	})
+}
+
+func (c *Client) changeMembership(ctx context.Context, call func(context.Context, rpc.StoreClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	leader, err := c.tracker.waitForLeader(ctx)
+	if err != nil {
+		return ErrNotSaved
+	}
+	switch err := leader.call(ctx, call); {
+	case err == nil:
+		return nil
+	case isTransient(err):
+		return ErrOutcomeUnknown
+	default:
+		return fmt.Errorf("%w: %s", ErrMembershipRefused, status.Convert(err).Message())
+	}
+}
+
+// Backup writes a backup file that holds every write acknowledged before the
+// call. After an error, output holds an incomplete file that a restore refuses.
+func (c *Client) Backup(ctx context.Context, output io.Writer) error {
+	waitCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	leader, err := c.tracker.waitForLeader(waitCtx)
+	if err != nil {
+		return ErrUnavailable
+	}
+	err = leader.call(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+		return receiveBackup(ctx, store, output)
+	})
+	if isTransient(err) {
+		return ErrUnavailable
+	}
+	return err
+}
+
+func receiveBackup(ctx context.Context, store rpc.StoreClient, output io.Writer) error {
+	stream, err := store.Backup(ctx, &wire.BackupRequest{})
+	if err != nil {
+		return err
+	}
+	for {
+		chunk, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := output.Write(chunk.Data); err != nil {
+			return fmt.Errorf("write backup: %w", err)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+// Package storeclient connects the other roles to the store. It watches every
+// member, so it learns of an election from the winner and never has to wait for
+// a paused or unreachable leader to time out.
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+const (
+	// requestTimeout leaves an api node time to answer within 5 s.
+	requestTimeout = 4500 * time.Millisecond
+	// silenceTimeout is four of the heartbeat intervals of the store's watches.
+	silenceTimeout = 2 * time.Second
+	retryInterval  = 20 * time.Millisecond
+)
+
+// The errors of a Client's methods.
+var (
+	// ErrOverloaded means that the write was refused because too many are pending.
+	ErrOverloaded = errors.New("the store is overloaded; the write was not saved")
+	// ErrNotSaved means that the write was not saved and never will be.
+	ErrNotSaved = errors.New("the store has no reachable leader; the write was not saved")
+	// ErrOutcomeUnknown means that the write was sent and may or may not be saved.
+	ErrOutcomeUnknown = errors.New("the store did not answer; the write may have been saved")
+	// ErrUnavailable means that no leader answered a request other than a write.
+	ErrUnavailable = errors.New("the store has no reachable leader")
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	tracker     *leaderTracker
+	safetyLane  *writeLane
+	routineLane *writeLane
+	// directoryReceivedAt is nil until the first DirectoryUpdate.
+	directoryReceivedAt atomic.Pointer[time.Time]
+}
+
+// New returns a client of the store that has a member at one or more of
+// addresses. It connects in the background and learns the other members.
+func New(localNode *node.Node, addresses []string) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no store address is given")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	client := &Client{ctx: ctx, cancel: cancel}
+	client.tracker = newLeaderTracker(ctx, localNode, &client.goroutines)
+	client.safetyLane = newWriteLane(client, maxPendingSafetyWrites)
+	client.routineLane = newWriteLane(client, maxPendingRoutineWrites)
+	for _, address := range addresses {
+		if err := client.tracker.addSeed(address); err != nil {
+			client.Close()
+			return nil, fmt.Errorf("store address %q: %w", address, err)
+		}
+	}
+	client.goroutines.Go(client.safetyLane.run)
+	client.goroutines.Go(client.routineLane.run)
+	return client, nil
+}
+
+// Close fails all pending calls and waits for the client's goroutines.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// Write applies write at most once, retrying across leader changes for up to
+// 4.5 s. A refusal is a result. The errors are ErrOverloaded, ErrNotSaved and
+// ErrOutcomeUnknown. The caller must not modify write afterwards.
+func (c *Client) Write(ctx context.Context, write *wire.Write) (*wire.WriteResult, error) {
+	if write.IsSafety() {
+		return c.safetyLane.submitWrite(ctx, write)
+	}
+	return c.routineLane.submitWrite(ctx, write)
+}
+
+// Read runs a linearizable query. It returns ErrUnavailable after 4.5 s.
+func (c *Client) Read(ctx context.Context, read *wire.Read) (result *wire.ReadResult, err error) {
+	err = c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) (err error) {
+		result, err = store.Read(ctx, read)
+		return err
+	})
+	return result, err
+}
+
+// callWithRetries repeats an idempotent call until a leader answers it or
+// requestTimeout has passed.
+func (c *Client) callWithRetries(ctx context.Context, call func(context.Context, rpc.StoreClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for {
+		leader, err := c.tracker.waitForLeader(ctx)
+		if err != nil {
+			return ErrUnavailable
+		}
+		err = leader.call(ctx, call)
+		if !isTransient(err) {
+			return err
+		}
+		leader.waitBeforeRetry(ctx)
+	}
+}
+
+// isTransient reports whether err says nothing about the request itself.
+func isTransient(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.Canceled || code == codes.DeadlineExceeded
+}

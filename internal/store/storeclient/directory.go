@@ -1,0 +1,50 @@
+package storeclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+// WatchDirectory calls handle with the current directory and again after each
+// change, until ctx ends or the client is closed. It skips values that are
+// superseded before they are sent, and repeats the current one after a reconnect.
+func (c *Client) WatchDirectory(ctx context.Context, handle func(*wire.Directory)) {
+	for {
+		leader, err := c.tracker.waitForLeader(ctx)
+		if err != nil {
+			return
+		}
+		err = leader.call(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+			return c.receiveDirectories(ctx, store, handle)
+		})
+		c.tracker.node.Logger.Debug("directory watch ended", "error", err)
+		leader.waitBeforeRetry(ctx)
+	}
+}
+
+func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, handle func(*wire.Directory)) error {
+	stream, err := store.WatchDirectory(ctx, &wire.WatchDirectoryRequest{})
+	if err != nil {
+		return err
+	}
+	for {
+		update, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if update.Directory != nil {
+			handle(update.Directory)
+		}
+		c.directoryReceivedAt.Store(new(time.Now()))
+	}
+}
+
+// IsDirectoryFresh reports whether WatchDirectory has heard from a leader in the
+// last 2 s.
+func (c *Client) IsDirectoryFresh() bool {
+	receivedAt := c.directoryReceivedAt.Load()
+	return receivedAt != nil && time.Since(*receivedAt) < silenceTimeout
+}

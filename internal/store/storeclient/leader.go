@@ -1,0 +1,228 @@
+package storeclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+// leadership is one member's term as the leader, as far as the client knows.
+type leadership struct {
+	member *memberWatch
+	term   uint64
+	// ctx ends when the member stops being the best known leader.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// bindContext returns a context that ends with ctx or with the leadership.
+func (l *leadership) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	bound, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(l.ctx, cancel)
+	return bound, func() {
+		stop()
+		cancel()
+	}
+}
+
+func (l *leadership) call(ctx context.Context, call func(context.Context, rpc.StoreClient) error) error {
+	ctx, cancel := l.bindContext(ctx)
+	defer cancel()
+	return call(ctx, l.member.store)
+}
+
+// waitBeforeRetry paces retries at one leader, and does not delay the first
+// attempt at the next one.
+func (l *leadership) waitBeforeRetry(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-l.ctx.Done():
+	case <-time.After(retryInterval):
+	}
+}
+
+type memberWatch struct {
+	address string
+	store   rpc.StoreClient
+	cancel  context.CancelFunc
+	// isSeed marks an address from the configuration, which is never dropped.
+	isSeed bool
+	// status is nil while the member is unreachable. Guarded by leaderTracker.mutex.
+	status *wire.MemberStatus
+}
+
+// leaderTracker watches all members. The leader is the reachable member that
+// claims the highest term.
+type leaderTracker struct {
+	ctx        context.Context
+	node       *node.Node
+	goroutines *sync.WaitGroup
+
+	mutex   sync.Mutex
+	members map[string]*memberWatch // by address
+	leader  *leadership
+	// changed is closed and replaced when leader changes.
+	changed chan struct{}
+}
+
+func newLeaderTracker(ctx context.Context, localNode *node.Node, goroutines *sync.WaitGroup) *leaderTracker {
+	return &leaderTracker{
+		ctx:        ctx,
+		node:       localNode,
+		goroutines: goroutines,
+		members:    map[string]*memberWatch{},
+		changed:    make(chan struct{}),
+	}
+}
+
+func (t *leaderTracker) addSeed(address string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := t.addMemberLocked(address); err != nil {
+		return err
+	}
+	t.members[address].isSeed = true
+	return nil
+}
+
+func (t *leaderTracker) addMemberLocked(address string) error {
+	if t.members[address] != nil {
+		return nil
+	}
+	connection, err := t.node.Dial(address, pki.RoleStore)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	member := &memberWatch{address: address, store: rpc.NewStoreClient(connection), cancel: cancel}
+	t.members[address] = member
+	t.goroutines.Go(func() {
+		defer connection.Close()
+		for ctx.Err() == nil {
+			err := t.watchMember(ctx, member)
+			t.node.Logger.Debug("watch of store member ended", "address", address, "error", err)
+			t.setStatus(member, nil)
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryInterval):
+			}
+		}
+	})
+	return nil
+}
+
+// watchMember runs one stream until it fails or stays silent for silenceTimeout.
+func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(silenceTimeout, cancel)
+	defer silence.Stop()
+	stream, err := member.store.WatchMember(ctx, &wire.WatchMemberRequest{}, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	for {
+		status, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		silence.Reset(silenceTimeout)
+		t.setStatus(member, status)
+	}
+}
+
+func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	member.status = status
+	for _, listed := range status.GetMembers() {
+		if err := t.addMemberLocked(listed.Address); err != nil {
+			t.node.Logger.Warn("cannot dial store member", "address", listed.Address, "error", err)
+		}
+	}
+	t.selectLeaderLocked()
+	if t.leader != nil && t.leader.member == member {
+		t.dropRemovedMembersLocked(status.Members)
+	}
+}
+
+func (t *leaderTracker) dropRemovedMembersLocked(current []*wire.Member) {
+	for address, member := range t.members {
+		isListed := slices.ContainsFunc(current, func(listed *wire.Member) bool { return listed.Address == address })
+		if !isListed && !member.isSeed && member != t.leader.member {
+			member.cancel()
+			delete(t.members, address)
+		}
+	}
+}
+
+func (t *leaderTracker) selectLeaderLocked() {
+	var best *memberWatch
+	var bestTerm uint64
+	for _, member := range t.members {
+		if term := member.status.GetLeaderTerm(); term > bestTerm {
+			best, bestTerm = member, term
+		}
+	}
+	if t.leader != nil {
+		if t.leader.term == bestTerm && t.leader.member.status.GetLeaderTerm() == bestTerm {
+			return
+		}
+		t.leader.cancel()
+		t.leader = nil
+	}
+	if best != nil {
+		ctx, cancel := context.WithCancel(t.ctx)
+		t.leader = &leadership{member: best, term: bestTerm, ctx: ctx, cancel: cancel}
+		close(t.changed)
+		t.changed = make(chan struct{})
+	}
+}
+
+// getLeader returns nil if no leader is known, and a channel that is closed
+// when the next one is.
+func (t *leaderTracker) getLeader() (*leadership, <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.leader, t.changed
+}
+
+// waitForLeader fails only if ctx ends or the client is closed.
+func (t *leaderTracker) waitForLeader(ctx context.Context) (*leadership, error) {
+	for ctx.Err() == nil && t.ctx.Err() == nil {
+		leader, changed := t.getLeader()
+		if leader != nil {
+			return leader, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-t.ctx.Done():
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return nil, ErrUnavailable
+}
+
+// getStatuses returns the status of each reachable member, by address.
+func (t *leaderTracker) getStatuses() map[string]*wire.MemberStatus {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	statuses := map[string]*wire.MemberStatus{}
+	for address, member := range t.members {
+		if member.status != nil {
+			statuses[address] = member.status
+		}
+	}
+	return statuses
+}

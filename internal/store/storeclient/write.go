@@ -1,0 +1,218 @@
+package storeclient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+const (
+	maxPendingRoutineWrites = 16_384
+	maxPendingSafetyWrites  = 65_536
+	maxPendingBytes         = 2 * wire.MaxWriteBytes
+	// maxBatchBytes ends a batch. A larger write is sent by itself.
+	maxBatchBytes = 256 << 10
+)
+
+type pendingWrite struct {
+	request   wire.WriteRequest
+	sizeBytes int
+	// done is closed once result or err is set.
+	done   chan struct{}
+	result *wire.WriteResult
+	err    error
+	// attemptCount counts the sends that the store may have proposed. Guarded
+	// by writeLane.mutex.
+	attemptCount int
+}
+
+// writeLane sends writes over one stream to the current leader. Whatever has
+// accumulated while the previous batch was being sent forms the next one.
+type writeLane struct {
+	client          *Client
+	clientID        uint64
+	maxPendingCount int
+	hasUnsent       chan struct{}
+
+	mutex        sync.Mutex
+	pending      map[uint64]*pendingWrite // by sequence
+	pendingBytes int
+	// Sequence numbers below oldestPending are finished, and those from
+	// nextUnsent on have not been sent on the current stream.
+	oldestPending, nextUnsent, nextSequence uint64
+}
+
+func newWriteLane(client *Client, maxPendingCount int) *writeLane {
+	return &writeLane{
+		client:          client,
+		clientID:        rand.Uint64() | 1,
+		maxPendingCount: maxPendingCount,
+		hasUnsent:       make(chan struct{}, 1),
+		pending:         map[uint64]*pendingWrite{},
+	}
+}
+
+func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write) (*wire.WriteResult, error) {
+	pending := &pendingWrite{sizeBytes: write.SizeVT(), done: make(chan struct{})}
+	pending.request.Write = write
+	if pending.sizeBytes > wire.MaxWriteBytes {
+		return &wire.WriteResult{Refusal: &wire.Refusal{
+			Code:    wire.Refusal_CODE_LIMIT_EXCEEDED,
+			Field:   "body",
+			Value:   strconv.Itoa(pending.sizeBytes),
+			Message: fmt.Sprintf("the encoded write exceeds %d bytes", wire.MaxWriteBytes),
+		}}, nil
+	}
+	if !l.enqueueWrite(pending) {
+		if leader, _ := l.client.tracker.getLeader(); leader == nil {
+			return nil, ErrNotSaved
+		}
+		return nil, ErrOverloaded
+	}
+	timeout := time.NewTimer(requestTimeout)
+	defer timeout.Stop()
+	select {
+	case <-pending.done:
+		return pending.result, pending.err
+	case <-timeout.C:
+	case <-ctx.Done():
+	case <-l.client.ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pending[pending.request.Sequence] == pending {
+		l.failWriteLocked(pending, ErrNotSaved)
+	}
+	return pending.result, pending.err
+}
+
+func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.pending) >= l.maxPendingCount || l.pendingBytes+pending.sizeBytes > maxPendingBytes {
+		return false
+	}
+	pending.request.Sequence = l.nextSequence
+	l.nextSequence++
+	l.pending[pending.request.Sequence] = pending
+	l.pendingBytes += pending.sizeBytes
+	select {
+	case l.hasUnsent <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// failWriteLocked reports notSavedError only if no attempt can have been proposed.
+func (l *writeLane) failWriteLocked(pending *pendingWrite, notSavedError error) {
+	pending.err = notSavedError
+	if pending.attemptCount > 0 {
+		pending.err = ErrOutcomeUnknown
+	}
+	l.finishWriteLocked(pending)
+}
+
+func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
+	delete(l.pending, pending.request.Sequence)
+	l.pendingBytes -= pending.sizeBytes
+	for l.oldestPending < l.nextSequence && l.pending[l.oldestPending] == nil {
+		l.oldestPending++
+	}
+	close(pending.done)
+}
+
+// run opens one stream after another until the client is closed. A lane that is
+// never used, as in a gateway, opens none.
+func (l *writeLane) run() {
+	ctx := l.client.ctx
+	select {
+	case <-l.hasUnsent:
+	case <-ctx.Done():
+	}
+	for {
+		leader, err := l.client.tracker.waitForLeader(ctx)
+		if err != nil {
+			return
+		}
+		err = leader.call(ctx, l.runStream)
+		l.client.tracker.node.Logger.Debug("write stream ended", "error", err)
+		leader.waitBeforeRetry(ctx)
+	}
+}
+
+func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error {
+	group, ctx := errgroup.WithContext(ctx)
+	stream, err := store.Write(ctx)
+	if err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.nextUnsent = l.oldestPending
+	l.mutex.Unlock()
+	group.Go(func() error { return l.receiveReplies(stream) })
+	group.Go(func() error { return l.sendBatches(ctx, stream) })
+	return group.Wait()
+}
+
+func (l *writeLane) sendBatches(ctx context.Context, stream rpc.Store_WriteClient) error {
+	for ctx.Err() == nil {
+		batch := l.takeBatch()
+		if len(batch.Requests) == 0 {
+			select {
+			case <-l.hasUnsent:
+			case <-ctx.Done():
+			}
+		} else if err := stream.Send(batch); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (l *writeLane) takeBatch() *wire.WriteRequests {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	batch := &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}
+	for sizeBytes := 0; l.nextUnsent < l.nextSequence && sizeBytes < maxBatchBytes; l.nextUnsent++ {
+		if pending := l.pending[l.nextUnsent]; pending != nil {
+			pending.attemptCount++
+			sizeBytes += pending.sizeBytes
+			batch.Requests = append(batch.Requests, &pending.request)
+		}
+	}
+	return batch
+}
+
+func (l *writeLane) receiveReplies(stream rpc.Store_WriteClient) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		l.deliverReplies(batch.Replies)
+	}
+}
+
+func (l *writeLane) deliverReplies(replies []*wire.WriteReply) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, reply := range replies {
+		switch pending := l.pending[reply.Sequence]; {
+		case pending == nil: // The caller has given up.
+		case reply.Result == nil:
+			pending.attemptCount--
+			l.failWriteLocked(pending, ErrOverloaded)
+		default:
+			pending.result = reply.Result
+			l.finishWriteLocked(pending)
+		}
+	}
+}
