@@ -32,5 +32,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.AddCommand(newDevCommand())
+	root.AddCommand(newInitCommand())
 	return root
 }

@@ -73,7 +73,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 // prepare allocates ports and writes the files that the nodes need.
 func (c *Cluster) prepare() error {
-	if err := removeIfExists(c.getManifestPath()); err != nil {
+	if err := removeIfExists(c.GetManifestPath()); err != nil {
 		return err
 	}
 	previous, err := readLayout(c.config.Directory)
@@ -116,7 +116,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := c.WaitUntilConnected(ctx); err != nil {
 		return err
 	}
-	return writeJSON(c.getManifestPath(), c.GetManifest())
+	return writeJSON(c.GetManifestPath(), c.GetManifest())
 }
 
 func startNodes(ctx context.Context, nodes []*Node) error {
@@ -151,7 +151,13 @@ func (c *Cluster) applyTopology(ctx context.Context) error {
 	return replaceFile(filepath.Join(c.config.HistoryDirectory, history.TopologyFileName), content)
 }
 
-func (c *Cluster) getManifestPath() string {
+// GetTokenPath returns the file that holds the bearer token of a token role.
+func (c *Cluster) GetTokenPath(role string) string {
+	return c.files.GetTokenPath(role)
+}
+
+// GetManifestPath returns the absolute path of ManifestFileName.
+func (c *Cluster) GetManifestPath() string {
 	return filepath.Join(c.config.Directory, ManifestFileName)
 }
 
@@ -185,7 +191,7 @@ func (c *Cluster) Stop() error {
 
 func (c *Cluster) stop(stopNode func(*Node) error) error {
 	c.stopOnce.Do(func() {
-		errs := []error{removeIfExists(c.getManifestPath())}
+		errs := []error{removeIfExists(c.GetManifestPath())}
 		for _, role := range slices.Backward(Roles) {
 			errs = append(errs, runConcurrently(c.GetNodes(role), stopNode))
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/token"
 )
 
 // setCommand sets the node's command line and environment. All stores, gateways
@@ -56,7 +58,7 @@ func (c *Cluster) getSimulatorArguments(node *Node) []string {
 		"--topology", filepath.Join(c.config.Directory, TopologyFileName),
 		"--shard", fmt.Sprintf("%d/%d", slices.Index(simulators, node), len(simulators)),
 		"--gateways", c.joinAddresses(RoleGateway),
-		"--token-file", c.files.GetTokenPath("admin"),
+		"--token-file", c.GetTokenPath(token.RoleAdmin),
 		"--data-dir", node.DataDirectory,
 		"--seed", strconv.FormatUint(c.config.Seed, 10),
 	}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/token"
+)
+
+type devOptions struct {
+	cluster      localcluster.Config
+	topologyFile string
+	isIdle       bool
+}
+
+func newDevCommand() *cobra.Command {
+	var options devOptions
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster with simulated chargers on this machine",
+		Long: `Run a whole cluster on loopback, each node as a child process, until SIGINT or SIGTERM.
+
+Once the cluster is ready, DIR/cluster.json lists its addresses, its tokens and
+each node's pid and command line. A node that is killed is not restarted. A
+later run in the same directory resumes with all its data.`,
+		Example: `  ampgrant dev
+  ampgrant dev --topology depots.yaml --idle
+  ampgrant dev --data-dir /tmp/second --base-port 8400 --network cellular`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, options) },
+	}
+	flags, config := command.Flags(), &options.cluster
+	flags.StringVar(&config.Directory, "data-dir", "ampgrant-dev", "`directory` of the cluster's credentials, data and logs")
+	flags.StringVar(&options.topologyFile, "topology", "", "YAML or JSON topology `file` (default: that of the previous run, or a demo fleet)")
+	flags.IntVar(&config.BasePort, "base-port", 7400, "`port` of the api; simulators start 50 above it (0: any free range)")
+	flags.BoolVar(&options.isIdle, "idle", false, "start all chargers unplugged, with no plug churn")
+	flags.IntVar(&config.StoreCount, "stores", 0, "`count` of store nodes: 1, 3 or 5 (default 3, or that of the previous run)")
+	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
+	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default 2, more for over 15,000 chargers)")
+	flags.IntVar(&config.APICount, "apis", 1, "`count` of api nodes")
+	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
+	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
+	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the simulators")
+	return command
+}
+
+func runDev(command *cobra.Command, options devOptions) error {
+	ctx, config := command.Context(), options.cluster
+	var err error
+	if config.Fleet, err = loadDevFleet(options); err != nil {
+		return err
+	}
+	config.Churn = !options.isIdle
+	config.OnUnexpectedExit = func(node *localcluster.Node, err error) {
+		command.PrintErrf("%s exited (%v) and is not restarted; its log is %s\n", node.Name, err, node.LogFile)
+	}
+	command.PrintErrf("Starting a cluster in %s\n", config.Directory)
+	cluster, err := localcluster.Start(ctx, config)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // A signal during the start is an ordinary stop.
+		}
+		return err
+	}
+	printDevSummary(command.OutOrStdout(), cluster, config)
+	<-ctx.Done()
+	command.PrintErrln("Stopping the cluster")
+	return cluster.Stop()
+}
+
+func loadDevFleet(options devOptions) (*topology.Fleet, error) {
+	path := options.topologyFile
+	if path == "" {
+		path = filepath.Join(options.cluster.Directory, localcluster.TopologyFileName)
+	}
+	content, err := os.ReadFile(path)
+	if options.topologyFile == "" && errors.Is(err, fs.ErrNotExist) {
+		return localcluster.NewDemoFleet(), nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read topology: %w", err)
+	}
+	fleet, err := topology.Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return fleet, nil
+}
+
+// printDevSummary names the token files instead of printing secrets.
+func printDevSummary(output io.Writer, cluster *localcluster.Cluster, config localcluster.Config) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nNODE\tPID\tADDRESS\tMETRICS")
+	for _, node := range cluster.GetNodes() {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", node.Name, node.GetPID(), node.Address, node.MetricsURL)
+	}
+	fmt.Fprintf(table, "\nDashboard:\t%s/\n", cluster.APIURL)
+	fmt.Fprintf(table, "Admin token:\t%s\n", cluster.GetTokenPath(token.RoleAdmin))
+	fmt.Fprintf(table, "Tokens and nodes:\t%s\n", cluster.GetManifestPath())
+	fmt.Fprintf(table, "Logs:\t%s\n", filepath.Dir(cluster.GetNodes()[0].LogFile))
+	table.Flush()
+	if len(config.Fleet.Depots) > 0 {
+		depotID := config.Fleet.Depots[0].ID
+		curl := fmt.Sprintf(`curl -H "Authorization: Bearer $(cat %s)"`, quoteForShell(cluster.GetTokenPath(token.RoleOperator)))
+		fmt.Fprintf(output, "\nCap depot %s at a quarter of its rating, and see the chargers' limits:\n", depotID)
+		fmt.Fprintf(output, "  %s -X PUT '%s/v1/rules/demo?wait=enforced' -H 'Content-Type: application/json' -d '%s'\n",
+			curl, cluster.APIURL, fmt.Sprintf(`{"tier": "operator", "scope": {"depot": %q}, "max_percent": 25}`, depotID))
+		fmt.Fprintf(output, "  %s %s/v1/depots/%s/status\n", curl, cluster.APIURL, depotID)
+	}
+	fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
+}
+
+func quoteForShell(text string) string {
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

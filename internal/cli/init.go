@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/provision"
+)
+
+const defaultInitDirectory = "ampgrant-cluster"
+
+func newInitCommand() *cobra.Command {
+	var directory string
+	var stores, controllers, gateways, apis []string
+	command := &cobra.Command{
+		Use:   "init --stores NAME=HOST:PORT,...",
+		Short: "Create the credentials, tokens and store data of a new cluster",
+		Long: `Create a new cluster in an empty directory: the certificate authorities, one
+subdirectory for each node, and one token for each role. Nothing is overwritten.
+
+Each store's data directory is for its first start only. Never copy it again: a
+store that has lost its disk starts with an empty directory and --peers.`,
+		Example: `  ampgrant init --stores store-1=10.0.0.1:7410,store-2=10.0.0.2:7410,store-3=10.0.0.3:7410
+  ampgrant init node gateway gateway-3
+  ampgrant init charger north-001 north-001.csr > north-001.crt`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			nodes, err := parseStoreSpecs(stores)
+			if err != nil {
+				return err
+			}
+			nodes = appendNodeSpecs(nodes, pki.RoleController, controllers)
+			nodes = appendNodeSpecs(nodes, pki.RoleGateway, gateways)
+			nodes = appendNodeSpecs(nodes, pki.RoleAPI, apis)
+			if err := provision.Create(provision.Directory(directory), nodes); err != nil {
+				return err
+			}
+			return printInitSummary(command.OutOrStdout(), provision.Directory(directory), nodes)
+		},
+	}
+	command.PersistentFlags().StringVar(&directory, "output-dir", defaultInitDirectory, "`directory` of the cluster's files")
+	flags := command.Flags()
+	flags.StringSliceVar(&stores, "stores", nil, "the 3 or 5 stores, each as `NAME=HOST:PORT` where other nodes reach it")
+	flags.StringSliceVar(&controllers, "controllers", []string{"controller-1", "controller-2"}, "`names` of the controllers")
+	flags.StringSliceVar(&gateways, "gateways", []string{"gateway-1", "gateway-2"}, "`names` of the gateways")
+	flags.StringSliceVar(&apis, "apis", []string{"api-1"}, "`names` of the api nodes")
+	cobra.CheckErr(command.MarkFlagRequired("stores"))
+	command.AddCommand(newInitNodeCommand(&directory), newInitChargerCommand(&directory))
+	return command
+}
+
+func newInitNodeCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "node ROLE NAME",
+		Short: "Issue the credentials of a further store, controller, gateway or api node",
+		Long: `Issue the credentials of a further node, with the authority in --output-dir.
+
+A further store gets no data directory. It joins through "ampgrant cluster".`,
+		Example: "  ampgrant init node controller controller-3",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			files, role, name := provision.Directory(*directory), pki.Role(arguments[0]), arguments[1]
+			if err := provision.AddNode(files, role, name); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "Copy %s to the host of %s, and pass it as --credentials.\n", files.GetCredentialsPath(name), name)
+			return err
+		},
+	}
+}
+
+func newInitChargerCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "charger ID FILE",
+		Short: "Issue a charger's certificate for a key generated on the device",
+		Long: `Print a PEM certificate that lets one device speak for the charger ID.
+
+FILE is the device's Ed25519 public key or certificate signing request, in PEM.
+The private key stays on the device. The command needs only the subdirectory
+charger-issuer of --output-dir, whose node-ca.crt the device must trust.`,
+		Example: `  openssl genpkey -algorithm ed25519 -out device.key      # on the device
+  openssl pkey -in device.key -pubout -out device.pub     # on the device
+  ampgrant init charger north-001 device.pub > device.crt`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			certificate, err := issueChargerCertificate(provision.Directory(*directory), arguments[0], arguments[1])
+			if err != nil {
+				return err
+			}
+			_, err = command.OutOrStdout().Write(certificate)
+			return err
+		},
+	}
+}
+
+func issueChargerCertificate(directory provision.Directory, chargerID, requestFile string) ([]byte, error) {
+	idErr := topology.ValidateID("charger id", chargerID)
+	request, readErr := os.ReadFile(requestFile)
+	issuer, loadErr := pki.LoadChargerIssuer(directory.GetChargerIssuerPath())
+	if err := errors.Join(idErr, readErr, loadErr); err != nil {
+		return nil, err
+	}
+	certificate, err := issuer.IssuePEM(chargerID, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", requestFile, err)
+	}
+	return certificate, nil
+}
+
+func parseStoreSpecs(stores []string) ([]provision.NodeSpec, error) {
+	var nodes []provision.NodeSpec
+	for _, store := range stores {
+		name, address, ok := strings.Cut(store, "=")
+		if !ok {
+			return nil, fmt.Errorf("--stores entry %q is not NAME=HOST:PORT", store)
+		}
+		nodes = append(nodes, provision.NodeSpec{Role: pki.RoleStore, Name: name, Address: address})
+	}
+	return nodes, nil
+}
+
+func appendNodeSpecs(nodes []provision.NodeSpec, role pki.Role, names []string) []provision.NodeSpec {
+	for _, name := range names {
+		nodes = append(nodes, provision.NodeSpec{Role: role, Name: name})
+	}
+	return nodes
+}
+
+func printInitSummary(output io.Writer, directory provision.Directory, nodes []provision.NodeSpec) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "COPY\tTO\tAS")
+	for _, node := range nodes {
+		fmt.Fprintf(table, "%s\thost of %s\tampgrant %s --credentials\n", directory.GetCredentialsPath(node.Name), node.Name, node.Role)
+		if node.Role == pki.RoleStore {
+			fmt.Fprintf(table, "%s\thost of %s, once\tampgrant store --data-dir\n", directory.GetDataPath(node.Name), node.Name)
+		}
+	}
+	fmt.Fprintf(table, "%s\tthe clients\tbearer tokens, one for each role\n", directory.GetTokensPath())
+	fmt.Fprintf(table, "%s\twhere chargers are provisioned\tinput of \"ampgrant init charger\", or ampgrant sim --credentials\n", directory.GetChargerIssuerPath())
+	fmt.Fprintf(table, "%s\toffline storage\tinput of \"ampgrant init node\"\n", directory.GetAuthorityPath())
+	return table.Flush()
+}
