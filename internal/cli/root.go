@@ -34,5 +34,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
+	root.AddCommand(newSimCommand())
 	return root
 }

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/sim"
+)
+
+// simOptions holds the flags that need loading or parsing, beside the others in config.
+type simOptions struct {
+	node         node.Options
+	config       sim.Config
+	topologyPath string
+	tokenPath    string
+	shard        string
+	network      string
+}
+
+func newSimCommand() *cobra.Command {
+	var options simOptions
+	command := &cobra.Command{
+		Use:   "sim",
+		Short: "Run simulated chargers",
+		Long: "Run the chargers of a topology file, each with its own TLS connection, clock and persistent state.\n" +
+			"--credentials is the directory of the charger issuer.",
+		Example: `  ampgrant sim --credentials cluster/charger-issuer --topology fleet.yaml --shard 0/4 \
+    --gateways 10.0.0.1:7430,10.0.0.2:7430 --listen 127.0.0.1:7450 --token-file admin.token --data-dir sim-0`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runSim(command.Context(), options) },
+	}
+	flags := command.Flags()
+	options.node.AddFlags(flags)
+	flags.StringVar(&options.topologyPath, "topology", "", "topology `file` (YAML or JSON)")
+	flags.StringVar(&options.shard, "shard", "0/1", "run part `INDEX/COUNT` of the fleet; INDEX starts at 0")
+	flags.StringSliceVar(&options.config.GatewayAddresses, "gateways", nil, "`addresses` of the gateways")
+	flags.StringVar(&options.config.ListenAddress, "listen", "", "loopback `address` of the control API")
+	flags.StringVar(&options.tokenPath, "token-file", "", "`file` with the bearer token of the control API")
+	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "`directory` of the chargers' keys, boot ids and fallbacks")
+	flags.StringVar(&options.config.HistoryDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
+	flags.StringVar(&options.network, "network", "none", "network `profile`: none, cellular or lossy")
+	flags.Uint64Var(&options.config.Seed, "seed", 1, "seed of delays, losses and churn")
+	flags.BoolVar(&options.config.Churn, "churn", false, "make vehicles arrive, charge and leave")
+	for _, name := range []string{"topology", "gateways", "listen", "token-file", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func runSim(ctx context.Context, options simOptions) (err error) {
+	config := options.config
+	if config.Chargers, err = loadShard(options.topologyPath, options.shard); err != nil {
+		return err
+	}
+	if config.Network, err = sim.GetNetworkProfile(options.network); err != nil {
+		return err
+	}
+	token, err := os.ReadFile(options.tokenPath)
+	if err != nil {
+		return fmt.Errorf("--token-file: %w", err)
+	}
+	config.AdminToken = strings.TrimSpace(string(token))
+	if config.Issuer, err = pki.LoadChargerIssuer(options.node.CredentialsDirectory); err != nil {
+		return err
+	}
+	// A simulator is not a node of the cluster, so it has no node certificate.
+	options.node.CredentialsDirectory = ""
+	if config.Node, err = node.Start(options.node); err != nil {
+		return err
+	}
+	defer config.Node.Close()
+	return sim.Run(ctx, config)
+}
+
+func loadShard(topologyPath, shardText string) ([]topology.Charger, error) {
+	shard, err := sim.ParseShard(shardText)
+	if err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile(topologyPath)
+	if err != nil {
+		return nil, fmt.Errorf("--topology: %w", err)
+	}
+	fleet, err := topology.Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", topologyPath, err)
+	}
+	return shard.SelectChargers(fleet), nil
+}

@@ -1,0 +1,55 @@
+package sim
+
+import "time"
+
+// ChargerPatch changes the fields that are not nil. The control API enforces the
+// ranges in the tags.
+type ChargerPatch struct {
+	DemandMaxAmps   *int32   `json:"demand_max_amps,omitempty" minimum:"0" maximum:"100000"`
+	DemandMinAmps   *int32   `json:"demand_min_amps,omitempty" minimum:"0" maximum:"100000"`
+	SessionEnergyWh *int64   `json:"session_energy_wh,omitempty" minimum:"0" maximum:"1000000000"`
+	DelayMs         *float64 `json:"delay_ms,omitempty" minimum:"0" maximum:"3600000"`
+	JitterMs        *float64 `json:"jitter_ms,omitempty" minimum:"0" maximum:"3600000"`
+	UplinkLoss      *float64 `json:"uplink_loss,omitempty" minimum:"0" maximum:"1"`
+	DownlinkLoss    *float64 `json:"downlink_loss,omitempty" minimum:"0" maximum:"1"`
+	Duplicate       *float64 `json:"duplicate,omitempty" minimum:"0" maximum:"1"`
+	ApplyDelayMs    *float64 `json:"apply_delay_ms,omitempty" minimum:"0" maximum:"3600000"`
+	ClockDriftPPM   *int32   `json:"clock_drift_ppm,omitempty" minimum:"-100000" maximum:"100000"`
+}
+
+func (d *device) applyPatch(patch *ChargerPatch) {
+	d.update(func(now time.Time) {
+		for _, direction := range [...]*impairment{&d.uplink.impairment, &d.downlink.impairment} {
+			patchDuration(&direction.delay, patch.DelayMs)
+			patchDuration(&direction.jitter, patch.JitterMs)
+			patchValue(&direction.duplicateProbability, patch.Duplicate)
+		}
+		patchValue(&d.uplink.impairment.lossProbability, patch.UplinkLoss)
+		patchValue(&d.downlink.impairment.lossProbability, patch.DownlinkLoss)
+		patchDuration(&d.applyDelay, patch.ApplyDelayMs)
+		d.logic.SetApplyDelay(d.applyDelay)
+		if patch.ClockDriftPPM != nil {
+			d.clock.setDrift(now, *patch.ClockDriftPPM)
+		}
+		if patch.DemandMaxAmps != nil || patch.DemandMinAmps != nil || patch.SessionEnergyWh != nil {
+			d.churn = nil
+		}
+		demand := d.demand
+		patchValue(&demand.MaxAmps, patch.DemandMaxAmps)
+		patchValue(&demand.MinAmps, patch.DemandMinAmps)
+		patchValue(&demand.SessionEnergyWh, patch.SessionEnergyWh)
+		d.setDemandLocked(now, demand)
+	})
+}
+
+func patchValue[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+func patchDuration(field *time.Duration, milliseconds *float64) {
+	if milliseconds != nil {
+		*field = time.Duration(*milliseconds * float64(time.Millisecond))
+	}
+}
