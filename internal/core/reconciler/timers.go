@@ -1,0 +1,54 @@
+package reconciler
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+)
+
+// scanPeriod is the resolution of all timers but resends.
+const scanPeriod = 100 * time.Millisecond
+
+// scanTimers marks the chargers whose deadlines have passed.
+func (r *Reconciler) scanTimers(now time.Duration) {
+	r.scanAt = now + scanPeriod
+	for index := range r.chargers {
+		c := &r.chargers[index]
+		if now >= c.overdueAt {
+			c.overdueAt = noDeadline
+			r.setResponsive(index, false)
+		}
+		if now >= c.resendAt {
+			c.resendAt, c.needsResend = noDeadline, true
+			r.dirty.add(index)
+		}
+		r.scanAt = min(r.scanAt, c.resendAt)
+		if now >= c.renewAt && r.canRenew(index) {
+			c.needsGrant = true
+			r.dirty.add(index)
+		}
+	}
+	// Expiry is judged by the latest confirmation, not by now: a successor may
+	// have renewed the lease since (S6).
+	for _, index := range r.ledger.Expire(r.confirmedAt) {
+		r.output.ExpiryCount++
+		r.noteExposureChange(index)
+	}
+}
+
+// canRenew reports whether a grant now would make the lease usefully longer.
+func (r *Reconciler) canRenew(index int) bool {
+	c := &r.chargers[index]
+	if !c.isConnected || !r.mayExtendLease(index, r.targets[index]) {
+		return false
+	}
+	r.promoteAnchor(c)
+	return c.granted.anchor.bootID != c.confirmed.bootID ||
+		c.confirmed.receivedAt-c.granted.anchor.receivedAt >= charger.StatusPeriod/2
+}
+
+// getJitter returns a pseudorandom value below spread. It is the same in every
+// replay, because the epoch and the depot id seed it.
+func (r *Reconciler) getJitter(spread time.Duration) time.Duration {
+	return time.Duration(r.random.Uint64() % uint64(spread))
+}
