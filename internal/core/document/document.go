@@ -12,14 +12,14 @@ package document
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"reflect"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -79,8 +79,6 @@ func decodeTree(root *yaml.Node, target any, byteCount int) error {
 	return d.decodeValue(root, reflect.ValueOf(target).Elem())
 }
 
-var yamlErrorPattern = regexp.MustCompile(`^yaml: (?:line (\d+): )?`)
-
 func readYAML(text []byte) (*yaml.Node, error) {
 	stream := yaml.NewDecoder(bytes.NewReader(text))
 	var root *yaml.Node
@@ -93,7 +91,7 @@ func readYAML(text []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return nil, &invalid.Error{Line: 1, Message: "the document is empty"}
 		case err != nil:
-			return nil, convertYAMLError(err)
+			return nil, convertYAMLError(err, text)
 		case isNull(document.Content[0]):
 			continue
 		case root != nil:
@@ -103,10 +101,18 @@ func readYAML(text []byte) (*yaml.Node, error) {
 	}
 }
 
-func convertYAMLError(err error) error {
-	syntaxError := &invalid.Error{Message: "syntax error: " + yamlErrorPattern.ReplaceAllString(err.Error(), "")}
-	if match := yamlErrorPattern.FindStringSubmatch(err.Error()); match != nil {
-		syntaxError.Line, _ = strconv.Atoi(match[1]) // 0 if the library gives no line.
+func convertYAMLError(err error, text []byte) error {
+	loadError, ok := errors.AsType[*yaml.LoadError](err)
+	if !ok {
+		return &invalid.Error{Message: "syntax error: " + err.Error()}
+	}
+	syntaxError := &invalid.Error{Line: loadError.Mark.Line, Message: "syntax error: " + loadError.Message}
+	if syntaxError.Line == 0 {
+		// An encoding error has only a byte offset.
+		syntaxError.Line = 1 + bytes.Count(text[:min(loadError.Mark.Index, len(text))], []byte{'\n'})
+	}
+	if start := loadError.ContextMark.Line; start != 0 && start != syntaxError.Line {
+		syntaxError.Message += fmt.Sprintf(" (%s that starts on line %d)", loadError.ContextMsg, start)
 	}
 	return syntaxError
 }

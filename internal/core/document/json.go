@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 
 	"github.com/veltra-depots/ampgrant/internal/core/invalid"
 )

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
+)
+
+// The types of a rule.
+type (
+	// Rule has a tier, a scope, one or more effects and an optional schedule.
+	Rule = rules.Rule
+	// RuleEntry is a Rule with its id and version.
+	RuleEntry = rules.Entry
+	// Tier decides who may write a rule.
+	Tier = rules.Tier
+	// Scope selects the chargers of a rule.
+	Scope = rules.Scope
+	// DailyWindow is a rule's daily schedule in each depot's time zone.
+	DailyWindow = rules.DailyWindow
+)
+
+// The tiers, in order of precedence.
+const (
+	TierSafety   = rules.TierSafety
+	TierUtility  = rules.TierUtility
+	TierOperator = rules.TierOperator
+)
+
+// RuleBatch is applied atomically, under one version.
+type RuleBatch struct {
+	Put    []RuleEntry `json:"put,omitempty"`
+	Delete []string    `json:"delete,omitempty"`
+	// IfVersions maps ids from Put and Delete to the version that the rule must
+	// have; 0 requires that it does not exist.
+	IfVersions map[string]uint64 `json:"if_versions,omitempty"`
+}
+
+// RuleFilter selects rules. A zero field selects all.
+type RuleFilter struct {
+	Tier Tier
+	// Depot and Charger select the rules that apply there, whatever their scope.
+	Depot    string
+	Charger  string
+	IDPrefix string
+	// After is the NextAfter of the previous page.
+	After string
+	// Limit is the page size.
+	Limit uint32
+}
+
+// RulePage is one page of rules, in id order.
+type RulePage struct {
+	Rules []RuleEntry `json:"rules"`
+	// NextAfter is empty on the last page.
+	NextAfter string `json:"next_after,omitempty"`
+	// Revision is the store's revision when the page was read.
+	Revision uint64 `json:"revision"`
+}
+
+// RuleState says whether a rule's caps hold.
+type RuleState string
+
+// The states of a saved rule.
+const (
+	// RuleSaved means that some depot's owner has not yet reported on the rule.
+	RuleSaved RuleState = "saved"
+	// RuleBlocked means that some chargers still hold more than the caps allow.
+	RuleBlocked RuleState = "blocked"
+	// RuleEnforced means that the caps hold in every depot where the rule is active.
+	RuleEnforced RuleState = "enforced"
+	// RuleScheduled means that the rule's schedule activates it later.
+	RuleScheduled RuleState = "scheduled"
+	// RuleInactive means that the rule has ended or that its scope matches no depot.
+	RuleInactive RuleState = "inactive"
+	// RuleSuperseded means that the rule was replaced or deleted during a wait.
+	RuleSuperseded RuleState = "superseded"
+)
+
+// RuleStatus is the enforcement state of one version of a rule.
+type RuleStatus struct {
+	ID      string    `json:"id"`
+	Version uint64    `json:"version"`
+	Status  RuleState `json:"status" enum:"saved,blocked,enforced,scheduled,inactive,superseded"`
+	// DepotCount is the number of depots in which the rule is active.
+	DepotCount    int            `json:"depot_count"`
+	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
+}
+
+// PendingDepot is a depot in which a rule is active but not enforced.
+type PendingDepot struct {
+	ID     string    `json:"id"`
+	Status RuleState `json:"status" enum:"saved,blocked"`
+	// ExcessAmps is the exposure above the rule's caps.
+	ExcessAmps int32     `json:"excess_amps,omitempty"`
+	Blockers   []Blocker `json:"blockers,omitempty"`
+}
+
+// AuditFilter selects audit entries. A zero field selects all.
+type AuditFilter struct {
+	Rule  string
+	Token string
+	// Before is the NextBefore of the previous page.
+	Before uint64
+	// Limit is the page size.
+	Limit uint32
+}
+
+// AuditPage is one page of the audit trail, newest first.
+type AuditPage struct {
+	Entries []AuditEntry `json:"entries"`
+	// NextBefore is 0 on the last page.
+	NextBefore uint64 `json:"next_before,omitempty"`
+}
+
+// AuditEntry records who changed what and when.
+type AuditEntry struct {
+	Number  uint64    `json:"number"`
+	Version uint64    `json:"version"`
+	Time    time.Time `json:"time"`
+	// Token is the id of the writer's token.
+	Token string `json:"token"`
+	// Action is, for example, "put_rule" or "revoke_token".
+	Action string `json:"action"`
+	// Subject is the id of the rule, depot, charger or token.
+	Subject string `json:"subject"`
+	// Rule is the saved rule, or the deleted one.
+	Rule *Rule `json:"rule,omitempty"`
+}
+
+func getRulePath(id string) string {
+	return "/v1/rules/" + url.PathEscape(id)
+}
+
+// PutRule creates or replaces a rule.
+func (c *Client) PutRule(ctx context.Context, id string, rule Rule, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, getRulePath(id), rule, options))
+}
+
+// DeleteRule deletes a rule.
+func (c *Client) DeleteRule(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodDelete, getRulePath(id), nil, options))
+}
+
+// ApplyRuleBatch applies all of batch or none of it.
+func (c *Client) ApplyRuleBatch(ctx context.Context, batch RuleBatch, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPost, "/v1/rules:batch", batch, options))
+}
+
+// GetRule returns a rule with its version.
+func (c *Client) GetRule(ctx context.Context, id string) (*RuleEntry, error) {
+	return fetchJSON[RuleEntry](ctx, c, newGetRequest(getRulePath(id), nil))
+}
+
+// GetRuleStatus returns a rule's enforcement state. If waitTimeout is positive,
+// it first waits up to that long for the rule to be enforced.
+func (c *Client) GetRuleStatus(ctx context.Context, id string, waitTimeout time.Duration) (*RuleStatus, error) {
+	return fetchJSON[RuleStatus](ctx, c, newGetRequest(getRulePath(id)+"/status", newWaitQuery(waitTimeout)))
+}
+
+// ListRules returns one page of rules.
+func (c *Client) ListRules(ctx context.Context, filter RuleFilter) (*RulePage, error) {
+	query := newQuery(map[string]string{
+		"tier": string(filter.Tier), "depot": filter.Depot, "charger": filter.Charger, "prefix": filter.IDPrefix, "after": filter.After,
+	}, map[string]uint64{"limit": uint64(filter.Limit)})
+	return fetchJSON[RulePage](ctx, c, newGetRequest("/v1/rules", query))
+}
+
+// ListAllRules returns the rules of every page. Each page is a separate read.
+func (c *Client) ListAllRules(ctx context.Context, filter RuleFilter) ([]RuleEntry, error) {
+	entries := []RuleEntry{}
+	for {
+		page, err := c.ListRules(ctx, filter)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, page.Rules...)
+		if page.NextAfter == "" {
+			return entries, nil
+		}
+		filter.After = page.NextAfter
+	}
+}
+
+// ListAuditEntries returns one page of the audit trail.
+func (c *Client) ListAuditEntries(ctx context.Context, filter AuditFilter) (*AuditPage, error) {
+	query := newQuery(map[string]string{"rule": filter.Rule, "token": filter.Token},
+		map[string]uint64{"before": filter.Before, "limit": uint64(filter.Limit)})
+	return fetchJSON[AuditPage](ctx, c, newGetRequest("/v1/audit", query))
+}

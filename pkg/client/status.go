@@ -1,0 +1,161 @@
+package client
+
+import "context"
+
+// Condition is a depot's most severe problem.
+type Condition string
+
+// The conditions, the most severe first.
+const (
+	// ConditionNoOwner means that no controller answered for the depot.
+	ConditionNoOwner Condition = "no_owner"
+	// ConditionUnconfirmed means that the owner has lost the store and cannot renew leases.
+	ConditionUnconfirmed Condition = "unconfirmed"
+	// ConditionOverCap means that a lowered cap is not yet enforced.
+	ConditionOverCap Condition = "over_cap"
+	// ConditionUnresponsive means that chargers are disconnected or acknowledge late.
+	ConditionUnresponsive Condition = "unresponsive"
+	// ConditionDraining means that removed or moved chargers still hold current.
+	ConditionDraining Condition = "draining"
+	// ConditionPaused means that plugged vehicles get no current.
+	ConditionPaused Condition = "paused"
+	ConditionOK     Condition = "ok"
+)
+
+// DepotList has the depots that the token may see, the most severe condition first.
+type DepotList struct {
+	Depots []DepotSummary `json:"depots"`
+}
+
+// DepotSummary is the live state of a depot. With ConditionNoOwner its currents
+// and counts are unknown, and 0.
+type DepotSummary struct {
+	ID        string            `json:"id"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,unresponsive,draining,paused,ok"`
+	// Owner is the name of the controller.
+	Owner string `json:"owner,omitempty"`
+	Epoch uint64 `json:"epoch"`
+	// RuleVersion is the version that the depot's grants carry.
+	RuleVersion uint64 `json:"rule_version"`
+	// The currents are those of the root circuit, on its most loaded phase.
+	RatingAmps        int32 `json:"rating_amps"`
+	CapAmps           int32 `json:"cap_amps"`
+	ExposureAmps      int32 `json:"exposure_amps"`
+	ChargerCount      int32 `json:"charger_count"`
+	ConnectedCount    int32 `json:"connected_count"`
+	UnresponsiveCount int32 `json:"unresponsive_count"`
+	PluggedCount      int32 `json:"plugged_count"`
+	// PausedCount counts plugged chargers with a target of 0 A.
+	PausedCount int32 `json:"paused_count"`
+	// WaitingCount counts chargers whose increase is pending.
+	WaitingCount  int32 `json:"waiting_count"`
+	DrainingCount int32 `json:"draining_count"`
+	// NoFallbackCount counts chargers that would not charge without the uplink.
+	NoFallbackCount int32 `json:"no_fallback_count"`
+	// OverCapCount counts circuits and chargers whose exposure exceeds their cap.
+	OverCapCount int32 `json:"over_cap_count"`
+	// ConfirmationAgeMS is the time since the store last confirmed the owner.
+	ConfirmationAgeMS int64 `json:"confirmation_age_ms"`
+}
+
+// DepotStatus is everything that a depot's owner knows of it.
+type DepotStatus struct {
+	DepotSummary
+	Circuits    []CircuitStatus `json:"circuits"`
+	Chargers    []ChargerStatus `json:"chargers"`
+	ActiveRules []RuleEntry     `json:"active_rules"`
+	// Samples has the root circuit once a second, oldest first.
+	Samples []ExposureSample `json:"samples"`
+}
+
+// ExposureSample is a past state of the root circuit.
+type ExposureSample struct {
+	AgeMS        int64 `json:"age_ms"`
+	CapAmps      int32 `json:"cap_amps"`
+	ExposureAmps int32 `json:"exposure_amps"`
+}
+
+// CircuitStatus is the live state of a circuit, on its most loaded phase.
+type CircuitStatus struct {
+	ID         string `json:"id"`
+	Parent     string `json:"parent,omitempty"`
+	RatingAmps int32  `json:"rating_amps"`
+	CapAmps    int32  `json:"cap_amps"`
+	// CapRule is the id of the rule that sets CapAmps, or empty for the rating.
+	CapRule      string `json:"cap_rule,omitempty"`
+	ExposureAmps int32  `json:"exposure_amps"`
+}
+
+// ChargerStatus is the live state of a charger and the reason for it.
+type ChargerStatus struct {
+	ID         string `json:"id"`
+	Depot      string `json:"depot"`
+	Circuit    string `json:"circuit"`
+	MaxAmps    int32  `json:"max_amps"`
+	TargetAmps int32  `json:"target_amps"`
+	// LimitAmps, FallbackAmps and RuleVersion are as the charger last reported
+	// them, except that LimitAmps is the fallback once the lease has expired.
+	LimitAmps    int32  `json:"limit_amps"`
+	FallbackAmps int32  `json:"fallback_amps"`
+	RuleVersion  uint64 `json:"rule_version"`
+	// ExposureAmps is the highest current that the charger may draw now or later
+	// under the grants sent so far.
+	ExposureAmps    int32      `json:"exposure_amps"`
+	Connected       bool       `json:"connected"`
+	Responsive      bool       `json:"responsive"`
+	Draining        bool       `json:"draining"`
+	DemandMinAmps   int32      `json:"demand_min_amps"`
+	DemandMaxAmps   int32      `json:"demand_max_amps"`
+	SessionEnergyWh int64      `json:"session_energy_wh"`
+	Priority        int32      `json:"priority"`
+	Constraint      Constraint `json:"constraint"`
+	// PendingIncrease is set while the exposure is below the target.
+	PendingIncrease *PendingIncrease `json:"pending_increase,omitempty"`
+	// Explanation says the same in one sentence.
+	Explanation string `json:"explanation"`
+}
+
+// Constraint is what keeps a charger's target from being higher.
+type Constraint struct {
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,idle,unresponsive,draining"`
+	Amps    int32  `json:"amps"`
+	Circuit string `json:"circuit,omitempty"`
+	// Rule is empty for a circuit that is limited by its rating.
+	Rule string `json:"rule,omitempty"`
+}
+
+// PendingIncrease is what a charger's increase waits for.
+type PendingIncrease struct {
+	WaitingFor string `json:"waiting_for" enum:"cuts,store,charger"`
+	// For "cuts": the circuit without headroom and the unacknowledged cuts on it.
+	Circuit  string    `json:"circuit,omitempty"`
+	Blockers []Blocker `json:"blockers,omitempty"`
+	// MaxWaitMS is the time until the last lease of the blockers has expired.
+	MaxWaitMS int64 `json:"max_wait_ms,omitempty"`
+}
+
+// Blocker is a charger whose exposure exceeds its share.
+type Blocker struct {
+	Charger      string `json:"charger"`
+	ExposureAmps int32  `json:"exposure_amps"`
+	ExcessAmps   int32  `json:"excess_amps"`
+	// LeaseRemainingMS is the time after which it holds at most FallbackAmps.
+	LeaseRemainingMS int64 `json:"lease_remaining_ms"`
+	FallbackAmps     int32 `json:"fallback_amps"`
+}
+
+// ListDepots returns a summary of every depot.
+func (c *Client) ListDepots(ctx context.Context) (*DepotList, error) {
+	return fetchJSON[DepotList](ctx, c, newGetRequest("/v1/depots", nil))
+}
+
+// GetDepotStatus returns the live state of a depot's circuits and chargers.
+func (c *Client) GetDepotStatus(ctx context.Context, id string) (*DepotStatus, error) {
+	return fetchJSON[DepotStatus](ctx, c, newGetRequest(getDepotPath(id)+"/status", nil))
+}
+
+// ExplainCharger returns a charger's target and limit, and what binds them.
+func (c *Client) ExplainCharger(ctx context.Context, id string) (*ChargerStatus, error) {
+	return fetchJSON[ChargerStatus](ctx, c, newGetRequest(getChargerPath(id)+"/explanation", nil))
+}

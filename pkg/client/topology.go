@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+)
+
+// The types of the topology.
+type (
+	// Fleet is the whole topology.
+	Fleet = topology.Fleet
+	// Depot is one site: a tree of circuits with chargers attached.
+	Depot = topology.Depot
+	// Circuit is a fuse, a panel or a transformer.
+	Circuit = topology.Circuit
+	// Charger is a charge point.
+	Charger = topology.Charger
+)
+
+func getDepotPath(id string) string {
+	return "/v1/depots/" + url.PathEscape(id)
+}
+
+func getChargerPath(id string) string {
+	return "/v1/chargers/" + url.PathEscape(id)
+}
+
+// GetTopology returns the fleet and the topology's revision.
+func (c *Client) GetTopology(ctx context.Context) (*Fleet, uint64, error) {
+	return fetchVersionedJSON[Fleet](ctx, c, newGetRequest("/v1/topology", nil))
+}
+
+// PutTopology replaces the whole topology, so it removes every depot that fleet lacks.
+func (c *Client) PutTopology(ctx context.Context, fleet *Fleet, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, "/v1/topology", fleet, options))
+}
+
+// GetDepot returns a depot's configuration and the topology's revision.
+func (c *Client) GetDepot(ctx context.Context, id string) (*Depot, uint64, error) {
+	return fetchVersionedJSON[Depot](ctx, c, newGetRequest(getDepotPath(id), nil))
+}
+
+// PutDepot creates or replaces one depot.
+func (c *Client) PutDepot(ctx context.Context, depot *Depot, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, getDepotPath(depot.ID), depot, options))
+}
+
+// DeleteDepot removes a depot. Its chargers drain.
+func (c *Client) DeleteDepot(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodDelete, getDepotPath(id), nil, options))
+}
+
+// RetireCharger drains the device that is bound to a charger id, after which
+// another device may bind.
+func (c *Client) RetireCharger(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPost, getChargerPath(id)+"/retire", nil, options))
+}
+
+// IsolateCharger attests that a draining charger is electrically isolated, which
+// releases its current. A false attestation can overdraw a circuit.
+func (c *Client) IsolateCharger(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPost, getChargerPath(id)+"/isolate", nil, options))
+}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// WriteOptions modify a write. The zero value is an unconditional write.
+type WriteOptions struct {
+	// IfVersion is the version that the rule must have, or the revision that
+	// the topology must have. For a rule, 0 requires that it does not exist.
+	IfVersion *uint64
+	// IdempotencyKey is empty for a random key.
+	IdempotencyKey string
+	// DryRun checks the write, reports its effect and changes nothing.
+	DryRun bool
+	// WaitTimeout, if positive, makes PutRule wait up to that long for the rule
+	// to be enforced. WriteResult.Status says whether it is.
+	WaitTimeout time.Duration
+}
+
+// WriteResult is the response to a write.
+type WriteResult struct {
+	// Version is the revision of the write. It is absent after a dry run.
+	Version uint64 `json:"version,omitempty"`
+	// Status and PendingDepots are set after a wait, as in RuleStatus.
+	Status        RuleState      `json:"status,omitempty"`
+	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
+	DryRun        bool           `json:"dry_run,omitempty"`
+	// TargetChanges is set after a dry run of a rule write.
+	TargetChanges []TargetChange `json:"target_changes,omitzero"`
+	// The ids of the depots that a write of the whole topology affects.
+	AddedDepots   []string `json:"added_depots,omitempty"`
+	ChangedDepots []string `json:"changed_depots,omitempty"`
+	RemovedDepots []string `json:"removed_depots,omitempty"`
+}
+
+// TargetChange is the effect that a rule write would have on one charger.
+type TargetChange struct {
+	Depot         string `json:"depot"`
+	Charger       string `json:"charger"`
+	OldTargetAmps int32  `json:"old_target_amps"`
+	NewTargetAmps int32  `json:"new_target_amps"`
+}
+
+func newWriteRequest(method, path string, body any, options WriteOptions) request {
+	r := request{method: method, path: path, body: body, query: newWaitQuery(options.WaitTimeout), header: http.Header{}}
+	r.header.Set("Idempotency-Key", cmp.Or(options.IdempotencyKey, rand.Text()))
+	if options.IfVersion != nil {
+		r.header.Set("If-Match", `"`+strconv.FormatUint(*options.IfVersion, 10)+`"`)
+	}
+	if options.DryRun {
+		r.query.Set("dry_run", "true")
+	}
+	return r
+}
+
+func newWaitQuery(timeout time.Duration) url.Values {
+	if timeout <= 0 {
+		return url.Values{}
+	}
+	return url.Values{"wait": {string(RuleEnforced)}, "timeout": {timeout.String()}}
+}
