@@ -35,5 +35,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimCommand())
+	root.AddCommand(newGatewayCommand())
 	return root
 }

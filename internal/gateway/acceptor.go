@@ -20,6 +20,16 @@ const (
 	acceptRetryDelay  = 50 * time.Millisecond
 )
 
+// Listen opens a listener for Config. It sends no TCP keepalives, since the
+// protocol has heartbeats of its own.
+func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--listen %q: %w", address, err)
+	}
+	return listener.(*net.TCPListener), nil
+}
+
 // acceptor turns TCP connections into authenticated ones.
 type acceptor struct {
 	gateway        *gateway

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway"
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+)
+
+type gatewayOptions struct {
+	node           node.Options
+	listenAddress  string
+	storeAddresses []string
+	maxConnections int
+}
+
+func newGatewayCommand() *cobra.Command {
+	var options gatewayOptions
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which connects chargers to their depots' controllers",
+		Long: "Accept chargers over mutual TLS and relay their frames. A gateway keeps no state on disk.\n" +
+			"On SIGINT or SIGTERM it sends its chargers to the other gateways within two seconds.",
+		Example: "  ampgrant gateway --credentials cluster/gateway-1 --listen :7430 --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runGateway(command.Context(), options) },
+	}
+	flags := command.Flags()
+	options.node.AddFlags(flags)
+	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which chargers connect")
+	flags.StringSliceVar(&options.storeAddresses, "stores", nil, "`addresses` of the store nodes")
+	flags.IntVar(&options.maxConnections, "max-connections", 0, "most connections of chargers (default: just under the open-file limit)")
+	for _, name := range []string{"listen", "stores"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func runGateway(ctx context.Context, options gatewayOptions) error {
+	localNode, err := node.Start(options.node)
+	if err != nil {
+		return err
+	}
+	defer localNode.Close()
+	store, err := storeclient.New(localNode, options.storeAddresses)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	listener, err := gateway.Listen(ctx, options.listenAddress)
+	if err != nil {
+		return err
+	}
+	return gateway.Run(ctx, gateway.Config{Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections})
+}
