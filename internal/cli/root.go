@@ -36,5 +36,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand())
 	root.AddCommand(newSimCommand())
 	root.AddCommand(newGatewayCommand())
+	root.AddCommand(newBenchCommand())
 	return root
 }

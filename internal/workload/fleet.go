@@ -14,6 +14,7 @@ const (
 	largeDepotSize      = 300
 	minDepotSize        = 20
 	maxDepotSize        = 265
+	idleDepotSize       = 60
 	// meanDepotSize, of the depots that are not large, gives 60,000 chargers at scale 1.
 	meanDepotSize = 54000.0 / 380
 
@@ -40,6 +41,9 @@ func generateFleet(config Config) *topology.Fleet {
 	fleet := &topology.Fleet{Depots: make([]topology.Depot, len(sizes))}
 	for index, size := range sizes {
 		fleet.Depots[index] = generateDepot(fmt.Sprintf("d%04d", index+1), size, random)
+	}
+	for index := range config.IdleDepotCount {
+		fleet.Depots = append(fleet.Depots, generateDepot(fmt.Sprintf("idle%d", index+1), idleDepotSize, random))
 	}
 	return fleet
 }

@@ -16,10 +16,9 @@ import (
 // rule, then from their own rule. The narrower rules would mask the next fleet
 // rule, so they are deleted half an interval later, which changes no target.
 
-// FlipRulePrefix starts the id of every rule that causes a flip.
-const FlipRulePrefix = "flip."
-
 const (
+	flipRulePrefix = "flip."
+
 	flipInterval     = 5 * time.Second
 	firstFlipOffset  = time.Second
 	revisionCount    = 3
@@ -91,13 +90,13 @@ func (s *flipSource) schedule(offset time.Duration, events []Event) {
 }
 
 func newFleetFlip(sign int32) Event {
-	return Event{Put: new(newPriorityRule(FlipRulePrefix+"fleet", rules.Scope{Fleet: true}, 2*sign))}
+	return Event{Put: new(newPriorityRule(flipRulePrefix+"fleet", rules.Scope{Fleet: true}, 2*sign))}
 }
 
 func listDepotFlips(fleet *topology.Fleet, sign int32) []Event {
 	var events []Event
 	for _, depot := range fleet.Depots {
-		put := newPriorityRule(FlipRulePrefix+depot.ID, rules.Scope{Depot: depot.ID}, 2*sign)
+		put := newPriorityRule(flipRulePrefix+depot.ID, rules.Scope{Depot: depot.ID}, 2*sign)
 		events = append(events, Event{Depot: depot.ID, Put: &put})
 	}
 	return events
@@ -117,14 +116,14 @@ func newChargerFlipRule(depot *topology.Depot, chargerIndex int, sign int32) Rul
 		priority = -sign
 	}
 	id := depot.Chargers[chargerIndex].ID
-	return newPriorityRule(FlipRulePrefix+id, rules.Scope{Charger: id}, priority)
+	return newPriorityRule(flipRulePrefix+id, rules.Scope{Charger: id}, priority)
 }
 
 func listMaskDeletions(fleet *topology.Fleet) []Event {
 	return listBatches(fleet, func(depot *topology.Depot, batch *RuleBatch) {
-		batch.Delete = append(batch.Delete, FlipRulePrefix+depot.ID)
+		batch.Delete = append(batch.Delete, flipRulePrefix+depot.ID)
 		for index := 1; index < len(depot.Chargers); index += 2 {
-			batch.Delete = append(batch.Delete, FlipRulePrefix+depot.Chargers[index].ID)
+			batch.Delete = append(batch.Delete, flipRulePrefix+depot.Chargers[index].ID)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 )
@@ -18,8 +19,8 @@ const (
 
 // fleetModel tracks which chargers are plugged while events are generated.
 type fleetModel struct {
-	fleet  *topology.Fleet
-	depots []*depotModel
+	fleet              *topology.Fleet
+	depots, idleDepots []*depotModel
 	// hub is nil except in the Hub workload.
 	hub *depotModel
 }
@@ -52,6 +53,8 @@ func newFleetModel(config Config, fleet *topology.Fleet) *fleetModel {
 			depot.usualPluggedCount -= slowChargerCount
 		}
 	}
+	activeCount := len(model.depots) - config.IdleDepotCount
+	model.depots, model.idleDepots = model.depots[:activeCount], model.depots[activeCount:]
 	return model
 }
 
@@ -86,7 +89,7 @@ func newDepotModel(depot *topology.Depot, fraction float64, random *rand.Rand) *
 // listInitialStates returns one event for each charger.
 func (m *fleetModel) listInitialStates(random *rand.Rand) []Event {
 	var events []Event
-	for _, depot := range m.depots {
+	for _, depot := range slices.Concat(m.depots, m.idleDepots) {
 		first := len(events)
 		for index := range depot.Chargers {
 			event := depot.newDemandEvent(index)

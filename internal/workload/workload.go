@@ -45,6 +45,9 @@ type Config struct {
 	// ShortLivedRules saves each charger cap under a new id and deletes it a
 	// few seconds later, which exposes leaks in a long run.
 	ShortLivedRules bool
+	// IdleDepotCount appends depots that get no timed event, so that any change
+	// of their limits is the system's own. It does not apply to Flip.
+	IdleDepotCount int
 }
 
 // Header describes a workload. It is the first line of a trace's event file.
@@ -129,6 +132,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("rate %v must be between 0 and %d changes/s", c.ChangesPerSecond, int(maxChangesPerSecond))
 	case c.Duration <= 0:
 		return fmt.Errorf("duration %v must be above 0", c.Duration)
+	case c.IdleDepotCount < 0 || c.IdleDepotCount > 0 && c.Name == Flip:
+		return fmt.Errorf("idle depot count %d is not valid for workload %q", c.IdleDepotCount, c.Name)
 	case c.WarmUp < 0:
 		return fmt.Errorf("warm-up %v must not be negative", c.WarmUp)
 	}

@@ -147,11 +147,11 @@ func TestEachFlipSwapsTheHalvesOfEveryDepot(t *testing.T) {
 	}
 	getPriority := func(depotID, chargerID string) int32 {
 		for _, id := range []string{chargerID, depotID} {
-			if priority, exists := priorities[FlipRulePrefix+id]; exists {
+			if priority, exists := priorities[flipRulePrefix+id]; exists {
 				return priority
 			}
 		}
-		return priorities[FlipRulePrefix+"fleet"]
+		return priorities[flipRulePrefix+"fleet"]
 	}
 	for _, event := range workload.Setup {
 		applyEvent(event)

@@ -24,6 +24,9 @@ const (
 	dialTimeout    = time.Second
 	minRetryDelay  = 10 * time.Millisecond
 	maxRetryDelay  = 250 * time.Millisecond
+	// resolveTimeout extends the deadline of a write with an unknown outcome,
+	// which would leave the verifier without the depot's reference targets.
+	resolveTimeout = time.Minute
 )
 
 // Request is one call of the REST API or of a simulator's control API.
@@ -35,7 +38,7 @@ type Request struct {
 	Token          string
 	IdempotencyKey string
 	Scheduled      time.Time
-	// Deadline is the time after which no attempt starts.
+	// Deadline is the time after which no attempt starts, but see resolveTimeout.
 	Deadline time.Time
 
 	// For a rule write: its tier, and the number of rules that it changes.
@@ -135,7 +138,11 @@ func (c *connection) send(ctx context.Context, request *Request) Reply {
 		}
 		reply.Received = time.Now()
 		isRetryable := reply.Err != nil || reply.StatusCode == http.StatusServiceUnavailable || reply.StatusCode == http.StatusGatewayTimeout
-		if !isRetryable || reply.Received.After(request.Deadline) || Sleep(ctx, delay+rand.N(delay+1)) != nil {
+		deadline := request.Deadline
+		if mayHaveApplied && request.IdempotencyKey != "" {
+			deadline = deadline.Add(resolveTimeout)
+		}
+		if !isRetryable || reply.Received.After(deadline) || Sleep(ctx, delay+rand.N(delay+1)) != nil {
 			break
 		}
 	}
@@ -165,8 +172,10 @@ func (c *connection) exchange(request *Request, deadline time.Time) (statusCode 
 		c.endpointIndex++
 		return 0, nil, err
 	}
-	if c.response.ConnectionClose() {
+	// A node that answers 5xx may be cut off from the store.
+	if c.response.ConnectionClose() || c.response.StatusCode() >= http.StatusInternalServerError && len(c.endpoints) > 1 {
 		c.close()
+		c.endpointIndex++
 	}
 	return c.response.StatusCode(), c.response.Body(), nil
 }

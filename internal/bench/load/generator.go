@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"log"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -20,8 +21,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
-// retryTimeout is how long after its scheduled time a request is still attempted.
-const retryTimeout = 10 * time.Second
+const (
+	// retryTimeout is how long after its scheduled time a request is still attempted.
+	retryTimeout = 10 * time.Second
+	// settleTime lets the last changes converge before the history ends.
+	settleTime = 2 * time.Second
+)
 
 // Target is the part of a cluster that one generator drives.
 type Target struct {
@@ -39,11 +44,13 @@ type Config struct {
 	Target
 	Workload *workload.Workload
 	History  *history.Writer
+	Progress *log.Logger
 	// The generator sends the rule changes of one in ShardCount depots. Shard 0
 	// also creates the topology and the initial rules, and reads the rules back.
 	ShardIndex, ShardCount int
 	// ConnectionCount is the number of connections for routine writes. Safety
-	// writes have a quarter as many of their own.
+	// writes have a quarter as many of their own. 0 selects a number that
+	// grows with the fleet and the rate.
 	ConnectionCount int
 }
 
@@ -64,8 +71,11 @@ func NewGenerator(config Config) (*Generator, error) {
 	if config.ShardIndex < 0 || config.ShardIndex >= config.ShardCount {
 		return nil, fmt.Errorf("shard index %d must be at least 0 and below the shard count %d", config.ShardIndex, config.ShardCount)
 	}
-	if config.ConnectionCount < 1 {
-		return nil, fmt.Errorf("connection count %d must be at least 1", config.ConnectionCount)
+	if config.ConnectionCount < 0 {
+		return nil, fmt.Errorf("connection count %d must not be negative", config.ConnectionCount)
+	}
+	if config.ConnectionCount == 0 {
+		config.ConnectionCount = getDefaultConnectionCount(config.Workload, config.ShardCount)
 	}
 	generator := &Generator{config: config, simulatorIndexes: make(map[string]int), keyPrefix: rand.Text()[:10]}
 	var err error
@@ -76,6 +86,20 @@ func NewGenerator(config Config) (*Generator, error) {
 		return nil, err
 	}
 	return generator, nil
+}
+
+// getDefaultConnectionCount allows for 100 ms of writes in flight, at the rate of
+// the workload's first second, and for one write in flight for each depot.
+func getDefaultConnectionCount(w *workload.Workload, shardCount int) int {
+	const minCount, maxCount = 32, 2048
+	eventCount := 0
+	for event, err := range w.Events {
+		if err != nil || event.GetOffset() >= time.Second-w.GetWarmUp() {
+			break
+		}
+		eventCount++
+	}
+	return min(max(max(eventCount/10, len(w.Fleet.Depots))/shardCount, minCount), maxCount)
 }
 
 // GetStatistics returns the counts so far. It may be called at any time.
@@ -172,12 +196,21 @@ func (g *Generator) WriteRule(ctx context.Context, event workload.Event, query s
 	return reply.decode(request, nil)
 }
 
-// ReadBackRules lists all rules and records the requests, so that the verifier
-// can find every acknowledged write.
+// ProbeWrite makes one attempt of a write that cannot change anything: the
+// deletion of a rule that does not exist.
+func (g *Generator) ProbeWrite(ctx context.Context) *Reply {
+	request := g.newRequest(http.MethodDelete, "/v1/rules/absent."+g.keyPrefix, nil, time.Now())
+	request.Deadline = request.Scheduled
+	return sendOnce(ctx, g.apiEndpoints, request)
+}
+
+// ReadBackRules waits for the last changes to converge. Then it lists all rules
+// and records the requests, so that the verifier can find every acknowledged write.
 func (g *Generator) ReadBackRules(ctx context.Context) error {
-	if !g.isCoordinator() {
-		return nil
+	if err := Sleep(ctx, settleTime); err != nil || !g.isCoordinator() {
+		return err
 	}
+	g.config.Progress.Print("reading the rules back")
 	for query := ""; ; {
 		request := g.newRequest(http.MethodGet, "/v1/rules?limit=1000"+query, nil, time.Now())
 		reply := sendOnce(ctx, g.apiEndpoints, request)

@@ -28,6 +28,7 @@ type ChargerState struct {
 
 // Prepare applies the workload's setup and waits until the fleet has converged.
 func (g *Generator) Prepare(ctx context.Context) error {
+	g.config.Progress.Print("applying the setup and waiting for the fleet to converge")
 	if err := g.ensureTopology(ctx); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
@@ -18,7 +19,8 @@ const (
 	lookaheadCount           = 8192
 	simulatorConnectionCount = 8
 	// startDelay lets the encoder get ahead of the sender.
-	startDelay = 100 * time.Millisecond
+	startDelay       = 100 * time.Millisecond
+	progressInterval = 5 * time.Second
 )
 
 // action is a request for a pool, or a fault.
@@ -60,7 +62,8 @@ func (s *Sender) GetEarliestStart() time.Time {
 
 // Run sends each event at start plus its offset, and returns when the measured
 // interval is over and every request has its outcome. It calls handleFault,
-// which must not block, for the workload's faults.
+// which must not block, for the workload's faults. If ctx ends, so does the
+// measured interval; requests in flight end with the context of Connect.
 func (s *Sender) Run(ctx context.Context, start time.Time, handleFault func(workload.Fault)) error {
 	defer s.close()
 	s.start = start
@@ -75,19 +78,32 @@ func (s *Sender) Run(ctx context.Context, start time.Time, handleFault func(work
 		return s.encodeEvents(groupContext, actions)
 	})
 	group.Go(func() error { return dispatchActions(groupContext, actions, handleFault) })
-	group.Go(func() error { return s.recordMarkerAt(groupContext, start, "measure_start") })
-	group.Go(func() error { return s.recordMarkerAt(groupContext, start.Add(duration), "measure_end") })
+	group.Go(func() error { return s.recordMarkerAt(groupContext, start, history.MarkerMeasureStart) })
+	group.Go(func() error { return s.recordMarkerAt(groupContext, start.Add(duration), history.MarkerMeasureEnd) })
+	group.Go(func() error { return s.reportProgress(groupContext, duration) })
 	return group.Wait()
 }
 
+func (s *Sender) reportProgress(ctx context.Context, duration time.Duration) error {
+	for elapsed := progressInterval; elapsed <= duration; elapsed += progressInterval {
+		if err := Sleep(ctx, time.Until(s.start.Add(elapsed))); err != nil {
+			return err
+		}
+		statistics := s.generator.GetStatistics()
+		s.generator.config.Progress.Printf("after %v: %d changes saved, %d writes failed", elapsed, statistics.SavedChangeCount, statistics.FailedWriteCount)
+	}
+	return nil
+}
+
 func (s *Sender) recordMarkerAt(ctx context.Context, at time.Time, kind string) error {
-	if err := Sleep(ctx, time.Until(at)); err != nil {
-		return err
+	err := Sleep(ctx, time.Until(at))
+	if err != nil {
+		at = time.Now()
 	}
 	if s.generator.isCoordinator() {
 		s.generator.config.History.Record(&historypb.Event{UnixNanos: at.UnixNano(), Marker: &historypb.Marker{Kind: kind}})
 	}
-	return nil
+	return err
 }
 
 func (s *Sender) encodeEvents(ctx context.Context, actions chan<- action) error {

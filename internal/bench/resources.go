@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/veltra-depots/ampgrant/internal/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/localcluster"
+)
+
+const (
+	// roleLoad is the load generator's own process.
+	roleLoad       localcluster.Role = "load"
+	sampleInterval                   = time.Second
+)
+
+// serverRoles are the roles that a deployment runs.
+var serverRoles = []localcluster.Role{localcluster.RoleStore, localcluster.RoleAPI, localcluster.RoleController, localcluster.RoleGateway}
+
+type usageByRole map[localcluster.Role]localcluster.Usage
+
+// Resources is the consumption of all processes of one role in the measured interval.
+type Resources struct {
+	// CPUCores is the mean.
+	CPUCores float64 `json:"cpu_cores"`
+	// RSSBytes is the highest sample.
+	RSSBytes int64 `json:"rss_bytes"`
+}
+
+func measureResources(ctx context.Context, getUsage func() (usageByRole, error), start time.Time, duration time.Duration) (map[localcluster.Role]Resources, error) {
+	resources := make(map[localcluster.Role]Resources)
+	var previous usageByRole
+	for elapsed := time.Duration(0); ; elapsed = min(elapsed+sampleInterval, duration) {
+		if err := load.Sleep(ctx, time.Until(start.Add(elapsed))); err != nil {
+			return nil, err
+		}
+		current, err := getUsage()
+		if err != nil {
+			return nil, err
+		}
+		current[roleLoad] = readProcessUsage(os.Getpid())
+		for role, usage := range current {
+			total := resources[role]
+			if previous != nil {
+				// The sum drops when a process of a running cluster exits.
+				total.CPUCores += max(0, usage.CPUSeconds-previous[role].CPUSeconds) / duration.Seconds()
+			}
+			total.RSSBytes = max(total.RSSBytes, usage.RSSBytes)
+			resources[role] = total
+		}
+		if previous = current; elapsed == duration {
+			return resources, nil
+		}
+	}
+}
+
+func getClusterUsage(cluster *localcluster.Cluster) (usageByRole, error) {
+	usage := make(usageByRole)
+	for _, role := range localcluster.Roles {
+		var err error
+		if usage[role], err = cluster.GetUsage(role); err != nil {
+			return nil, err
+		}
+	}
+	return usage, nil
+}
+
+func getProcessUsage(nodes []localcluster.ManifestNode) usageByRole {
+	usage := make(usageByRole)
+	for _, node := range nodes {
+		total, own := usage[node.Role], readProcessUsage(node.PID)
+		usage[node.Role] = localcluster.Usage{CPUSeconds: total.CPUSeconds + own.CPUSeconds, RSSBytes: total.RSSBytes + own.RSSBytes}
+	}
+	return usage
+}
+
+// readProcessUsage returns zero for a process that has exited.
+func readProcessUsage(pid int) localcluster.Usage {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return localcluster.Usage{}
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return localcluster.Usage{}
+	}
+	return localcluster.Usage{CPUSeconds: stat.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"errors"
+	"log"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/bench"
+	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/workload"
+)
+
+type benchOptions struct {
+	workload workload.Config
+	run      bench.Config
+	cluster  localcluster.Config
+	existing existingClusterOptions
+	verify   verify.Options
+
+	traceDirectory, newTraceDirectory, newTopologyDirectory string
+	isRunSkipped, isVerificationSkipped, isJSON             bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var options benchOptions
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a workload, verify its history and report the figures",
+		Long: `Run a workload on a new local cluster or on a running one, verify the recorded
+history and report the figures.
+
+The exit code is 1 after a violation, a failed write, or a utilization below 95%
+in a workload without faults. The logs and the history of such a run are kept.`,
+		Example: `  ampgrant bench --workload peak --scale 0.05 --duration 10s
+  ampgrant bench --workload flip --network cellular --json
+  ampgrant bench --workload peak --write-trace trace --no-run && ampgrant bench --trace trace`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runBench(command, &options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.workload.Name, "workload", workload.Peak, "`name`: "+strings.Join(workload.Names, ", "))
+	addWorkloadFlags(flags, &options.workload, 1)
+	flags.DurationVar(&options.workload.WarmUp, "warm-up", 3*time.Second, "length of the load before the measurement")
+	flags.BoolVar(&options.workload.ShortLivedRules, "short-lived-rules", false, "save charger caps under new ids and delete them after 5 s")
+	flags.StringVar(&options.traceDirectory, "trace", "", "replay the trace in this `directory` instead of a generated workload")
+	flags.StringVar(&options.newTraceDirectory, "write-trace", "", "write the workload as a trace to this `directory`")
+	flags.StringVar(&options.newTopologyDirectory, "write-topology", "", "write only topology.json to this `directory`, and exit")
+	flags.BoolVar(&options.isRunSkipped, "no-run", false, "exit after --write-trace")
+	flags.IntVar(&options.run.ConnectionCount, "connections", 0, "`count` of connections for routine writes (default: by rate and fleet)")
+	flags.BoolVar(&options.isVerificationSkipped, "no-verify", false, "leave the figures to a later \"bench report\"")
+	addLocalClusterFlags(flags, &options.cluster, &options.run.HistoryDirectory)
+	options.existing.addFlags(flags)
+	addReportFlags(command, &options.verify, &options.isJSON)
+	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules"} {
+		command.MarkFlagsMutuallyExclusive("trace", name)
+	}
+	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims"} {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+		command.MarkFlagsMutuallyExclusive("token-file", name)
+	}
+	command.AddCommand(newBenchReportCommand(), newBenchMarkCommand())
+	return command
+}
+
+func runBench(command *cobra.Command, options *benchOptions) error {
+	if err := options.loadWorkload(); err != nil {
+		return err
+	}
+	if options.newTopologyDirectory != "" {
+		return options.run.Workload.WriteTopology(options.newTopologyDirectory)
+	}
+	if options.isRunSkipped {
+		return nil
+	}
+	options.run.Progress = log.New(command.ErrOrStderr(), "", log.Ltime)
+	if options.existing.isSelected() {
+		if err := runOnExistingCluster(command.Context(), options); err != nil {
+			return err
+		}
+		return reportRun(command, options)
+	}
+	if options.isVerificationSkipped && options.run.HistoryDirectory == "" {
+		return errors.New("--no-verify requires --history-dir")
+	}
+	return withRunDirectory(command, &options.cluster.Directory, &options.run.HistoryDirectory, func() error {
+		if err := bench.RunOnNewCluster(command.Context(), options.run, options.cluster); err != nil {
+			return err
+		}
+		return reportRun(command, options)
+	})
+}
+
+// loadWorkload sets o.run.Workload, and writes the trace if there is to be one.
+func (o *benchOptions) loadWorkload() (err error) {
+	if o.isRunSkipped && o.newTraceDirectory == "" {
+		return errors.New("--no-run requires --write-trace")
+	}
+	if o.traceDirectory != "" {
+		o.run.Workload, err = workload.ReadTrace(o.traceDirectory)
+	} else {
+		o.run.Workload, err = workload.Generate(o.workload)
+	}
+	if err != nil || o.newTraceDirectory == "" {
+		return err
+	}
+	return o.run.Workload.WriteTrace(o.newTraceDirectory)
+}
+
+func reportRun(command *cobra.Command, options *benchOptions) error {
+	if options.isVerificationSkipped {
+		options.run.Progress.Printf("not verified; the history is in %s", options.run.HistoryDirectory)
+		return nil
+	}
+	options.run.Progress.Print("verifying the history")
+	return printBenchResult(command, options.run.HistoryDirectory, options.verify, options.isJSON)
+}
+
+func printBenchResult(command *cobra.Command, historyDirectory string, options verify.Options, isJSON bool) error {
+	result, err := bench.Evaluate(historyDirectory, options)
+	if err != nil {
+		return err
+	}
+	return printRunResult(command, result, isJSON)
+}
+
+func addReportFlags(command *cobra.Command, options *verify.Options, isJSON *bool) {
+	command.Flags().BoolVar(isJSON, "json", false, "print one JSON object")
+	command.Flags().DurationVar(&options.SeriesInterval, "series", 0, "add a latency time series with this `interval` to the JSON object")
+}
+
+func newBenchReportCommand() *cobra.Command {
+	var options verify.Options
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "report HISTORY_DIR",
+		Short:   "Verify the history of an earlier benchmark and report its figures",
+		Long:    "Verify the history of an earlier benchmark and report its figures. The files of several machines may be in subdirectories.",
+		Example: "  ampgrant bench report history --json --series 100ms",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return printBenchResult(command, arguments[0], options, isJSON)
+		},
+	}
+	addReportFlags(command, &options, &isJSON)
+	return command
+}
