@@ -35,7 +35,10 @@ type Cluster struct {
 	// Tokens maps each token role to a bearer token.
 	Tokens map[string]string
 
-	config           Config
+	config    Config
+	isResumed bool
+	// simulatorIndexes maps each charger id to its simulator.
+	simulatorIndexes map[string]int
 	files            provision.Directory
 	directoryLock    *os.File
 	runtimeDirectory string
@@ -83,6 +86,11 @@ func (c *Cluster) prepare() error {
 	if err := c.config.applyDefaults(previous); err != nil {
 		return err
 	}
+	c.isResumed = previous.Version != 0
+	c.simulatorIndexes = assignSimulators(c.config.Fleet, c.config.SimulatorCount)
+	if err := c.checkSimulatorsKeepChargers(previous); err != nil {
+		return err
+	}
 	if c.ports, err = newPortAllocator(c.config.BasePort); err != nil {
 		return err
 	}
@@ -94,7 +102,7 @@ func (c *Cluster) prepare() error {
 	if err := c.planNodes(previous); err != nil {
 		return err
 	}
-	if err := c.provisionCluster(previous); err != nil {
+	if err := c.provisionCluster(); err != nil {
 		return err
 	}
 	return runConcurrently(c.GetNodes(), c.prepareNode)
@@ -113,7 +121,7 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := startNodes(ctx, c.GetNodes(RoleSimulator)); err != nil {
 		return err
 	}
-	if err := c.WaitUntilConnected(ctx); err != nil {
+	if err := c.waitForChargers(ctx); err != nil {
 		return err
 	}
 	return writeJSON(c.GetManifestPath(), c.GetManifest())
@@ -134,7 +142,7 @@ func (c *Cluster) applyTopology(ctx context.Context) error {
 		return err
 	}
 	path := filepath.Join(c.config.Directory, TopologyFileName)
-	if applied, err := os.ReadFile(path); err != nil || !bytes.Equal(applied, content) {
+	if applied, err := os.ReadFile(path); err != nil || !c.isResumed || !bytes.Equal(applied, content) {
 		if err := c.Request(ctx, http.MethodPut, c.APIURL+"/v1/topology", json.RawMessage(content), nil); err != nil {
 			return err
 		}

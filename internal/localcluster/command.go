@@ -60,13 +60,12 @@ func (c *Cluster) getSimulatorArguments(node *Node) []string {
 		"--gateways", c.joinAddresses(RoleGateway),
 		"--token-file", c.GetTokenPath(token.RoleAdmin),
 		"--data-dir", node.DataDirectory,
+		"--network", c.config.Network,
 		"--seed", strconv.FormatUint(c.config.Seed, 10),
 	}
 	if c.config.Churn {
 		arguments = append(arguments, "--churn")
 	}
-	arguments = appendFlag(arguments, "--network", c.config.Network)
-	arguments = appendFlag(arguments, "--events", c.config.EventsFile)
 	return appendFlag(arguments, "--history-dir", c.config.HistoryDirectory)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/provision"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 )
 
 // Role is the ampgrant subcommand that a node runs.
@@ -52,19 +53,18 @@ type Config struct {
 	// the previous run in Directory applied the same one.
 	Fleet *topology.Fleet
 	// BasePort is the first api node's port; simulators start 50 above it. If it
-	// is 0, a free range of ports is reserved.
+	// is 0, a new cluster reserves a free range and a resumed one keeps its ports.
 	BasePort int
 
-	// A count of 0 selects the default: 3 stores (or as many as Directory
-	// has), 2 controllers, 1 api node, and enough gateways and simulators for
-	// Fleet, with capacity to lose one gateway.
+	// A count of 0 selects the default: 3 stores, 2 controllers, 1 api node, and
+	// enough gateways and simulators for Fleet, with capacity to lose one
+	// gateway. A resumed cluster keeps its stores and simulators.
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
 
-	// Network, Seed, Churn and EventsFile are the simulators' flags.
-	Network    string
-	Seed       uint64
-	Churn      bool
-	EventsFile string
+	// Network, Seed and Churn are the simulators' flags.
+	Network string
+	Seed    uint64
+	Churn   bool
 	// HistoryDirectory, if set, receives the topology and the events of
 	// controllers and simulators.
 	HistoryDirectory string
@@ -93,13 +93,17 @@ func (c *Config) applyDefaults(previous layout) error {
 	if c.Fleet == nil {
 		return errors.New("no fleet is configured")
 	}
+	c.Network = cmp.Or(c.Network, "none")
+	if _, err := sim.GetNetworkProfile(c.Network); err != nil {
+		return err
+	}
 	chargerCount := countChargers(c.Fleet)
 	c.BasePort = cmp.Or(c.BasePort, previous.BasePort)
 	c.StoreCount = cmp.Or(c.StoreCount, len(previous.StorePorts), 3)
 	c.ControllerCount = cmp.Or(c.ControllerCount, 2)
 	c.APICount = cmp.Or(c.APICount, 1)
 	c.GatewayCount = cmp.Or(c.GatewayCount, getDefaultGatewayCount(chargerCount))
-	c.SimulatorCount = cmp.Or(c.SimulatorCount, max(1, divideRoundingUp(chargerCount, chargersPerProcess)))
+	c.SimulatorCount = cmp.Or(c.SimulatorCount, previous.SimulatorCount, max(1, divideRoundingUp(chargerCount, chargersPerProcess)))
 	if previousCount := len(previous.StorePorts); previousCount > 0 && previousCount != c.StoreCount {
 		return fmt.Errorf("store count %d differs from the %d stores of the cluster in %q", c.StoreCount, previousCount, c.Directory)
 	}
@@ -134,7 +138,7 @@ func (c *Config) resolvePaths() error {
 			return err
 		}
 	}
-	for _, path := range []*string{&c.Binary, &c.Directory, &c.EventsFile, &c.HistoryDirectory} {
+	for _, path := range []*string{&c.Binary, &c.Directory, &c.HistoryDirectory} {
 		if *path == "" {
 			continue
 		}

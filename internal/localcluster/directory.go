@@ -29,7 +29,8 @@ type layout struct {
 	Version  int `json:"version"`
 	BasePort int `json:"base_port"`
 	// StorePorts never change, because they are part of the Raft membership.
-	StorePorts []int `json:"store_ports"`
+	StorePorts     []int `json:"store_ports"`
+	SimulatorCount int   `json:"simulator_count"`
 }
 
 // Manifest is the content of ManifestFileName.

@@ -100,14 +100,14 @@ func (c *Cluster) assignMonitor(node *Node) error {
 
 // provisionCluster creates the cluster's files on the first run, and records the
 // ports for later runs.
-func (c *Cluster) provisionCluster(previous layout) error {
-	current := layout{Version: layoutVersion, BasePort: c.ports.basePort}
+func (c *Cluster) provisionCluster() error {
+	current := layout{Version: layoutVersion, BasePort: c.ports.basePort, SimulatorCount: c.config.SimulatorCount}
 	var stores []provision.NodeSpec
 	for _, store := range c.GetNodes(RoleStore) {
 		stores = append(stores, provision.NodeSpec{Role: pki.RoleStore, Name: store.Name, Address: store.Address})
 		current.StorePorts = append(current.StorePorts, store.port)
 	}
-	if previous.Version == 0 {
+	if !c.isResumed {
 		if err := provision.Create(c.files, stores); err != nil {
 			return err
 		}

@@ -1,8 +1,8 @@
 package localcluster
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -26,26 +26,30 @@ type portAllocator struct {
 	basePort  int
 	allocated map[int]bool
 	// reservation is nil if the caller chose basePort.
-	reservation net.Listener
+	reservation io.Closer
 }
 
-// newPortAllocator reserves a range if basePort is 0. The reservation is a
-// listener on the range's last port, which excludes the clusters of all
-// processes and ends with its own process.
-func newPortAllocator(basePort int) (*portAllocator, error) {
-	allocator := &portAllocator{basePort: basePort, allocated: map[int]bool{}}
-	if basePort != 0 {
-		return allocator, nil
-	}
+// ReservePorts returns the base port of a range that no other call, in any
+// process, returns until reservation is closed. The reservation is a listener on
+// the range's last port, so it also ends with its process.
+func ReservePorts() (basePort int, reservation io.Closer, err error) {
 	for _, index := range rand.Perm(rangeCount) {
-		allocator.basePort = firstRangePort + index*rangeSize
-		listener, err := net.Listen("tcp", formatAddress(allocator.basePort+rangeSize-1))
-		if err == nil {
-			allocator.reservation = listener
-			return allocator, nil
+		basePort = firstRangePort + index*rangeSize
+		if reservation, err = net.Listen("tcp", formatAddress(basePort+rangeSize-1)); err == nil {
+			return basePort, reservation, nil
 		}
 	}
-	return nil, errors.New("no range of loopback ports is free")
+	return 0, nil, fmt.Errorf("no range of loopback ports is free: %w", err)
+}
+
+// newPortAllocator reserves a range if basePort is 0.
+func newPortAllocator(basePort int) (*portAllocator, error) {
+	allocator := &portAllocator{basePort: basePort, allocated: map[int]bool{}}
+	var err error
+	if basePort == 0 {
+		allocator.basePort, allocator.reservation, err = ReservePorts()
+	}
+	return allocator, err
 }
 
 // allocate returns the lowest port from firstPort that is not allocated yet. In

@@ -19,26 +19,15 @@ import (
 )
 
 const (
-	pollInterval = 50 * time.Millisecond
-	// chargerPollInterval is longer, since each poll encodes every charger.
-	chargerPollInterval = 200 * time.Millisecond
-	probeTimeout        = 2 * time.Second
-	logTailLineCount    = 10
+	pollInterval     = 50 * time.Millisecond
+	probeTimeout     = 2 * time.Second
+	logTailLineCount = 10
 	// leaderSample is the line in the metrics of a store that is the Raft leader.
 	leaderSample = "\nampgrant_store_is_leader 1\n"
 )
 
 // errExited marks a failure that no further poll can cure.
 var errExited = errors.New("has exited")
-
-// ChargerState is a simulated charger's own view of itself.
-type ChargerState struct {
-	ID           string `json:"id"`
-	ActiveAmps   int32  `json:"active_amps"`
-	FallbackAmps int32  `json:"fallback_amps"`
-	RuleVersion  uint64 `json:"rule_version"`
-	Connected    bool   `json:"connected"`
-}
 
 // Request sends body, unless it is nil, as JSON with the admin token to an api
 // node or a simulator. It decodes a 2xx response into result, unless that is nil.
@@ -149,42 +138,6 @@ func waitUntilReady(ctx context.Context, nodes []*Node) error {
 		group.Go(func() error { return node.WaitUntilReady(ctx) })
 	}
 	return group.Wait()
-}
-
-// ListChargers returns the chargers of one simulator.
-func (c *Cluster) ListChargers(ctx context.Context, simulator *Node) ([]ChargerState, error) {
-	var response struct {
-		Chargers []ChargerState `json:"chargers"`
-	}
-	err := c.Request(ctx, http.MethodGet, "http://"+simulator.Address+"/v1/chargers", nil, &response)
-	return response.Chargers, err
-}
-
-// WaitUntilConnected waits until each simulator has reported all its chargers
-// connected.
-func (c *Cluster) WaitUntilConnected(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, simulator := range c.GetNodes(RoleSimulator) {
-		group.Go(func() error {
-			return poll(ctx, chargerPollInterval, func() error { return c.checkConnected(ctx, simulator) })
-		})
-	}
-	return group.Wait()
-}
-
-func (c *Cluster) checkConnected(ctx context.Context, simulator *Node) error {
-	if err := simulator.checkRunning(); err != nil {
-		return err
-	}
-	chargers, err := c.ListChargers(ctx, simulator)
-	if err != nil {
-		return err
-	}
-	disconnected := slices.DeleteFunc(chargers, func(charger ChargerState) bool { return charger.Connected })
-	if len(disconnected) > 0 {
-		return fmt.Errorf("%d chargers of %s are not connected, for example %q", len(disconnected), simulator.Name, disconnected[0].ID)
-	}
-	return nil
 }
 
 // FindStoreLeader waits until exactly one of the running, unpaused stores reports
