@@ -209,11 +209,11 @@ func (r *Reconciler) acceptFence(now time.Duration, index int) {
 	isOnTime := now-c.fenceSentAt <= r.config.AcknowledgementTimeout
 	c.isFenced = true
 	r.adoptReport(now, index)
-	r.setResponsive(index, isOnTime)
-	// The old lease still has seconds left. Spreading the first renewals keeps
-	// a takeover's 30,000 grants out of the way of real changes.
-	c.needsGrant = !isOnTime
+	// A charger that stayed responsive has seconds left of its lease. Spreading
+	// those renewals keeps a takeover's grants out of the way of real changes.
+	c.needsGrant = !isOnTime || !c.isResponsive
 	c.renewAt = now + r.getJitter(firstRenewalSpread)
+	r.setResponsive(index, isOnTime)
 }
 
 // adoptReport makes the newest report the charger's only reservation.

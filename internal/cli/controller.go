@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/controller"
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/node"
+)
+
+func newControllerCommand() *cobra.Command {
+	var options node.Options
+	config := controller.Config{Reconciler: reconciler.DefaultConfig}
+	command := &cobra.Command{
+		Use:   "controller",
+		Short: "Run a controller, which grants limits to the chargers of its depots",
+		Long: "Own the depots that the store assigns, and move their chargers to their targets.\n" +
+			"A controller keeps no state on disk. On SIGINT or SIGTERM it hands its depots to the others.",
+		Example: "  ampgrant controller --credentials cluster/controller-1 --listen 10.0.0.4:7420 --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if timeout := config.Reconciler.AcknowledgementTimeout; timeout <= 0 {
+				return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
+			}
+			if config.Node, err = node.Start(options); err != nil {
+				return err
+			}
+			defer config.Node.Close()
+			return controller.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	options.AddFlags(flags)
+	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to which gateways and api nodes connect")
+	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`address` at which other nodes reach --listen (default: the same)")
+	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "`addresses` of the store nodes")
+	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
+	flags.DurationVar(&config.Reconciler.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.AcknowledgementTimeout,
+		"time after which a charger that has not answered counts as a fixed load")
+	for _, name := range []string{"listen", "stores"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}

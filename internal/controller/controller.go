@@ -1,0 +1,181 @@
+// Package controller runs the reconcilers of the depots that the store assigns
+// to this process, and connects them to the store, the gateways and the clock.
+//
+// There are no per-depot goroutines or event queues. The goroutine that receives
+// a batch applies it to the depots concerned and then steps each of them once,
+// so a busy depot acts on its latest state and a slow controller pushes back on
+// its streams. Lock order: depot.mutex, then Controller.mutex, then the mutex of
+// a relay or of the session.
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/history"
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+const (
+	// tickPeriod is the resolution of the reconcilers' deadlines.
+	tickPeriod = 10 * time.Millisecond
+	// drainTimeout bounds the wait for other controllers to take the depots.
+	drainTimeout = 2 * time.Second
+	// readinessTimeout is the age of the latest confirmation at which the
+	// controller is no longer ready.
+	readinessTimeout = 2 * time.Second
+)
+
+// Config configures a controller.
+type Config struct {
+	Node          *node.Node
+	ListenAddress string
+	// AdvertisedAddress is where other nodes reach ListenAddress. It defaults to
+	// ListenAddress.
+	AdvertisedAddress string
+	StoreAddresses    []string
+	// HistoryDirectory, if set, receives a record of every grant.
+	HistoryDirectory string
+	Reconciler       reconciler.Config
+}
+
+// Controller is the state of a running controller.
+type Controller struct {
+	rpc.UnimplementedControllerServer
+
+	config    Config
+	startTime time.Time
+	history   *history.Writer
+	metrics   *metrics
+	session   *session
+
+	mutex        sync.RWMutex
+	depots       map[string]*depot
+	relays       map[uint64]*relay
+	lastStreamID uint64
+}
+
+// Run serves until ctx ends, then hands its depots over and returns nil.
+func Run(ctx context.Context, config Config) (err error) {
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config.AdvertisedAddress == "" {
+		if listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+			return fmt.Errorf("--listen %q names no host that other nodes can dial: set --advertise", config.ListenAddress)
+		}
+		config.AdvertisedAddress = listener.Addr().String()
+	}
+	store, err := storeclient.New(config.Node, config.StoreAddresses)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	c := newController(config, store)
+	if config.HistoryDirectory != "" {
+		if c.history, err = history.Create(config.HistoryDirectory, config.Node.Name); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, c.history.Close()) }()
+	}
+	return c.serve(ctx, listener)
+}
+
+func newController(config Config, store sessionOpener) *Controller {
+	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[uint64]*relay{}}
+	c.session = newSession(c, store)
+	c.metrics = newMetrics(c)
+	config.Node.SetReadinessCheck(c.checkReadiness)
+	return c
+}
+
+func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
+	server := c.config.Node.NewGRPCServer(pki.RoleGateway, pki.RoleAPI)
+	rpc.RegisterControllerServer(server, c)
+
+	// The loops outlive ctx by the drain.
+	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopLoops()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { c.session.run(loopContext); return nil })
+	group.Go(func() error { c.runTimers(loopContext); return nil })
+	c.config.Node.Logger.Info("controller started", "address", c.config.AdvertisedAddress)
+
+	<-ctx.Done()
+	c.drain()
+	stopLoops()
+	server.Stop()
+	return group.Wait()
+}
+
+// drain waits until the store has moved the depots, which it cannot do for the
+// last controller. Stopping earlier is safe too, only slower.
+func (c *Controller) drain() {
+	c.session.requestDrain()
+	for deadline := c.readClock() + drainTimeout; len(c.listDepots()) > 0 && c.readClock() < deadline; {
+		time.Sleep(tickPeriod)
+	}
+}
+
+func (c *Controller) checkReadiness() error {
+	if age := c.session.getConfirmationAge(); age > readinessTimeout {
+		return fmt.Errorf("the store has confirmed nothing for %v", age.Round(time.Second))
+	}
+	return nil
+}
+
+// readClock returns monotonic time. It stands still while the machine is
+// suspended, which only makes the reconcilers hold reservations longer.
+func (c *Controller) readClock() time.Duration {
+	return time.Since(c.startTime)
+}
+
+func (c *Controller) runTimers(ctx context.Context) {
+	ticker := time.NewTicker(tickPeriod)
+	defer ticker.Stop()
+	var due []*depot
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := c.readClock()
+		c.mutex.RLock()
+		for _, d := range c.depots {
+			if time.Duration(d.deadline.Load()) <= now {
+				due = append(due, d)
+			}
+		}
+		c.mutex.RUnlock()
+		c.stepDepots(due)
+		due = slices.Delete(due, 0, len(due))
+	}
+}
+
+func (c *Controller) getDepot(id string) *depot {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.depots[id]
+}
+
+func (c *Controller) listDepots() []*depot {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.Collect(maps.Values(c.depots))
+}

@@ -1,0 +1,143 @@
+package controller
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+const (
+	samplePeriod   = time.Second
+	maxSampleCount = 300
+	// parallelStepCount is the number of depots from which a batch is worth
+	// spreading over several goroutines.
+	parallelStepCount = 64
+)
+
+// depot is one epoch of one depot. A new epoch is a new depot value.
+type depot struct {
+	claim *wire.Claim
+	// deadline is the reconciler's, as a time.Duration.
+	deadline atomic.Int64
+
+	mutex      sync.Mutex
+	reconciler *reconciler.Reconciler // nil once the epoch has ended.
+	samples    []sample
+}
+
+// sample is the root circuit's load at one time.
+type sample struct {
+	takenAt      time.Duration
+	capAmps      int32
+	exposureAmps int32
+}
+
+// use calls action with the reconciler, unless the epoch has ended.
+func (d *depot) use(action func(*reconciler.Reconciler)) (isLive bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.reconciler != nil {
+		action(d.reconciler)
+	}
+	return d.reconciler != nil
+}
+
+// depotBatch collects the depots that a batch of events has touched.
+type depotBatch struct {
+	depots   []*depot
+	contains map[*depot]bool
+}
+
+func (b *depotBatch) add(d *depot) {
+	if b.contains == nil {
+		b.contains = map[*depot]bool{}
+	}
+	if !b.contains[d] {
+		b.contains[d] = true
+		b.depots = append(b.depots, d)
+	}
+}
+
+func (b *depotBatch) reset() {
+	for _, d := range b.depots {
+		delete(b.contains, d)
+	}
+	b.depots = slices.Delete(b.depots, 0, len(b.depots))
+}
+
+// stepDepots steps the depots, starting them in order.
+func (c *Controller) stepDepots(depots []*depot) {
+	if len(depots) < parallelStepCount {
+		for _, d := range depots {
+			c.stepDepot(d)
+		}
+		return
+	}
+	var nextIndex atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(len(depots)); index = nextIndex.Add(1) - 1 {
+				c.stepDepot(depots[index])
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (c *Controller) stepDepot(d *depot) {
+	d.use(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
+}
+
+// stepDepotLocked queues the output under the depot's lock, so that an older
+// grant or write cannot supersede a newer one.
+func (c *Controller) stepDepotLocked(d *depot) {
+	now := c.readClock()
+	output := d.reconciler.Step(now)
+	d.deadline.Store(int64(d.reconciler.GetDeadline()))
+	c.deliver(output.Deliveries)
+	if output.Write != nil {
+		c.metrics.writes.Inc()
+		c.session.queueWrite(output.Write)
+	}
+	if output.NeedsConfirmation {
+		c.session.requestConfirmation()
+	}
+	if output.ExpiryCount > 0 {
+		c.metrics.leaseExpiries.Add(float64(output.ExpiryCount))
+	}
+	d.takeSampleLocked(now)
+}
+
+func (c *Controller) deliver(deliveries []reconciler.Delivery) {
+	if len(deliveries) == 0 {
+		return
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	var event historypb.Event
+	for _, delivery := range deliveries {
+		if grant := delivery.Frame.Grant; grant != nil && c.history != nil {
+			event.UnixNanos, event.ChargerId, event.GrantSent = time.Now().UnixNano(), delivery.ChargerID, grant
+			c.history.Record(&event)
+		}
+		// A relay that has ended is about to detach its connections.
+		if relay := c.relays[delivery.Route.StreamID]; relay != nil {
+			relay.outbox.putFrame(delivery.Route.ConnectionID, delivery.Lane, delivery.Frame)
+		}
+	}
+}
+
+func (d *depot) takeSampleLocked(now time.Duration) {
+	if count := len(d.samples); count > 0 && now-d.samples[count-1].takenAt < samplePeriod {
+		return
+	}
+	capAmps, exposureAmps := d.reconciler.GetRootLoad()
+	d.samples = append(d.samples[max(len(d.samples)+1-maxSampleCount, 0):], sample{now, capAmps, exposureAmps})
+}

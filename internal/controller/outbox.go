@@ -1,0 +1,94 @@
+package controller
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/lanes"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// maxBatchSize bounds the deliveries that a new safety cut can find ahead of it.
+	maxBatchSize    = 256
+	keepalivePeriod = 500 * time.Millisecond
+)
+
+// outbox holds what is to be sent to one gateway: the latest claim of each
+// depot and the latest frame of each connection. A stuck gateway therefore costs
+// bounded memory and delays nobody else.
+type outbox struct {
+	metrics    *metrics
+	wakeSender chan struct{}
+
+	mutex  sync.Mutex
+	claims map[string]*wire.Claim
+	frames lanes.Queue[uint64, *chargerpb.Downlink]
+}
+
+func newOutbox(metrics *metrics) *outbox {
+	return &outbox{metrics: metrics, wakeSender: make(chan struct{}, 1), claims: map[string]*wire.Claim{}}
+}
+
+func (o *outbox) putClaim(claim *wire.Claim) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.claims[claim.DepotId] = claim
+	signal(o.wakeSender)
+}
+
+func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.Downlink) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.frames.Put(connectionID, lane, frame) {
+		o.metrics.supersededDeliveries.Inc()
+	} else if o.frames.Len() == 1 {
+		signal(o.wakeSender)
+	}
+}
+
+func (o *outbox) removeFrame(connectionID uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.frames.Remove(connectionID)
+}
+
+// runSender calls send for each batch until that fails or ctx ends.
+func (o *outbox) runSender(ctx context.Context, send func(*wire.RelayDownlink) error) error {
+	keepalive := time.NewTicker(keepalivePeriod)
+	defer keepalive.Stop()
+	for {
+		if err := send(o.takeBatch()); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-o.wakeSender:
+		case <-keepalive.C:
+		}
+	}
+}
+
+func (o *outbox) takeBatch() *wire.RelayDownlink {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	deliveries := make([]wire.Delivery, min(o.frames.Len(), maxBatchSize))
+	batch := &wire.RelayDownlink{Deliveries: make([]*wire.Delivery, len(deliveries))}
+	for _, claim := range o.claims {
+		batch.Claims = append(batch.Claims, claim)
+	}
+	clear(o.claims)
+	for index := range deliveries {
+		delivery := &deliveries[index]
+		delivery.ConnectionId, delivery.Lane, delivery.Frame, _ = o.frames.Pop()
+		batch.Deliveries[index] = delivery
+		o.metrics.deliveries[delivery.Lane].Inc()
+	}
+	if o.frames.Len() > 0 {
+		signal(o.wakeSender)
+	}
+	return batch
+}

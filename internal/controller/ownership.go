@@ -1,0 +1,103 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// applyUpdate applies the depots' part of an update from the store. Depots with
+// a new safety rule are stepped first.
+func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch) {
+	if update.Complete {
+		c.releaseUnlisted(update.Depots)
+	}
+	for _, change := range update.Depots {
+		d := c.getDepot(change.DepotId)
+		switch {
+		case change.Revoked:
+			c.replaceDepot(change.DepotId, nil)
+			continue
+		case d != nil && d.claim.Epoch == change.Epoch:
+			d.use(func(r *reconciler.Reconciler) {
+				if update.Complete {
+					r.HandleStreamReset()
+				}
+				r.HandleUpdate(change)
+			})
+		default:
+			// The store sends an assignment only for an epoch above the revision
+			// that this incarnation has applied, so none is started twice (S10).
+			d = c.startEpoch(change)
+		}
+		if slices.ContainsFunc(change.PutRules, policy.IsSafetyRule) {
+			urgent.add(d)
+		} else {
+			routine.add(d)
+		}
+	}
+	for _, batch := range []*depotBatch{urgent, routine} {
+		c.stepDepots(batch.depots)
+		batch.reset()
+	}
+}
+
+// applyConfirmation counts for every depot that the stream has not revoked (S6).
+func (c *Controller) applyConfirmation(startedAt time.Duration) {
+	c.stepDepots(slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
+		needsStep := false
+		d.use(func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt) })
+		return !needsStep
+	}))
+}
+
+func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
+	isOwned := make(map[string]bool, len(owned))
+	for _, change := range owned {
+		isOwned[change.DepotId] = true
+	}
+	for _, d := range c.listDepots() {
+		if !isOwned[d.claim.DepotId] {
+			c.replaceDepot(d.claim.DepotId, nil)
+		}
+	}
+}
+
+func (c *Controller) startEpoch(change *wire.DepotUpdate) *depot {
+	r := reconciler.New(c.config.Reconciler, c.readClock(), change)
+	d := &depot{reconciler: r, claim: &wire.Claim{DepotId: change.DepotId, Epoch: change.Epoch, ChargerIds: r.ListChargerIDs()}}
+	c.replaceDepot(change.DepotId, d)
+	c.metrics.epochs.Inc()
+	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)
+	return d
+}
+
+// replaceDepot ends the depot's current epoch, if any, installs next, which may
+// be nil, and tells the gateways.
+func (c *Controller) replaceDepot(id string, next *depot) {
+	var claim *wire.Claim
+	if previous := c.getDepot(id); previous != nil {
+		previous.mutex.Lock()
+		previous.reconciler = nil
+		if next != nil {
+			next.samples = previous.samples
+		}
+		previous.mutex.Unlock()
+		claim = &wire.Claim{DepotId: id, Epoch: previous.claim.Epoch, Released: true}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if next != nil {
+		c.depots[id], claim = next, next.claim
+	} else {
+		delete(c.depots, id)
+	}
+	if claim != nil {
+		for _, relay := range c.relays {
+			relay.outbox.putClaim(claim)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+const (
+	// confirmationPeriod is also the period of the controller's heartbeat.
+	confirmationPeriod = 50 * time.Millisecond
+	// streamTimeout is the time without a confirmation after which a stream is replaced.
+	streamTimeout = 3 * time.Second
+	reopenDelay   = 20 * time.Millisecond
+)
+
+var errStreamStalled = errors.New("the store confirmed nothing within the stream timeout")
+
+type sessionOpener interface {
+	OpenSession(ctx context.Context) (storeclient.SessionStream, error)
+}
+
+// session keeps one stream to the store leader open.
+type session struct {
+	controller  *Controller
+	store       sessionOpener
+	incarnation uint64
+	wakeSender  chan struct{}
+	// revision is that of the last applied update. Only the receiver writes it.
+	revision uint64
+
+	mutex  sync.Mutex
+	writes map[string]*wire.DepotWrite // The latest unsent write of each depot.
+	// confirmations lists the requests of the current stream without an answer.
+	// The stream timeout bounds its length.
+	confirmations          []confirmation
+	lastConfirmationNumber uint64
+	needsConfirmation      bool
+	confirmedAt            time.Duration
+	isDraining             bool
+}
+
+type confirmation struct {
+	number    uint64
+	startedAt time.Duration
+}
+
+func newSession(controller *Controller, store sessionOpener) *session {
+	return &session{
+		controller:  controller,
+		store:       store,
+		incarnation: rand.Uint64(),
+		wakeSender:  make(chan struct{}, 1),
+		writes:      map[string]*wire.DepotWrite{},
+		confirmedAt: -readinessTimeout,
+	}
+}
+
+func (s *session) run(ctx context.Context) {
+	for {
+		err := s.runStream(ctx)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reopenDelay):
+			s.controller.config.Node.Logger.Info("store session interrupted", "error", err)
+		}
+	}
+}
+
+func (s *session) runStream(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	group, ctx := errgroup.WithContext(ctx)
+	stream, err := s.store.OpenSession(ctx)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.confirmations = nil
+	s.mutex.Unlock()
+	config := &s.controller.config
+	open := &wire.SessionOpen{
+		Name: config.Node.Name, Incarnation: s.incarnation, Address: config.AdvertisedAddress, Revision: s.revision,
+	}
+	watchdog := time.AfterFunc(streamTimeout, func() { cancel(errStreamStalled) })
+	defer watchdog.Stop()
+	group.Go(func() error { return s.sendRequests(ctx, stream, open) })
+	group.Go(func() error { return s.receiveUpdates(stream, watchdog) })
+	_ = group.Wait() // The context's cause is the first error of either loop or of the watchdog.
+	return context.Cause(ctx)
+}
+
+func (s *session) sendRequests(ctx context.Context, stream storeclient.SessionStream, open *wire.SessionOpen) error {
+	ticker := time.NewTicker(confirmationPeriod)
+	defer ticker.Stop()
+	for isPeriodic := true; ; open = nil {
+		if request := s.takeRequest(isPeriodic); request != nil {
+			request.Open = open
+			if err := stream.Send(request); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+			isPeriodic = true
+		case <-s.wakeSender:
+			isPeriodic = false
+		}
+	}
+}
+
+// takeRequest returns what is due, or nil. An extra confirmation waits for the
+// one in flight, so a reconnect storm causes one round at a time.
+func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	confirms := isPeriodic || s.needsConfirmation && len(s.confirmations) == 0
+	if !confirms && len(s.writes) == 0 {
+		return nil
+	}
+	request := &wire.SessionRequest{Drain: s.isDraining, Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
+	for _, write := range s.writes {
+		request.Writes = append(request.Writes, write)
+	}
+	clear(s.writes)
+	if confirms {
+		s.lastConfirmationNumber++
+		s.needsConfirmation, request.ConfirmationNumber = false, s.lastConfirmationNumber
+		// S6: a confirmation counts from the moment it was started.
+		s.confirmations = append(s.confirmations, confirmation{s.lastConfirmationNumber, s.controller.readClock()})
+	}
+	return request
+}
+
+func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *time.Timer) error {
+	var urgent, routine depotBatch
+	for {
+		update, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		s.controller.applyUpdate(update, &urgent, &routine)
+		s.revision = max(s.revision, update.Revision)
+		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
+			watchdog.Reset(streamTimeout)
+			s.controller.applyConfirmation(startedAt)
+		}
+	}
+}
+
+func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, isKnown bool) {
+	if number == 0 {
+		return 0, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position := slices.IndexFunc(s.confirmations, func(c confirmation) bool { return c.number == number })
+	if position < 0 {
+		return 0, false
+	}
+	s.confirmedAt = s.confirmations[position].startedAt
+	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
+	if s.needsConfirmation {
+		signal(s.wakeSender)
+	}
+	return s.confirmedAt, true
+}
+
+func (s *session) queueWrite(write *wire.DepotWrite) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writes[write.DepotId] = write
+	signal(s.wakeSender)
+}
+
+func (s *session) requestConfirmation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.needsConfirmation = true
+	signal(s.wakeSender)
+}
+
+func (s *session) requestDrain() {
+	s.mutex.Lock()
+	s.isDraining = true
+	s.mutex.Unlock()
+	s.requestConfirmation()
+}
+
+func (s *session) getConfirmationAge() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.controller.readClock() - s.confirmedAt
+}
+
+// signal wakes the receiver of a channel with a buffer of one.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
