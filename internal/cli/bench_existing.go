@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
@@ -57,9 +58,11 @@ func runOnExistingCluster(ctx context.Context, options *benchOptions) error {
 		target.APIURLs = []string{manifest.APIURL}
 	}
 	if existing.shard != "" {
-		if _, err := fmt.Sscanf(existing.shard+"\n", "%d/%d\n", &run.ShardIndex, &run.ShardCount); err != nil || run.ShardCount < 1 {
-			return fmt.Errorf("--shard %q must have the form I/N with N of at least 1", existing.shard)
+		shard, err := sim.ParseShard(existing.shard)
+		if err != nil {
+			return err
 		}
+		run.ShardIndex, run.ShardCount = shard.Index, shard.Count
 	}
 	if existing.startUnixSeconds != 0 {
 		// Now's monotonic reading keeps a step of the wall clock out of the schedule.

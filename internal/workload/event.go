@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 )
 
 // Event is one input. Exactly one of the fields from Put on is set.
@@ -18,11 +19,11 @@ type Event struct {
 	// Depot decides which of several generator processes sends a rule change.
 	Depot string `json:"depot,omitempty"`
 
-	Put     *RulePut      `json:"put,omitempty"`
-	Delete  *RuleDelete   `json:"delete,omitempty"`
-	Batch   *RuleBatch    `json:"batch,omitempty"`
-	Charger *ChargerPatch `json:"charger,omitempty"`
-	Fault   Fault         `json:"fault,omitempty"`
+	Put     *RulePut       `json:"put,omitempty"`
+	Delete  *RuleDelete    `json:"delete,omitempty"`
+	Batch   *RuleBatch     `json:"batch,omitempty"`
+	Charger *sim.BatchItem `json:"charger,omitempty"`
+	Fault   Fault          `json:"fault,omitempty"`
 }
 
 // RulePut creates or replaces a rule.
@@ -41,21 +42,6 @@ type RuleDelete struct {
 type RuleBatch struct {
 	Put    []RulePut `json:"put,omitempty"`
 	Delete []string  `json:"delete,omitempty"`
-}
-
-// ChargerPatch is an entry of a simulator's POST /v1/chargers:batch.
-type ChargerPatch struct {
-	ID              string   `json:"id"`
-	DemandMaxAmps   *int32   `json:"demand_max_amps,omitempty"`
-	DemandMinAmps   *int32   `json:"demand_min_amps,omitempty"`
-	SessionEnergyWh *int64   `json:"session_energy_wh,omitempty"`
-	DelayMs         *int64   `json:"delay_ms,omitempty"`
-	JitterMs        *int64   `json:"jitter_ms,omitempty"`
-	ApplyDelayMs    *int64   `json:"apply_delay_ms,omitempty"`
-	UplinkLoss      *float64 `json:"uplink_loss,omitempty"`
-	DownlinkLoss    *float64 `json:"downlink_loss,omitempty"`
-	Duplicate       *float64 `json:"duplicate,omitempty"`
-	ClockDriftPPM   *int32   `json:"clock_drift_ppm,omitempty"`
 }
 
 // Fault is a failure of processes, which are restarted or resumed afterwards.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 )
 
 const (
@@ -99,18 +100,17 @@ func (m *fleetModel) listInitialStates(random *rand.Rand) []Event {
 			events = append(events, event)
 		}
 		for _, index := range depot.slow {
-			events[first+index].Charger.ApplyDelayMs = new(int64(slowChargerDelayMs))
+			events[first+index].Charger.ApplyDelayMs = new(float64(slowChargerDelayMs))
 		}
 	}
 	return events
 }
 
 func (d *depotModel) newDemandEvent(chargerIndex int) Event {
-	return Event{Depot: d.ID, Charger: &ChargerPatch{
-		ID:              d.Chargers[chargerIndex].ID,
+	return Event{Depot: d.ID, Charger: &sim.BatchItem{ID: d.Chargers[chargerIndex].ID, ChargerPatch: sim.ChargerPatch{
 		DemandMaxAmps:   new(d.getDemandAmps(chargerIndex)),
 		SessionEnergyWh: new(int64(0)),
-	}}
+	}}}
 }
 
 func (d *depotModel) getDemandAmps(chargerIndex int) int32 {

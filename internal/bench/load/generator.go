@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 const (
@@ -174,8 +175,8 @@ func sendOnce(ctx context.Context, endpoints []endpoint, request *Request) *Repl
 	return new(connection.send(ctx, request))
 }
 
-// Query decodes the api's answer to a GET into result, and records nothing.
-func (g *Generator) Query(ctx context.Context, path string, result any) error {
+// query decodes the api's answer to a GET into result, and records nothing.
+func (g *Generator) query(ctx context.Context, path string, result any) error {
 	request := g.newRequest(http.MethodGet, path, nil, time.Now())
 	return sendOnce(ctx, g.apiEndpoints, request).decode(request, result)
 }
@@ -211,16 +212,14 @@ func (g *Generator) ReadBackRules(ctx context.Context) error {
 		return err
 	}
 	g.config.Progress.Print("reading the rules back")
-	for query := ""; ; {
-		request := g.newRequest(http.MethodGet, "/v1/rules?limit=1000"+query, nil, time.Now())
+	for suffix := ""; ; {
+		request := g.newRequest(http.MethodGet, "/v1/rules?limit=1000"+suffix, nil, time.Now())
 		reply := sendOnce(ctx, g.apiEndpoints, request)
 		g.recordRequest(request, reply)
-		var page struct {
-			Next string `json:"next"`
-		}
-		if err := reply.decode(request, &page); err != nil || page.Next == "" {
+		var page client.RulePage
+		if err := reply.decode(request, &page); err != nil || page.NextAfter == "" {
 			return err
 		}
-		query = "&after=" + page.Next
+		suffix = "&after=" + page.NextAfter
 	}
 }

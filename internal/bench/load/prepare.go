@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/internal/sim"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 const (
@@ -17,14 +18,6 @@ const (
 	pollInterval        = 200 * time.Millisecond
 	maxChargerBatchSize = 1000
 )
-
-// ChargerState is what a simulator reports about a charger.
-type ChargerState struct {
-	ID           string `json:"id"`
-	ActiveAmps   int32  `json:"active_amps"`
-	FallbackAmps int32  `json:"fallback_amps"`
-	Connected    bool   `json:"connected"`
-}
 
 // Prepare applies the workload's setup and waits until the fleet has converged.
 func (g *Generator) Prepare(ctx context.Context) error {
@@ -35,10 +28,10 @@ func (g *Generator) Prepare(ctx context.Context) error {
 	if err := g.locateChargers(ctx); err != nil {
 		return err
 	}
-	var patches []*workload.ChargerPatch
+	var patches []sim.BatchItem
 	for _, event := range g.config.Workload.Setup {
 		if event.Charger != nil {
-			patches = append(patches, event.Charger)
+			patches = append(patches, *event.Charger)
 		} else if g.isCoordinator() {
 			if err := g.WriteRule(ctx, event, ""); err != nil {
 				return err
@@ -59,7 +52,7 @@ func (g *Generator) ensureTopology(ctx context.Context) error {
 	}
 	expected := g.config.Workload.Fleet
 	var actual topology.Fleet
-	if err := g.Query(ctx, "/v1/topology", &actual); err != nil {
+	if err := g.query(ctx, "/v1/topology", &actual); err != nil {
 		return err
 	}
 	if len(actual.Depots) == 0 {
@@ -97,10 +90,8 @@ func (g *Generator) locateChargers(ctx context.Context) error {
 	return nil
 }
 
-func (g *Generator) listSimulatorChargers(ctx context.Context, simulatorIndex int) ([]ChargerState, error) {
-	var list struct {
-		Chargers []ChargerState `json:"chargers"`
-	}
+func (g *Generator) listSimulatorChargers(ctx context.Context, simulatorIndex int) ([]sim.ChargerView, error) {
+	var list sim.ChargerList
 	request := g.newRequest(http.MethodGet, "/v1/chargers", nil, time.Now())
 	err := g.callSimulator(ctx, simulatorIndex, request, &list)
 	return list.Chargers, err
@@ -111,8 +102,8 @@ func (g *Generator) callSimulator(ctx context.Context, simulatorIndex int, reque
 }
 
 // ListChargers returns the state of the chargers of all the generator's simulators.
-func (g *Generator) ListChargers(ctx context.Context) ([]ChargerState, error) {
-	var all []ChargerState
+func (g *Generator) ListChargers(ctx context.Context) ([]sim.ChargerView, error) {
+	var all []sim.ChargerView
 	for index := range g.simulators {
 		states, err := g.listSimulatorChargers(ctx, index)
 		if err != nil {
@@ -124,8 +115,8 @@ func (g *Generator) ListChargers(ctx context.Context) ([]ChargerState, error) {
 }
 
 // PatchChargers changes those of the chargers that the generator's simulators hold.
-func (g *Generator) PatchChargers(ctx context.Context, patches []*workload.ChargerPatch) error {
-	bySimulator := make(map[int][]*workload.ChargerPatch)
+func (g *Generator) PatchChargers(ctx context.Context, patches []sim.BatchItem) error {
+	bySimulator := make(map[int][]sim.BatchItem)
 	for _, patch := range patches {
 		if index, isOwn := g.simulatorIndexes[patch.ID]; isOwn {
 			bySimulator[index] = append(bySimulator[index], patch)
@@ -166,15 +157,8 @@ func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duratio
 }
 
 func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string) error {
-	var status struct {
-		Chargers []struct {
-			ID         string `json:"id"`
-			TargetAmps int32  `json:"target_amps"`
-			LimitAmps  int32  `json:"limit_amps"`
-			Connected  bool   `json:"connected"`
-		} `json:"chargers"`
-	}
-	if err := g.Query(ctx, "/v1/depots/"+depotID+"/status", &status); err != nil {
+	var status client.DepotStatus
+	if err := g.query(ctx, "/v1/depots/"+depotID+"/status", &status); err != nil {
 		return err
 	}
 	for _, charger := range status.Chargers {

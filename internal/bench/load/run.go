@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
@@ -134,7 +135,7 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 			return action{}, false
 		}
 		next.pool = s.simulatorPools[simulatorIndex]
-		next.request = generator.newChargerRequest([]*workload.ChargerPatch{event.Charger}, next.scheduled)
+		next.request = generator.newChargerRequest([]sim.BatchItem{*event.Charger}, next.scheduled)
 	case !generator.sendsRulesOf(event.Depot):
 		return action{}, false
 	default:
@@ -146,8 +147,8 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 	return next, true
 }
 
-func (g *Generator) newChargerRequest(patches []*workload.ChargerPatch, scheduled time.Time) *Request {
-	return g.newRequest(http.MethodPost, "/v1/chargers:batch", map[string]any{"chargers": patches}, scheduled)
+func (g *Generator) newChargerRequest(patches []sim.BatchItem, scheduled time.Time) *Request {
+	return g.newRequest(http.MethodPost, "/v1/chargers:batch", sim.Batch{Chargers: patches}, scheduled)
 }
 
 func dispatchActions(ctx context.Context, actions <-chan action, handleFault func(workload.Fault)) error {
