@@ -38,5 +38,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimCommand())
 	root.AddCommand(newGatewayCommand())
 	root.AddCommand(newBenchCommand())
+	root.AddCommand(newChaosCommand())
 	return root
 }

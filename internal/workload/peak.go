@@ -67,7 +67,7 @@ func (s *ruleSource) generateEvent() Event {
 		scope := rules.Scope{Depot: depot.ID, Circuit: depot.Circuits[circuitIndex].ID}
 		return s.walkCap("safety."+depot.ID+"."+scope.Circuit, rules.TierSafety, scope, depot, circuitIndex)
 	case kind < safetyFraction+utilityFraction:
-		return s.walkCap("utility."+depot.ID, rules.TierUtility, rules.Scope{Depot: depot.ID}, depot, 0)
+		return s.walkCap(GetUtilityRuleID(depot.ID), rules.TierUtility, rules.Scope{Depot: depot.ID}, depot, 0)
 	case kind < safetyFraction+utilityFraction+priorityFraction:
 		chargerID := depot.Chargers[s.random.IntN(len(depot.Chargers))].ID
 		put := newPriorityRule("priority."+chargerID, rules.Scope{Charger: chargerID}, s.random.Int32N(maxPriority+1))
@@ -76,6 +76,9 @@ func (s *ruleSource) generateEvent() Event {
 		return s.generateChargerCap(depot)
 	}
 }
+
+// GetUtilityRuleID returns the id of a depot's most frequently changed rule.
+func GetUtilityRuleID(depotID string) string { return "utility." + depotID }
 
 // walkCap moves a circuit cap one step of its random walk.
 func (s *ruleSource) walkCap(id string, tier rules.Tier, scope rules.Scope, depot *depotModel, circuitIndex int) Event {

@@ -1,0 +1,107 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+)
+
+// MixScenario draws faults of all kinds. Every other scenario repeats the
+// fault of the same name.
+const MixScenario = "mix"
+
+// faultKind is a way to break the cluster, and what may follow from it. Unless
+// a field allows it, no write may fail and no healthy charger's lease may expire.
+type faultKind struct {
+	name, summary string
+	// weight is the relative frequency in the mix.
+	weight int
+	// inject returns once it has removed the cause of the fault.
+	inject func(*injection, context.Context) error
+
+	// isOutage allows failed writes and expired leases.
+	isOutage bool
+	// keepsLimits requires that no limit of the idle depots changes.
+	keepsLimits bool
+	needsRoot   bool
+}
+
+// The faults that outlast a lease have low weights, because each takes as long
+// as ten others.
+var catalog = []faultKind{
+	{name: "kill", summary: "kill a server and start it again", weight: 14, inject: (*injection).killServer},
+	{name: "pause", summary: "pause a server", weight: 12, inject: (*injection).pauseServer},
+	{name: "long-pause", summary: "pause a server for longer than a lease", weight: 2, inject: (*injection).pauseServerPastLease},
+	{name: "restart", summary: "restart a server with SIGTERM", weight: 5, inject: (*injection).restartServer, keepsLimits: true},
+	{name: "takeover", summary: "kill or pause a controller or the store leader", weight: 10, inject: (*injection).forceTakeover, keepsLimits: true},
+	{name: "rolling-restart", summary: "restart all servers, one at a time", weight: 2, inject: (*injection).restartServersInTurn, keepsLimits: true},
+	{name: "overlap", summary: "fail a store, a controller and a gateway together", weight: 6, inject: (*injection).failSeveralRoles},
+
+	{name: "partition", summary: "cut a server off from the other servers", weight: 10, inject: (*injection).isolateServer},
+	{name: "long-partition", summary: "the same, for longer than a lease", weight: 2, inject: (*injection).isolateServerPastLease},
+	{name: "one-way-partition", summary: "block what a server sends, or what it receives", weight: 8, inject: (*injection).blockOneDirection},
+	{name: "partial-partition", summary: "cut the link between two servers", weight: 6, inject: (*injection).cutOneLink},
+	{name: "controller-partition", summary: "cut a controller off from the stores, but not from the gateways", weight: 5, inject: (*injection).cutControllerFromStores},
+	{name: "relay-partition", summary: "cut a controller off from the gateways for longer than a lease", weight: 1, inject: (*injection).cutControllerFromGateways},
+
+	{name: "wipe-disk", summary: "restart a store with an empty disk", weight: 4, inject: (*injection).wipeDisk},
+	{name: "roll-back-disk", summary: "restart a store on an older copy of its disk", weight: 4, inject: (*injection).rollBackDisk},
+	{name: "corrupt-disk", summary: "restart a store with damaged files", weight: 4, inject: (*injection).corruptDisk},
+	{name: "fill-disk", summary: "make a store's disk writes fail", weight: 4, inject: (*injection).fillDisk},
+	{name: "slow-disk", summary: "stall a store's disk writes (needs root)", weight: 4, inject: (*injection).slowDisk, needsRoot: true},
+	{name: "old-disk-election", summary: "leave only stores that lack acknowledged writes", weight: 2, inject: (*injection).electOnOldDisks, isOutage: true},
+
+	{name: "majority-loss", summary: "lose the store majority for longer than a lease", weight: 1, inject: (*injection).loseMajorityPastLease, isOutage: true},
+	{name: "brief-majority-loss", summary: "lose the store majority for a few seconds", weight: 3, inject: (*injection).loseMajorityBriefly, isOutage: true},
+	{name: "restart-all", summary: "kill all servers and start them again", weight: 2, inject: (*injection).restartAllServers, isOutage: true},
+	{name: "power-loss", summary: "the same, and the stores lose their runtime directories", weight: 2, inject: (*injection).losePower, isOutage: true},
+
+	{name: "charger-loss", summary: "lose, delay, duplicate and reorder chargers' messages", weight: 5, inject: (*injection).impairChargers},
+	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
+	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
+}
+
+// DescribeScenarios returns one line for each scenario.
+func DescribeScenarios() string {
+	const format = "  %-22s%s\n"
+	text := fmt.Sprintf(format, MixScenario, "a seeded random mix of all faults below")
+	for _, kind := range catalog {
+		text += fmt.Sprintf(format, kind.name, kind.summary)
+	}
+	return text
+}
+
+// selectFaultKinds returns the kinds that scenario draws from, and the names of
+// those that the mix must leave out.
+func selectFaultKinds(scenario string) (kinds []faultKind, unavailableNames []string, err error) {
+	for _, kind := range catalog {
+		switch {
+		case scenario != MixScenario && scenario != kind.name:
+		case kind.needsRoot && os.Geteuid() != 0:
+			unavailableNames = append(unavailableNames, kind.name)
+		default:
+			kinds = append(kinds, kind)
+		}
+	}
+	switch {
+	case slices.Contains(unavailableNames, scenario):
+		err = fmt.Errorf("scenario %q needs root, to mount and freeze a file system", scenario)
+	case len(kinds) == 0:
+		err = fmt.Errorf("scenario %q is not one of:\n%s", scenario, DescribeScenarios())
+	}
+	return kinds, unavailableNames, err
+}
+
+func drawFaultKind(kinds []faultKind, random *rand.Rand) faultKind {
+	var weighted []faultKind
+	for _, kind := range kinds {
+		weighted = append(weighted, slices.Repeat([]faultKind{kind}, kind.weight)...)
+	}
+	return drawElement(weighted, random)
+}
+
+func drawElement[T any](elements []T, random *rand.Rand) T {
+	return elements[random.IntN(len(elements))]
+}
