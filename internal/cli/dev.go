@@ -51,6 +51,7 @@ later run in the same directory resumes with all its data.`,
 	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
 	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the simulators")
+	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "record a history for verify and bench in this `directory`")
 	return command
 }
 

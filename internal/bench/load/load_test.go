@@ -1,0 +1,189 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/history"
+	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/workload"
+)
+
+func startServer(t *testing.T, handler http.HandlerFunc) string {
+	t.Helper()
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newTestGenerator(t *testing.T, config Config) *Generator {
+	t.Helper()
+	var err error
+	config.Workload, err = workload.Generate(workload.Config{Name: workload.Peak, Scale: 0.02, ChangesPerSecond: 1000, Duration: 300 * time.Millisecond})
+	require.NoError(t, err)
+	config.Progress, config.ShardCount = log.New(io.Discard, "", 0), max(config.ShardCount, 1)
+	config.Tokens = map[string]string{"admin": "admin", "safety": "safety"}
+	generator, err := NewGenerator(config)
+	require.NoError(t, err)
+	return generator
+}
+
+func runGenerator(t *testing.T, generator *Generator) Statistics {
+	t.Helper()
+	sender := generator.Connect(t.Context())
+	require.NoError(t, sender.Run(t.Context(), time.Now().Add(time.Second), nil))
+	return generator.GetStatistics()
+}
+
+func countWrites(t *testing.T, generator *Generator) (counts map[rules.Tier]int64, total int64) {
+	t.Helper()
+	counts = make(map[rules.Tier]int64)
+	for event, err := range generator.config.Workload.Events {
+		require.NoError(t, err)
+		if event.Put != nil {
+			counts[event.Put.Tier]++
+			total++
+		}
+	}
+	return counts, total
+}
+
+func TestSafetyWritesPassBlockedRoutineWrites(t *testing.T) {
+	var remainingSafetyCount atomic.Int64
+	safetyDone := make(chan struct{})
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer safety" {
+			<-safetyDone
+			w.WriteHeader(http.StatusTooManyRequests)
+		} else if remainingSafetyCount.Add(-1) == 0 {
+			close(safetyDone)
+		}
+	})
+	generator := newTestGenerator(t, Config{Target: Target{APIURLs: []string{url}}, ConnectionCount: 2})
+	expected, total := countWrites(t, generator)
+	remainingSafetyCount.Store(expected[rules.TierSafety])
+
+	statistics := runGenerator(t, generator)
+	assert.Equal(t, expected[rules.TierSafety], statistics.SavedChangeCount)
+	assert.Equal(t, total-expected[rules.TierSafety], statistics.FailedWriteCount)
+	expected[rules.TierSafety] = 0
+	assert.Equal(t, expected, statistics.RejectedWriteCounts)
+	assert.Greater(t, statistics.SendLagMs.Max, 100.0, "the wait for a free connection counts as lag")
+}
+
+func TestShardsSendEachWriteOnceAndRecordIt(t *testing.T) {
+	var keys sync.Map
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, isRetry := keys.LoadOrStore(r.Header.Get("Idempotency-Key"), true); !isRetry {
+			w.WriteHeader(http.StatusGatewayTimeout)
+		}
+	})
+	directory := t.TempDir()
+	var sum Statistics
+	var expectedCount int64
+	for shardIndex := range 2 {
+		writer, err := history.Create(directory, "load")
+		require.NoError(t, err)
+		generator := newTestGenerator(t, Config{Target: Target{APIURLs: []string{url}}, History: writer, ShardIndex: shardIndex, ShardCount: 2})
+		_, expectedCount = countWrites(t, generator)
+		statistics := runGenerator(t, generator)
+		assert.Positive(t, statistics.SavedChangeCount)
+		sum.Add(statistics)
+		require.NoError(t, writer.Close())
+	}
+	assert.Equal(t, expectedCount, sum.SavedChangeCount)
+	assert.Equal(t, expectedCount, sum.RetryCount)
+
+	var markers []string
+	var requestCount int64
+	for _, event := range readEvents(t, directory) {
+		if event.Marker != nil {
+			markers = append(markers, event.Marker.Kind)
+			continue
+		}
+		requestCount++
+		assert.EqualValues(t, http.StatusOK, event.Request.StatusCode)
+		assert.LessOrEqual(t, event.Request.SentUnixNanos, event.UnixNanos)
+	}
+	assert.Equal(t, expectedCount, requestCount)
+	assert.ElementsMatch(t, []string{history.MarkerMeasureStart, history.MarkerMeasureEnd}, markers)
+}
+
+func readEvents(t *testing.T, directory string) []*historypb.Event {
+	t.Helper()
+	paths, err := history.ListFiles(directory)
+	require.NoError(t, err)
+	var events []*historypb.Event
+	for _, path := range paths {
+		reader, err := history.Open(path)
+		require.NoError(t, err)
+		for data, err := reader.Next(); !errors.Is(err, io.EOF); data, err = reader.Next() {
+			event := &historypb.Event{}
+			require.NoError(t, errors.Join(err, event.UnmarshalVT(data)))
+			events = append(events, event)
+		}
+		require.NoError(t, reader.Close())
+	}
+	return events
+}
+
+func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
+	var attemptCount atomic.Int32
+	endpoints, err := parseEndpoints([]string{startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		if attemptCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		w.WriteHeader(http.StatusTooManyRequests)
+	})})
+	require.NoError(t, err)
+	request := &Request{Method: http.MethodPut, Path: "/v1/rules/a", IdempotencyKey: "key", Deadline: time.Now()}
+	reply := sendOnce(t.Context(), endpoints, request)
+	assert.Equal(t, 2, reply.AttemptCount)
+	assert.Zero(t, reply.StatusCode)
+	assert.Equal(t, http.StatusTooManyRequests, sendOnce(t.Context(), endpoints, request).StatusCode)
+}
+
+func TestRequestMovesToTheNextEndpoint(t *testing.T) {
+	endpoints, err := parseEndpoints([]string{
+		startServer(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
+		startServer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }),
+		startServer(t, func(http.ResponseWriter, *http.Request) {}),
+	})
+	require.NoError(t, err)
+	reply := sendOnce(t.Context(), endpoints, &Request{Method: http.MethodPut, Path: "/", Deadline: time.Now().Add(time.Minute)})
+	assert.Equal(t, http.StatusOK, reply.StatusCode)
+	assert.Equal(t, 3, reply.AttemptCount)
+}
+
+func TestPrepareNeverReplacesAnotherTopology(t *testing.T) {
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		assert.Equal(t, http.MethodGet, r.Method)
+		_, _ = io.Copy(w, strings.NewReader(`{"depots":[{"id":"north","chargers":[{"id":"north-1"}]}]}`))
+	})
+	generator := newTestGenerator(t, Config{Target: Target{APIURLs: []string{url}}})
+	assert.ErrorContains(t, generator.Prepare(t.Context()), "1 depots differ from the workload's 8")
+}
+
+func TestSleepPreciselyNeverReturnsEarly(t *testing.T) {
+	for _, duration := range []time.Duration{0, 100 * time.Microsecond, 5 * time.Millisecond} {
+		deadline := time.Now().Add(duration)
+		require.NoError(t, sleepPrecisely(t.Context(), deadline))
+		assert.False(t, time.Now().Before(deadline))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	assert.ErrorIs(t, sleepPrecisely(ctx, time.Now().Add(time.Hour)), context.Canceled)
+}
