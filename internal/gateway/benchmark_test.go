@@ -16,22 +16,26 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // One gateway's share of the full fleet at peak.
 const (
 	benchmarkChargerCount = 10_000
-	peakFramesPerSecond   = 5000
-	peakMeanBatchSize     = 5
-	peakDuration          = 10 * time.Second
-	pushCount             = 10
-	safetyCutInterval     = 2 * time.Millisecond
-	stormDialerCount      = 3000
+	peakGrantsPerSecond   = 3000
+	// periodicStatusesPerSecond is one for each charger every 5 s.
+	periodicStatusesPerSecond = 2000
+	peakMeanBatchSize         = 5
+	peakDuration              = 10 * time.Second
+	pushCount                 = 10
+	safetyCutInterval         = 2 * time.Millisecond
+	stormDialerCount          = 3000
 )
 
 // BenchmarkGateway measures a gateway process between a fake controller and
-// chargers that acknowledge at once. Each latency is a round trip from the
-// controller to the charger and back. Run it with -benchtime 1x.
+// chargers that acknowledge at once. A safety cut is timed from the controller
+// to the charger, any other grant until its acknowledgement is back. Run it with
+// -benchtime 1x.
 func BenchmarkGateway(b *testing.B) {
 	load := newLoad(b)
 	idleBytes := load.gateway.getMetric("process_resident_memory_bytes")
@@ -56,7 +60,7 @@ func BenchmarkGateway(b *testing.B) {
 }
 
 // load stamps each grant's sequence with the send time, which the charger
-// returns as the clock of its Status.
+// returns in its Status.
 type load struct {
 	b          *testing.B
 	start      time.Time
@@ -65,16 +69,18 @@ type load struct {
 	gateway    *gatewayProcess
 	chargerIDs []string
 	configs    []*tls.Config
-	chargers   []*testCharger
+	chargers   []*loadCharger
 
 	attachedCount atomic.Int64
 	mutex         sync.Mutex
+	// sequences has the newest sequence that each connection has acknowledged.
+	sequences map[uint64]uint64
 	// latencies is indexed by lane, which the charger returns as rule_version.
 	latencies [wire.Lane_LANE_SAFETY + 1][]time.Duration
 }
 
 func newLoad(b *testing.B) *load {
-	l := &load{b: b, start: time.Now(), authority: pkitest.New(b), chargers: make([]*testCharger, benchmarkChargerCount)}
+	l := &load{b: b, start: time.Now(), authority: pkitest.New(b), chargers: make([]*loadCharger, benchmarkChargerCount), sequences: map[uint64]uint64{}}
 	for index := range benchmarkChargerCount {
 		l.chargerIDs = append(l.chargerIDs, fmt.Sprintf("depot-%03d-%03d", index/150, index%150))
 		l.configs = append(l.configs, l.authority.NewChargerConfig(l.chargerIDs[index]))
@@ -90,8 +96,11 @@ func (l *load) handleUplink(_ context.Context, message *wire.RelayUplink) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, relayed := range message.Statuses {
-		lane := relayed.Status.RuleVersion
-		l.latencies[lane] = append(l.latencies[lane], now-time.Duration(relayed.Status.Clock))
+		lane, sequence := wire.Lane(relayed.Status.RuleVersion), relayed.Status.Sequence
+		if lane != wire.Lane_LANE_SAFETY && sequence > l.sequences[relayed.ConnectionId] {
+			l.sequences[relayed.ConnectionId] = sequence
+			l.latencies[lane] = append(l.latencies[lane], now-time.Duration(sequence))
+		}
 	}
 }
 
@@ -132,13 +141,34 @@ func (l *load) sendGrants(lane wire.Lane, firstIndex, count int) {
 	l.controller.downlinks <- message
 }
 
-func acknowledgeGrants(c *testCharger) {
+type loadCharger struct {
+	*testCharger
+	mutex  sync.Mutex
+	status chargerpb.Status
+}
+
+// sendStatus acknowledges grant, or repeats the last acknowledgement if it is nil.
+func (c *loadCharger) sendStatus(grant *chargerpb.Grant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.status.Clock++
+	if grant != nil {
+		c.status.Sequence, c.status.RuleVersion = grant.Sequence, grant.RuleVersion
+	}
+	// A failed write also ends acknowledgeGrants.
+	_ = c.sendFrames(&chargerpb.Uplink{Status: &c.status})
+}
+
+func (l *load) acknowledgeGrants(c *loadCharger) {
+	const safety = wire.Lane_LANE_SAFETY
 	for downlink, err := c.readFrame(); err == nil && downlink.Grant != nil; downlink, err = c.readFrame() {
-		status := newStatus(int64(downlink.Grant.Sequence))
-		status.Status.RuleVersion = downlink.Grant.RuleVersion
-		if c.sendFrames(status) != nil {
-			return
+		if wire.Lane(downlink.Grant.RuleVersion) == safety {
+			latency := time.Since(l.start) - time.Duration(downlink.Grant.Sequence)
+			l.mutex.Lock()
+			l.latencies[safety] = append(l.latencies[safety], latency)
+			l.mutex.Unlock()
 		}
+		c.sendStatus(downlink.Grant)
 	}
 }
 
@@ -152,12 +182,14 @@ func (l *load) measureConnects(name string) {
 		dialers.SetLimit(stormDialerCount)
 		stopCuts := l.startSafetyCuts(0, probedCount)
 		for index := range benchmarkChargerCount {
-			dialers.Go(func() (err error) {
-				if l.chargers[index], err = dialCharger(l.gateway.address, l.configs[index]); err != nil {
+			dialers.Go(func() error {
+				c, err := dialCharger(l.gateway.address, l.configs[index])
+				if err != nil {
 					return err
 				}
-				go acknowledgeGrants(l.chargers[index])
-				return l.chargers[index].sendFrames(newHello(l.chargerIDs[index]))
+				l.chargers[index] = &loadCharger{testCharger: c}
+				go l.acknowledgeGrants(l.chargers[index])
+				return c.sendFrames(newHello(l.chargerIDs[index]), &chargerpb.Uplink{Status: &chargerpb.Status{}})
 			})
 		}
 		require.NoError(l.b, dialers.Wait())
@@ -183,17 +215,29 @@ func (l *load) startSafetyCuts(firstIndex, count int) (stop func()) {
 	}
 }
 
+// runPoisson calls action at random times for peakDuration.
+func runPoisson(callsPerSecond float64, action func()) {
+	start := time.Now()
+	for due := time.Duration(0); due < peakDuration; {
+		due += time.Duration(rand.ExpFloat64() / callsPerSecond * float64(time.Second))
+		time.Sleep(due - time.Since(start))
+		action()
+	}
+}
+
 func (l *load) measurePeak() {
-	l.reportCPU("peak-cpu-us/frame", func() (frameCount int) {
-		start := time.Now()
-		for due := time.Duration(0); due < peakDuration; {
-			due += time.Duration(rand.ExpFloat64() * float64(time.Second) * peakMeanBatchSize / peakFramesPerSecond)
-			time.Sleep(due - time.Since(start))
+	l.reportCPU("peak-cpu-us/grant", func() (grantCount int) {
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
+		reporter.Go(func() {
+			runPoisson(periodicStatusesPerSecond, func() { l.chargers[rand.IntN(benchmarkChargerCount)].sendStatus(nil) })
+		})
+		runPoisson(peakGrantsPerSecond/peakMeanBatchSize, func() {
 			batchSize := 1 + rand.IntN(2*peakMeanBatchSize-1)
 			l.sendGrants(wire.Lane_LANE_CUT, rand.IntN(benchmarkChargerCount), batchSize)
-			frameCount += batchSize
-		}
-		return frameCount
+			grantCount += batchSize
+		})
+		return grantCount
 	})
 	latencies := l.takeSortedLatencies(wire.Lane_LANE_CUT)
 	l.reportPercentile(latencies, 50, "peak")
@@ -206,7 +250,7 @@ func (l *load) measurePushes() {
 	var durations []time.Duration
 	l.takeSortedLatencies(wire.Lane_LANE_SAFETY)
 	stopCuts := l.startSafetyCuts(pushedCount, benchmarkChargerCount-pushedCount)
-	l.reportCPU("push-cpu-us/frame", func() int {
+	l.reportCPU("push-cpu-us/grant", func() int {
 		for range pushCount {
 			start := time.Now()
 			for firstIndex := 0; firstIndex < pushedCount; firstIndex += batchSize {
