@@ -39,5 +39,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGatewayCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newChaosCommand())
+	root.AddCommand(newVerifyCommand())
 	return root
 }

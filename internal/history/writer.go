@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +28,7 @@ const (
 // power loss. A nil Writer discards events.
 type Writer struct {
 	file       *os.File
+	path       string
 	growthWake chan struct{}
 	grower     sync.WaitGroup
 
@@ -63,9 +63,9 @@ func CreateForHost(directory, name, host string) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
-	writer := &Writer{file: file, growthWake: make(chan struct{}, 1), committedBytes: headerBytes}
+	writer := &Writer{file: file, path: file.Name() + FileExtension, growthWake: make(chan struct{}, 1), committedBytes: headerBytes}
 	if err := writer.initializeFile(host); err != nil {
-		return nil, errors.Join(fmt.Errorf("create history file %s: %w", filepath.Base(file.Name()), err), file.Close())
+		return nil, errors.Join(fmt.Errorf("create history file %s: %w", writer.path, err), file.Close())
 	}
 	writer.grower.Go(writer.runGrower)
 	return writer, nil
@@ -78,7 +78,7 @@ func (w *Writer) initializeFile(host string) error {
 	if _, err := w.file.WriteAt(encodeHeader(host), 0); err != nil {
 		return err
 	}
-	if err := os.Rename(w.file.Name(), w.file.Name()+FileExtension); err != nil {
+	if err := os.Rename(w.file.Name(), w.path); err != nil {
 		return err
 	}
 	var err error
@@ -194,7 +194,7 @@ func (w *Writer) Close() error {
 	close(w.growthWake)
 	w.grower.Wait()
 	if err := errors.Join(w.err, unix.Munmap(mapping), w.file.Truncate(w.committedBytes), w.file.Close()); err != nil {
-		return fmt.Errorf("write history file %s: %w", w.file.Name()+FileExtension, err)
+		return fmt.Errorf("write history file %s: %w", w.path, err)
 	}
 	return nil
 }

@@ -37,6 +37,16 @@ type Options struct {
 	Shard Shard
 }
 
+func (o Options) validate() error {
+	if o.FaultWindow < 0 || o.RecoveryTime < 0 {
+		return fmt.Errorf("fault window %s and recovery time %s must not be negative", o.FaultWindow, o.RecoveryTime)
+	}
+	if o.SeriesInterval != 0 && o.SeriesInterval < time.Millisecond {
+		return fmt.Errorf("series interval is %s, expected 0 or at least 1ms", o.SeriesInterval)
+	}
+	return o.Shard.validate()
+}
+
 // Shard selects the depots whose index in the topology, modulo Count, is Index.
 // The zero value selects all.
 type Shard struct {

@@ -1,10 +1,165 @@
 // Package verify checks a recorded history against the promises P1 to P5 and
-// computes the benchmark figures.
+// computes the benchmark figures. docs/history.md defines each check.
+//
+// It shares no code with the controller. Its topology, rules and allocation are
+// a second implementation, so that one mistake cannot pass in both.
+//
+// Check loads the events (load.go), puts them on one clock (clocks.go), orders
+// the writes by version (rulelog.go) and checks P2 (durability.go). Then, for
+// each depot in parallel, it checks P3 and P5 (charger.go), P1 (exposure.go,
+// caps.go) and P4 (convergence.go).
 package verify
 
-import "errors"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
 
-// Check verifies the history in directory.
-func Check(_ string, options Options) (*Report, error) {
-	return nil, errors.Join(options.Shard.validate(), errors.ErrUnsupported)
+// Check verifies the history in directory. It returns an error if the history is
+// empty, corrupt or does not match its topology. A broken promise is not an
+// error: the Report counts it.
+func Check(directory string, options Options) (*Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	r, err := loadRecording(directory, options.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if options.PlugDepotID != "" && r.fleet.depotsByID[options.PlugDepotID] == nil {
+		return nil, fmt.Errorf("plug depot %q is not in the history's topology", options.PlugDepotID)
+	}
+	clocks, err := estimateClocks(r)
+	if err != nil {
+		return nil, err
+	}
+	runParallel(len(r.files), func(index int) { clocks.correctFile(r.files[index]) })
+	run, err := newTimeline(r.files, int64(cmp.Or(options.RecoveryTime, DefaultRecoveryTime)))
+	if err != nil {
+		return nil, err
+	}
+	v := &verification{recording: r, options: options, clocks: clocks, run: run, log: newRuleLog(r.files)}
+	return v.checkPromises(), nil
+}
+
+// verification has what all depots share. It does not change while they are checked.
+type verification struct {
+	*recording
+	options Options
+	clocks  *clockModel
+	run     *timeline
+	log     *ruleLog
+}
+
+func (v *verification) checkPromises() *Report {
+	report := &Report{EventCount: v.countEvents(), HostCount: len(v.hosts), ClockErrorMs: convertToMs(v.clocks.errorBound)}
+	var results tally
+	unreadCount := checkDurability(v.log, v.getRequestTolerance(), &results)
+	checkers := v.checkDepots()
+	figures := figureBuilder{options: v.options, run: v.run, report: report}
+	for _, checker := range checkers {
+		results.merge(&checker.tally)
+		figures.addDepot(checker)
+	}
+	figures.computeFigures(v.log, &results)
+	report.Warnings = v.listWarnings(checkers, unreadCount)
+	results.fillReport(report)
+	return report
+}
+
+// getRequestTolerance returns the clock error between two requests.
+func (v *verification) getRequestTolerance() int64 {
+	hosts := map[int]bool{}
+	for _, file := range v.files {
+		if len(file.calls) > 0 {
+			hosts[file.host] = true
+		}
+	}
+	if len(hosts) > 1 {
+		return 2 * v.clocks.errorBound
+	}
+	return 0
+}
+
+func (v *verification) checkDepots() []*depotChecker {
+	rulesByDepot := v.log.splitByDepot(v.fleet)
+	checkers := make([]*depotChecker, len(v.depots))
+	for i, events := range v.depots {
+		checkers[i] = &depotChecker{verification: v, depotEvents: events, savedRules: rulesByDepot[events.depot.index]}
+	}
+	// The busiest depot determines the total time, so it starts first.
+	startOrder := slices.SortedFunc(slices.Values(checkers), func(a, b *depotChecker) int { return len(b.savedRules.operations) - len(a.savedRules.operations) })
+	runParallel(len(startOrder), func(index int) { startOrder[index].checkDepot() })
+	return checkers
+}
+
+func (v *verification) listWarnings(checkers []*depotChecker, unreadCount int) []string {
+	warnings := append([]string{}, v.clocks.warnings...)
+	addWarning := func(count int, format string) {
+		if count > 0 {
+			warnings = append(warnings, fmt.Sprintf(format, count))
+		}
+	}
+	var truncatedCount, silentCount, reversedCount, undeterminedCount int
+	for _, file := range v.files {
+		if file.isTruncated {
+			truncatedCount++
+		}
+	}
+	for _, checker := range checkers {
+		silentCount, reversedCount = silentCount+checker.silentCount, reversedCount+checker.reversedCount
+		if len(checker.undetermined) > 0 {
+			undeterminedCount++
+		}
+	}
+	addWarning(truncatedCount, "%d event files are shorter than their headers say; their last events are missing")
+	addWarning(silentCount, "%d chargers have no recorded state")
+	addWarning(reversedCount, "%d grants were applied before they were sent, so the clocks disagree")
+	addWarning(unreadCount, "%d acknowledged puts and deletes were not read back")
+	addWarning(undeterminedCount, "writes with unknown outcome leave the reference targets of %d depots undetermined for some time")
+	if v.run.unhealthy.overlaps(interval{v.run.span.end - convergenceLimit, v.run.span.end}) {
+		warnings = append(warnings, "the history ends during a fault or its recovery time, so unconverged changes are not violations")
+	}
+	return warnings
+}
+
+// depotChecker checks one depot and keeps its measurements.
+type depotChecker struct {
+	*verification
+	*depotEvents
+	tally
+	savedRules   depotRules
+	undetermined intervalSet
+
+	changes, cuts []*change
+	recoveries    []recovery // by charger
+	usage         usage
+	activity      activity
+	// silentCount counts the chargers without a state, and reversedCount the
+	// grants that were applied before they were sent.
+	silentCount, reversedCount int
+}
+
+func (c *depotChecker) checkDepot() {
+	c.undetermined = newIntervalSet(c.savedRules.undetermined)
+	c.recoveries = make([]recovery, len(c.chargers))
+	var exposures []exposureChange
+	for i := range c.chargers {
+		events := &c.chargers[i]
+		if len(events.states) == 0 {
+			c.silentCount++
+		}
+		c.reversedCount += c.clocks.correctCharger(events, c.files)
+		c.checkCharger(events)
+		c.activity.countEvents(events, c.run.measured)
+		exposures = events.appendExposureChanges(exposures)
+		if c.options.MeasureRecovery && len(c.run.faultStarts) > 0 {
+			c.recoveries[i] = c.findRecovery(events)
+		}
+	}
+	slices.SortStableFunc(exposures, func(a, b exposureChange) int { return cmp.Compare(a.time, b.time) })
+	steps := c.listSteps(c.savedRules)
+	c.checkCaps(exposures, steps)
+	c.replayReference(exposures, steps)
 }

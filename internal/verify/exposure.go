@@ -1,0 +1,131 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// ownerLeaseDuration bounds how long an owner counts a grant after sending it:
+// the lease and the owner's drift margin.
+const ownerLeaseDuration = leaseDuration + int64(time.Second)
+
+// exposureChange says that a charger's true exposure is amps from time on. The
+// true exposure is the highest of its limit in force, its persisted fallback,
+// and every sent grant that it could still accept.
+type exposureChange struct {
+	time    int64
+	charger int32
+	amps    int32
+	// raisingGrant is set if a grant caused the change and needed headroom for it.
+	raisingGrant *grant
+}
+
+// exposureTracker replays the events of one charger.
+type exposureTracker struct {
+	events *chargerEvents
+	state  *state
+	// inFlight has the grants that the charger could still accept.
+	inFlight []*grant
+	amps     int32
+	changes  []exposureChange
+}
+
+// appendExposureChanges appends the charger's changes, in order of time.
+func (e *chargerEvents) appendExposureChanges(changes []exposureChange) []exposureChange {
+	sendOrder := make([]int, len(e.grants))
+	for i := range sendOrder {
+		sendOrder[i] = i
+	}
+	slices.SortStableFunc(sendOrder, func(a, b int) int { return cmp.Compare(e.grants[a].time, e.grants[b].time) })
+	tracker := exposureTracker{events: e, state: &state{}, changes: changes}
+	for states := e.states; len(states) > 0 || len(sendOrder) > 0; {
+		if len(sendOrder) == 0 || len(states) > 0 && states[0].time < e.grants[sendOrder[0]].time {
+			tracker.expireGrants(states[0].time)
+			tracker.state, states = &states[0], states[1:]
+			tracker.updateExposure(tracker.state.time, nil)
+		} else {
+			tracker.addGrant(sendOrder[0])
+			sendOrder = sendOrder[1:]
+		}
+	}
+	tracker.expireGrants(never)
+	return tracker.changes
+}
+
+func (t *exposureTracker) addGrant(index int) {
+	g := &t.events.grants[index]
+	t.expireGrants(g.time)
+	t.inFlight = append(t.inFlight, g)
+	if amps := g.getHighestAmps(); amps > t.amps && amps > t.events.getReservedAmps(index) {
+		t.updateExposure(g.time, g)
+	} else {
+		t.updateExposure(g.time, nil)
+	}
+}
+
+func (g *grant) getHighestAmps() int32 { return max(g.limitAmps, g.fallbackAmps) }
+
+// getExpiry returns when the charger stops accepting g.
+func (t *exposureTracker) getExpiry(g *grant) int64 {
+	switch {
+	case g.bootID > t.state.bootID:
+		// Clock error can put a grant before the boot that it names.
+		return g.time + leaseDuration
+	case g.bootID < t.state.bootID || g.key.compare(t.state.key) <= 0:
+		return 0
+	default:
+		return t.state.convertClock(g.expiresAt)
+	}
+}
+
+// expireGrants records the changes by expiry before now.
+func (t *exposureTracker) expireGrants(now int64) {
+	for {
+		expiry := never
+		for _, g := range t.inFlight {
+			expiry = min(expiry, t.getExpiry(g))
+		}
+		if expiry >= now {
+			return
+		}
+		t.updateExposure(expiry, nil)
+	}
+}
+
+func (t *exposureTracker) updateExposure(now int64, raisingGrant *grant) {
+	t.inFlight = slices.DeleteFunc(t.inFlight, func(g *grant) bool { return t.getExpiry(g) <= now })
+	amps := max(t.state.activeAmps, t.state.fallbackAmps)
+	for _, g := range t.inFlight {
+		amps = max(amps, g.getHighestAmps())
+	}
+	if amps != t.amps {
+		t.amps = amps
+		t.changes = append(t.changes, exposureChange{now, int32(t.events.charger.index), amps, raisingGrant})
+	}
+}
+
+// getReservedAmps returns what the owner still had to count for the charger when
+// it sent the grant at index: the Status that the grant echoes, and the earlier
+// grants which that Status does not acknowledge. Up to that, a grant takes no
+// headroom, even if the charger has applied a cut in the meantime.
+func (e *chargerEvents) getReservedAmps(index int) int32 {
+	g := &e.grants[index]
+	seen := e.findSeenState(g)
+	if seen == nil {
+		return 0
+	}
+	// The owner judges expiry by a confirmation, which follows the grant's anchor.
+	anchorTime := seen.convertClock(g.expiresAt) - leaseDuration
+	amps := max(seen.activeAmps, seen.fallbackAmps)
+	for _, earlier := range e.grants[min(e.findFirstGrantAbove(seen.key), index):index] {
+		if earlier.bootID != g.bootID {
+			continue
+		}
+		amps = max(amps, earlier.fallbackAmps)
+		if earlier.time+ownerLeaseDuration > anchorTime {
+			amps = max(amps, earlier.limitAmps)
+		}
+	}
+	return amps
+}
