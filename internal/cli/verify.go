@@ -14,14 +14,14 @@ import (
 func newVerifyCommand() *cobra.Command {
 	var options verify.Options
 	var shard, exportDirectory string
-	var printsJSON bool
+	var isJSON bool
 	command := &cobra.Command{
 		Use:   "verify HISTORY_DIR",
 		Short: "Check a recorded history against the promises P1 to P5",
 		Long: `Checks every event of a history that bench or chaos recorded, and computes the
 benchmark figures. Exits with 1 if a promise is violated or the history is invalid.`,
 		Example: `  ampgrant verify history
-  ampgrant verify history --json --series-interval 100ms
+  ampgrant verify history --json --series 100ms
   ampgrant verify history --shard 0/10 --export small && ampgrant verify small --shard 0/10`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -37,11 +37,11 @@ benchmark figures. Exits with 1 if a promise is violated or the history is inval
 			if err != nil {
 				return err
 			}
-			return printVerifyReport(command.OutOrStdout(), report, printsJSON)
+			return printVerifyReport(command.OutOrStdout(), report, isJSON)
 		},
 	}
 	flags := command.Flags()
-	flags.BoolVar(&printsJSON, "json", false, "print the report as JSON")
+	addReportFlags(command, &options, &isJSON)
 	flags.DurationVar(&options.RecoveryTime, "recovery-time", verify.DefaultRecoveryTime, "time after a fault during which P4 does not apply")
 	flags.StringVar(&shard, "shard", "0/1", "check only every COUNT-th depot, as INDEX/COUNT")
 	flags.StringVar(&exportDirectory, "export", "", "write a compressed copy of the history, or of the shard, to this new directory and check nothing")
@@ -49,13 +49,12 @@ benchmark figures. Exits with 1 if a promise is violated or the history is inval
 	flags.DurationVar(&options.FaultWindow, "fault-window", 0, "measure convergence only for changes this soon after a fault (failover)")
 	flags.StringVar(&options.PlugDepotID, "plug-depot", "", "measure plug-to-limit only in this depot (hub)")
 	flags.BoolVar(&options.MeasureRecovery, "measure-recovery", false, "measure the recovery from the first fault (storm)")
-	flags.DurationVar(&options.SeriesInterval, "series-interval", 0, "add a time series of latencies with this bucket width to the JSON report")
 	return command
 }
 
 // printVerifyReport returns an error if the report has a violation.
-func printVerifyReport(output io.Writer, report *verify.Report, printsJSON bool) (err error) {
-	if printsJSON {
+func printVerifyReport(output io.Writer, report *verify.Report, isJSON bool) (err error) {
+	if isJSON {
 		err = json.NewEncoder(output).Encode(report)
 	} else {
 		_, err = fmt.Fprint(output, report.FormatFigures(), "\n", report.FormatPromises())

@@ -63,8 +63,8 @@ func TestDurability(t *testing.T) {
 			s.getMissingRule("r")
 		}},
 		{name: "rule appears that nobody wrote", record: func(s *scenario) {
-			s.putRule("q", formatCap(50))
-			s.getRule("r", 7, formatCap(50))
+			s.putRule("r", formatCap(50))
+			s.getRule("q", 7, formatCap(50))
 		}, expectedChecks: []string{"read_content", "linearizability"}},
 		{name: "rule precedes the history", record: func(s *scenario) {
 			s.getRule("r", 1, formatCap(50))

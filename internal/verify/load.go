@@ -132,11 +132,11 @@ func (r *recording) moveEvents(file *eventFile, events *depotEvents) {
 		events.chargers[g.charger].grants = append(events.chargers[g.charger].grants, g)
 	}
 	for _, s := range file.states[depotIndex] {
-		states := events.chargers[s.charger].states
-		if last := len(states) - 1; last >= 0 && states[last].file != s.file {
-			states = append(states, newStoppedState(states[last], r.files[states[last].file].span.end))
+		e := &events.chargers[s.charger]
+		if last := len(e.states) - 1; last >= 0 && e.states[last].file != s.file {
+			e.states = append(e.states, newStoppedState(e.states[last], r.files[e.states[last].file].span.end))
 		}
-		events.chargers[s.charger].states = append(states, s)
+		e.states = append(e.states, s)
 	}
 	file.grants[depotIndex], file.states[depotIndex] = nil, nil
 }

@@ -72,9 +72,10 @@ func (l *ruleLog) addCalls(calls *callList) {
 		for i := range w.operations {
 			o := &w.operations[i]
 			o.history = l.getHistory(o.ruleID)
-			if w.outcome == outcomeUnknown {
+			switch w.outcome {
+			case outcomeUnknown:
 				o.history.unknown = append(o.history.unknown, o)
-			} else if w.outcome == outcomeRefused {
+			case outcomeRefused:
 				o.history.refused = append(o.history.refused, o)
 			}
 		}

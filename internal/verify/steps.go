@@ -39,8 +39,8 @@ func (l *ruleLog) splitByDepot(f *fleet) []depotRules {
 				depots = o.history.saved[o.position-1].rule.appendDepots(depots, f)
 			}
 			for _, d := range depots {
-				if listed := byDepot[d.index].operations; len(listed) == 0 || listed[len(listed)-1] != o {
-					byDepot[d.index].operations = append(listed, o)
+				if rules := &byDepot[d.index]; len(rules.operations) == 0 || rules.operations[len(rules.operations)-1] != o {
+					rules.operations = append(rules.operations, o)
 				}
 			}
 		}
