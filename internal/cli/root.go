@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.AddCommand(newAPICommand())
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())

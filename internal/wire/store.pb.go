@@ -678,6 +678,7 @@ type Read struct {
 	//	*Read_Rules
 	//	*Read_Topology
 	//	*Read_Audit
+	//	*Read_ChargerId
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -763,6 +764,15 @@ func (x *Read) GetAudit() *AuditFilter {
 	return nil
 }
 
+func (x *Read) GetChargerId() string {
+	if x != nil {
+		if x, ok := x.Query.(*Read_ChargerId); ok {
+			return x.ChargerId
+		}
+	}
+	return ""
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -783,6 +793,11 @@ type Read_Audit struct {
 	Audit *AuditFilter `protobuf:"bytes,5,opt,name=audit,proto3,oneof"`
 }
 
+type Read_ChargerId struct {
+	// Finds the depot of a charger.
+	ChargerId string `protobuf:"bytes,6,opt,name=charger_id,json=chargerId,proto3,oneof"`
+}
+
 func (*Read_RuleId) isRead_Query() {}
 
 func (*Read_Rules) isRead_Query() {}
@@ -790,6 +805,8 @@ func (*Read_Rules) isRead_Query() {}
 func (*Read_Topology) isRead_Query() {}
 
 func (*Read_Audit) isRead_Query() {}
+
+func (*Read_ChargerId) isRead_Query() {}
 
 type RuleFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1004,9 +1021,11 @@ type ReadResult struct {
 	DrainingChargerIds []string      `protobuf:"bytes,7,rep,name=draining_charger_ids,json=drainingChargerIds,proto3" json:"draining_charger_ids,omitempty"`
 	AuditEntries       []*AuditEntry `protobuf:"bytes,8,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
 	// The limit cut the result short.
-	Truncated     bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Truncated bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// For a charger_id query: the depot that counts the charger now.
+	ChargerDepotId string `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -1100,6 +1119,13 @@ func (x *ReadResult) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *ReadResult) GetChargerDepotId() string {
+	if x != nil {
+		return x.ChargerDepotId
+	}
+	return ""
 }
 
 type AuditEntry struct {
@@ -1468,13 +1494,15 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xf2\x01\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x93\x02\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x19\n" +
 	"\arule_id\x18\x02 \x01(\tH\x00R\x06ruleId\x124\n" +
 	"\x05rules\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.RuleFilterH\x00R\x05rules\x12>\n" +
 	"\btopology\x18\x04 \x01(\v2 .ampgrant.wire.v1.TopologyFilterH\x00R\btopology\x125\n" +
-	"\x05audit\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.AuditFilterH\x00R\x05auditB\a\n" +
+	"\x05audit\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.AuditFilterH\x00R\x05audit\x12\x1f\n" +
+	"\n" +
+	"charger_id\x18\x06 \x01(\tH\x00R\tchargerIdB\a\n" +
 	"\x05query\"\xa8\x01\n" +
 	"\n" +
 	"RuleFilter\x12\x12\n" +
@@ -1491,7 +1519,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +
 	"\rbefore_number\x18\x03 \x01(\x04R\fbeforeNumber\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xa6\x03\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xd0\x03\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -1502,7 +1530,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11topology_revision\x18\x06 \x01(\x04R\x10topologyRevision\x120\n" +
 	"\x14draining_charger_ids\x18\a \x03(\tR\x12drainingChargerIds\x12A\n" +
 	"\raudit_entries\x18\b \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x12\x1c\n" +
-	"\ttruncated\x18\t \x01(\bR\ttruncated\"\xdd\x01\n" +
+	"\ttruncated\x18\t \x01(\bR\ttruncated\x12(\n" +
+	"\x10charger_depot_id\x18\n" +
+	" \x01(\tR\x0echargerDepotId\"\xdd\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -1624,6 +1654,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_Rules)(nil),
 		(*Read_Topology)(nil),
 		(*Read_Audit)(nil),
+		(*Read_ChargerId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -311,6 +311,15 @@ func (m *Read_Audit) CloneVT() isRead_Query {
 	return r
 }
 
+func (m *Read_ChargerId) CloneVT() isRead_Query {
+	if m == nil {
+		return (*Read_ChargerId)(nil)
+	}
+	r := new(Read_ChargerId)
+	r.ChargerId = m.ChargerId
+	return r
+}
+
 func (m *RuleFilter) CloneVT() *RuleFilter {
 	if m == nil {
 		return (*RuleFilter)(nil)
@@ -383,6 +392,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Revision = m.Revision
 	r.TopologyRevision = m.TopologyRevision
 	r.Truncated = m.Truncated
+	r.ChargerDepotId = m.ChargerDepotId
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -1039,6 +1049,23 @@ func (this *Read_Audit) EqualVT(thatIface isRead_Query) bool {
 	return true
 }
 
+func (this *Read_ChargerId) EqualVT(thatIface isRead_Query) bool {
+	that, ok := thatIface.(*Read_ChargerId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ChargerId != that.ChargerId {
+		return false
+	}
+	return true
+}
+
 func (this *RuleFilter) EqualVT(that *RuleFilter) bool {
 	if this == that {
 		return true
@@ -1211,6 +1238,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		}
 	}
 	if this.Truncated != that.Truncated {
+		return false
+	}
+	if this.ChargerDepotId != that.ChargerDepotId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2060,6 +2090,20 @@ func (m *Read_Audit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Read_ChargerId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_ChargerId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ChargerId)
+	copy(dAtA[i:], m.ChargerId)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChargerId)))
+	i--
+	dAtA[i] = 0x32
+	return len(dAtA) - i, nil
+}
 func (m *RuleFilter) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2261,6 +2305,13 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChargerDepotId) > 0 {
+		i -= len(m.ChargerDepotId)
+		copy(dAtA[i:], m.ChargerDepotId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChargerDepotId)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Truncated {
 		i--
@@ -2943,6 +2994,16 @@ func (m *Read_Audit) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Read_ChargerId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ChargerId)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *RuleFilter) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3064,6 +3125,10 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.Truncated {
 		n += 2
+	}
+	l = len(m.ChargerDepotId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4791,6 +4856,38 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				m.Query = &Read_Audit{Audit: v}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Query = &Read_ChargerId{ChargerId: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5568,6 +5665,38 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Truncated = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargerDepotId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChargerDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

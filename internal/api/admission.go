@@ -1,0 +1,86 @@
+package api
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxConnectionCount leaves file descriptors for the links to other nodes.
+	maxConnectionCount = 16_000
+	// keepAliveConnectionCount is where connections stop being kept alive, so
+	// that idle ones cannot lock out a new client.
+	keepAliveConnectionCount = 15_000
+	// tokenBudgetBytes bounds the estimated memory of one token's requests.
+	tokenBudgetBytes = 256 << 20
+	// readCostBytes allows a token 1,024 reads at a time.
+	readCostBytes = 256 << 10
+)
+
+// admission limits what clients can hold. Budgets are per token, so a client
+// that stalls or floods gets 429 and other clients do not.
+type admission struct {
+	connectionCount atomic.Int64
+
+	mutex         sync.Mutex
+	reservedBytes map[string]int64 // by token id
+}
+
+func newAdmission() *admission {
+	return &admission{reservedBytes: map[string]int64{}}
+}
+
+// estimateCost is 0 for a small write: the store's lanes limit those, and only
+// they know which ones are safety writes.
+func estimateCost(request *http.Request, maxBodyBytes int64) int64 {
+	bodyBytes := request.ContentLength
+	if bodyBytes < 0 {
+		bodyBytes = maxBodyBytes
+	}
+	switch {
+	case request.Method == http.MethodGet || request.Method == http.MethodHead:
+		return readCostBytes
+	case bodyBytes > smallBodyBytes:
+		return bodyBytes
+	}
+	return 0
+}
+
+func (a *admission) reserve(tokenID string, costBytes int64) *problem {
+	if costBytes == 0 {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.reservedBytes[tokenID]+costBytes > tokenBudgetBytes {
+		return newFieldProblem(http.StatusTooManyRequests, "token", tokenID, "has too many reads or large writes in progress")
+	}
+	a.reservedBytes[tokenID] += costBytes
+	return nil
+}
+
+func (a *admission) release(tokenID string, costBytes int64) {
+	if costBytes == 0 {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.reservedBytes[tokenID] -= costBytes; a.reservedBytes[tokenID] == 0 {
+		delete(a.reservedBytes, tokenID)
+	}
+}
+
+func (a *admission) countConnection(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		a.connectionCount.Add(1)
+	case http.StateClosed, http.StateHijacked:
+		a.connectionCount.Add(-1)
+	}
+}
+
+func (a *admission) isNearConnectionLimit() bool {
+	return a.connectionCount.Load() > keepAliveConnectionCount
+}

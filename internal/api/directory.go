@@ -1,0 +1,112 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+// directory is an immutable, indexed copy of the store's directory.
+type directory struct {
+	// entries is nil until the store has sent a directory.
+	entries     *wire.Directory
+	tokens      map[string]*wire.Token
+	depots      map[string]*wire.DepotEntry
+	controllers map[string]rpc.ControllerClient // by name
+	// replaced is closed once there is a newer directory.
+	replaced chan struct{}
+}
+
+// getOwner returns nil if the depot has no owner.
+func (d *directory) getOwner(depotID string) rpc.ControllerClient {
+	return d.controllers[d.depots[depotID].GetOwner()]
+}
+
+// directoryCache holds the latest directory and a connection to each controller in it.
+type directoryCache struct {
+	node    *node.Node
+	current atomic.Pointer[directory]
+	// connections is keyed by address and used by the watch's goroutine only.
+	connections map[string]*grpc.ClientConn
+}
+
+func newDirectoryCache(localNode *node.Node) *directoryCache {
+	cache := &directoryCache{node: localNode}
+	cache.current.Store(&directory{replaced: make(chan struct{})})
+	return cache
+}
+
+func (c *directoryCache) get() *directory {
+	return c.current.Load()
+}
+
+// waitUntil returns the first directory that satisfies condition, or the latest
+// one when ctx ends.
+func (c *directoryCache) waitUntil(ctx context.Context, condition func(*directory) bool) *directory {
+	for {
+		current := c.get()
+		if condition(current) {
+			return current
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return c.get()
+		}
+	}
+}
+
+func (c *directoryCache) update(entries *wire.Directory) {
+	next := &directory{
+		entries:     entries,
+		tokens:      indexByID(entries.Tokens),
+		depots:      indexByID(entries.Depots),
+		controllers: c.connectControllers(entries.Controllers),
+		replaced:    make(chan struct{}),
+	}
+	close(c.current.Swap(next).replaced)
+}
+
+// connectControllers dials the new addresses and closes the unlisted ones.
+func (c *directoryCache) connectControllers(entries []*wire.ControllerEntry) map[string]rpc.ControllerClient {
+	clients := make(map[string]rpc.ControllerClient, len(entries))
+	connections := make(map[string]*grpc.ClientConn, len(entries))
+	for _, entry := range entries {
+		connection := cmp.Or(connections[entry.Address], c.connections[entry.Address])
+		delete(c.connections, entry.Address)
+		if connection == nil {
+			var err error
+			if connection, err = c.node.Dial(entry.Address, pki.RoleController); err != nil {
+				c.node.Logger.Warn("cannot dial controller", "controller", entry.Name, "address", entry.Address, "error", err)
+				continue
+			}
+		}
+		connections[entry.Address] = connection
+		clients[entry.Name] = rpc.NewControllerClient(connection)
+	}
+	c.close()
+	c.connections = connections
+	return clients
+}
+
+// close must not run concurrently with update.
+func (c *directoryCache) close() {
+	for _, connection := range c.connections {
+		connection.Close()
+	}
+}
+
+func indexByID[T interface{ GetId() string }](items []T) map[string]T {
+	index := make(map[string]T, len(items))
+	for _, item := range items {
+		index[item.GetId()] = item
+	}
+	return index
+}

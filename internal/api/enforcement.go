@@ -1,0 +1,193 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const (
+	defaultWaitTimeout = 10 * time.Second
+	// maxWaitTimeout is well above a lease, after which waiting rarely helps.
+	maxWaitTimeout = 2 * time.Minute
+)
+
+// WaitParameters ask to wait until a rule is enforced.
+type WaitParameters struct {
+	Wait    string `query:"wait" enum:"enforced" doc:"Responds with 200 once the rule's caps hold, and otherwise with 202"`
+	Timeout string `query:"timeout" doc:"The longest wait: seconds, or a duration such as 500ms. 10s by default and at most 2m"`
+}
+
+func (p *WaitParameters) getWaitTimeout() (time.Duration, error) {
+	if p.Timeout == "" {
+		return defaultWaitTimeout, nil
+	}
+	text := p.Timeout
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		text += "s"
+	}
+	timeout, err := time.ParseDuration(text)
+	switch {
+	case err != nil || timeout < 0 || timeout > maxWaitTimeout:
+		return 0, invalid.Errorf("timeout", p.Timeout, "must be a duration such as 5s, from 0s to %s", maxWaitTimeout)
+	case p.Wait == "":
+		return 0, invalid.Errorf("timeout", p.Timeout, "needs wait=enforced")
+	}
+	return timeout, nil
+}
+
+func getWaitStatusCode(status client.RuleStatus) int {
+	if status.Status == client.RuleEnforced {
+		return http.StatusOK
+	}
+	return http.StatusAccepted
+}
+
+type ruleStatusInput struct {
+	ID string `path:"id" maxLength:"128"`
+	WaitParameters
+}
+
+type ruleStatusOutput struct {
+	Status int
+	Body   client.RuleStatus
+}
+
+func (s *server) getRuleStatus(ctx context.Context, caller *wire.Token, input *ruleStatusInput) (*ruleStatusOutput, error) {
+	waitTimeout, err := input.getWaitTimeout()
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.readRule(ctx, caller, input.ID)
+	if err != nil {
+		return nil, err
+	}
+	tracker := newEnforcementTracker(input.ID, result.Rules[0].Version)
+	if input.Wait != "" {
+		status := s.waitForEnforcement(ctx, caller, tracker, waitTimeout)
+		return &ruleStatusOutput{Status: getWaitStatusCode(status), Body: status}, nil
+	}
+	// "saved" also covers an owner that is changing, so it is worth a retry.
+	_, _ = retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (struct{}, error) {
+		if tracker.update(ctx, d, result); tracker.status.Status == client.RuleSaved {
+			return struct{}{}, errOwnerUnavailable
+		}
+		return struct{}{}, nil
+	})
+	return &ruleStatusOutput{Status: http.StatusOK, Body: tracker.status}, nil
+}
+
+// waitForEnforcement polls until the status can no longer become enforced by
+// waiting, timeout passes or the node drains. It returns the last known status.
+func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tracker *enforcementTracker, timeout time.Duration) client.RuleStatus {
+	deadline := time.Now().Add(timeout)
+	// The poll at the deadline gets time to finish, so that the status is current.
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(ownerCallTimeout))
+	defer cancel()
+	for intervals := newPollBackOff(); ; {
+		result, err := s.readRule(ctx, caller, tracker.status.ID)
+		if err == nil {
+			tracker.update(ctx, s.directory.get(), result)
+		} else if hasRefusalCode(err, wire.Refusal_CODE_NOT_FOUND) {
+			tracker.finish(client.RuleSuperseded)
+		}
+		remaining := time.Until(deadline)
+		if !tracker.isPending() || remaining <= 0 || s.isDraining() {
+			return tracker.status
+		}
+		select {
+		case <-time.After(min(intervals.NextBackOff(), remaining)):
+		case <-ctx.Done():
+			return tracker.status
+		}
+	}
+}
+
+// enforcementTracker combines the owners' reports on one version of a rule.
+type enforcementTracker struct {
+	status client.RuleStatus
+	// reports has the latest report by depot id. An enforced cap is never
+	// exceeded again, so such a depot is not asked twice.
+	reports map[string]*wire.Enforcement
+}
+
+func newEnforcementTracker(id string, version uint64) *enforcementTracker {
+	return &enforcementTracker{
+		status:  client.RuleStatus{ID: id, Version: version, Status: client.RuleSaved},
+		reports: map[string]*wire.Enforcement{},
+	}
+}
+
+func (t *enforcementTracker) isPending() bool {
+	return t.status.Status == client.RuleSaved || t.status.Status == client.RuleBlocked
+}
+
+func (t *enforcementTracker) finish(state client.RuleState) {
+	t.status = client.RuleStatus{ID: t.status.ID, Version: t.status.Version, Status: state}
+}
+
+// update sets the status from a read of the rule and a round of calls to its owners.
+func (t *enforcementTracker) update(ctx context.Context, d *directory, read *wire.ReadResult) {
+	switch rule := read.Rules[0]; {
+	case rule.Version != t.status.Version:
+		t.finish(client.RuleSuperseded)
+	case len(read.ActiveDepotIds) > 0:
+		t.collectReports(ctx, d, rule, read.ActiveDepotIds)
+		t.summarizeReports(read.ActiveDepotIds)
+	case isScheduled(rule):
+		t.finish(client.RuleScheduled)
+	default:
+		t.finish(client.RuleInactive)
+	}
+}
+
+// isScheduled reports whether a rule that is active nowhere has a start ahead.
+func isScheduled(rule *wire.Rule) bool {
+	hasEnded := rule.EndUnixMicros != nil && *rule.EndUnixMicros <= time.Now().UnixMicro()
+	return rule.Daily != nil || rule.StartUnixMicros != nil && !hasEnded
+}
+
+func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) {
+	pendingIDs := slices.DeleteFunc(slices.Clone(depotIDs), func(id string) bool { return t.reports[id].GetEnforced() })
+	groups := d.groupByOwner(slices.Values(pendingIDs))
+	responses := callControllers(ctx, d, maps.Keys(groups), ownerCallTimeout,
+		func(ctx context.Context, name string, owner rpc.ControllerClient) (*wire.GetEnforcementResponse, error) {
+			return owner.GetEnforcement(ctx, &wire.GetEnforcementRequest{Rule: rule, DepotIds: groups[name]})
+		})
+	for _, response := range responses {
+		for _, report := range response.Depots {
+			t.reports[report.DepotId] = report
+		}
+	}
+}
+
+func (t *enforcementTracker) summarizeReports(depotIDs []string) {
+	t.finish(client.RuleEnforced)
+	t.status.DepotCount = len(depotIDs)
+	for _, id := range depotIDs {
+		report := t.reports[id]
+		if report.GetEnforced() {
+			continue
+		}
+		pending := client.PendingDepot{ID: id, Status: client.RuleSaved}
+		if report.GetApplied() {
+			pending.Status, pending.ExcessAmps, pending.Blockers = client.RuleBlocked, report.ExcessAmps, convertAll(report.Blockers, convertBlocker)
+		}
+		if t.status.Status != client.RuleBlocked {
+			t.status.Status = pending.Status
+		}
+		t.status.PendingDepots = append(t.status.PendingDepots, pending)
+	}
+	slices.SortFunc(t.status.PendingDepots, func(a, b client.PendingDepot) int {
+		return cmp.Or(cmp.Compare(b.ExcessAmps, a.ExcessAmps), cmp.Compare(a.ID, b.ID))
+	})
+}

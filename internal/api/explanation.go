@@ -1,0 +1,85 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// maxNamedBlockers keeps the sentence short. The document lists them all.
+const maxNamedBlockers = 3
+
+// explainStatus says in one sentence what binds a charger's target, and why its
+// limit differs from the target if it does.
+func explainStatus(status *client.ChargerStatus) string {
+	subject := fmt.Sprintf("%s has a limit of %d A", status.ID, status.LimitAmps)
+	if status.LimitAmps != status.TargetAmps {
+		subject += fmt.Sprintf(" and a target of %d A", status.TargetAmps)
+	}
+	return subject + " because " + describeConstraint(status) + describeDelay(status) + "."
+}
+
+func describeConstraint(status *client.ChargerStatus) string {
+	switch constraint := status.Constraint; constraint.Kind {
+	case "vehicle":
+		return fmt.Sprintf("the vehicle accepts at most %d A", constraint.Amps)
+	case "charger":
+		return fmt.Sprintf("the charger is rated at %d A", constraint.Amps)
+	case "charger_rule":
+		return fmt.Sprintf("rule %s caps it at %d A", constraint.Rule, constraint.Amps)
+	case "circuit":
+		return describeCircuitConstraint(status)
+	case "idle":
+		return "no vehicle is asking for current"
+	case "draining":
+		return "it is being removed, moved or replaced"
+	case "unresponsive":
+		if status.Connected {
+			return "its acknowledgements are overdue, so it gets no increase"
+		}
+		return "it is not connected, so it gets no increase"
+	default:
+		return fmt.Sprintf("of a limit of kind %q", constraint.Kind)
+	}
+}
+
+func describeCircuitConstraint(status *client.ChargerStatus) string {
+	constraint := status.Constraint
+	source := "its rating"
+	if constraint.Rule != "" {
+		source = "rule " + constraint.Rule
+	}
+	circuit := fmt.Sprintf("circuit %s, limited to %d A by %s,", constraint.Circuit, constraint.Amps, source)
+	if status.TargetAmps == 0 {
+		return circuit + " has too little left for its minimum current"
+	}
+	return circuit + " is fully allocated"
+}
+
+func describeDelay(status *client.ChargerStatus) string {
+	increase := status.PendingIncrease
+	switch {
+	case increase == nil && status.ExposureAmps > status.TargetAmps:
+		return fmt.Sprintf("; it counts as %d A until it acknowledges the cut", status.ExposureAmps)
+	case increase == nil:
+		return ""
+	case increase.WaitingFor == "store":
+		return "; the increase waits for the store"
+	case increase.WaitingFor == "charger":
+		return "; the increase waits for the charger to answer"
+	case len(increase.Blockers) == 0:
+		return "; the increase waits for headroom on circuit " + increase.Circuit
+	}
+	return fmt.Sprintf("; the increase waits for cuts of %s on circuit %s, whose leases end within %d s",
+		listBlockers(increase.Blockers), increase.Circuit, (increase.MaxWaitMS+999)/1000)
+}
+
+func listBlockers(blockers []client.Blocker) string {
+	named := blockers[:min(len(blockers), maxNamedBlockers)]
+	list := strings.Join(convertAll(named, func(blocker client.Blocker) string { return blocker.Charger }), ", ")
+	if len(blockers) > len(named) {
+		list += fmt.Sprintf(" and %d more", len(blockers)-len(named))
+	}
+	return list
+}

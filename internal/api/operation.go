@@ -1,0 +1,169 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// Limits on request bodies.
+const (
+	smallBodyBytes  = 64 << 10
+	largeBodyBytes  = 32 << 20
+	bodyReadTimeout = 30 * time.Second
+)
+
+// access is the least role that may attempt an operation. It refuses a request
+// before its body is read; the store authorizes the change itself.
+type access int
+
+const (
+	accessViewer access = iota
+	accessWriter
+	accessAdmin
+)
+
+// operation describes an endpoint.
+type operation struct {
+	id string
+	// route is the method and the path.
+	route   string
+	summary string
+	access  access
+	// bodyType documents the request body. Handlers decode it themselves with
+	// package document, which is stricter than huma and makes one pass, not two.
+	bodyType reflect.Type
+	// maxBodyBytes is 0 for smallBodyBytes.
+	maxBodyBytes int64
+	// canWait adds the 202 response to the OpenAPI document.
+	canWait bool
+}
+
+type router struct {
+	*server
+	api huma.API
+}
+
+// output is the response of a handler with a JSON body and no headers.
+type output[Body any] struct {
+	Body Body
+}
+
+// versionedOutput adds the version that If-Match takes.
+type versionedOutput[Body any] struct {
+	ETag string `header:"ETag"`
+	Body Body
+}
+
+type callerKey struct{}
+
+// register adds an endpoint. Its handler gets the authenticated token, and may
+// return any error that convertError knows.
+func register[Input, Output any](r *router, op operation, handle func(context.Context, *wire.Token, *Input) (*Output, error)) {
+	method, path, _ := strings.Cut(op.route, " ")
+	op.maxBodyBytes = cmp.Or(op.maxBodyBytes, smallBodyBytes)
+	definition := huma.Operation{
+		OperationID:      op.id,
+		Method:           method,
+		Path:             path,
+		Summary:          op.summary,
+		MaxBodyBytes:     op.maxBodyBytes,
+		BodyReadTimeout:  bodyReadTimeout,
+		SkipValidateBody: true,
+		Responses:        map[string]*huma.Response{},
+		Middlewares:      huma.Middlewares{r.newMiddleware(op)},
+	}
+	if op.bodyType != nil {
+		definition.RequestBody = new(huma.RequestBody)
+	}
+	huma.Register(r.api, definition, func(ctx context.Context, input *Input) (*Output, error) {
+		result, err := handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input)
+		if err != nil {
+			return nil, r.convertError(op.id, err)
+		}
+		return result, nil
+	})
+	if op.bodyType != nil {
+		schema := r.api.OpenAPI().Components.Schemas.Schema(op.bodyType, true, "")
+		definition.RequestBody.Content = map[string]*huma.MediaType{"application/json": {Schema: schema}}
+	}
+	if op.canWait {
+		accepted := *definition.Responses["200"]
+		accepted.Description = "The rule is saved, but was not enforced when the wait ended"
+		definition.Responses["202"] = &accepted
+	}
+}
+
+// newMiddleware returns the steps that precede reading the request's body.
+func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Context)) {
+	observeRequest := s.metrics.newObserver(op.id)
+	return func(ctx huma.Context, next func(huma.Context)) {
+		startTime := time.Now()
+		request, w := humago.Unwrap(ctx)
+		if s.admission.isNearConnectionLimit() {
+			w.Header().Set("Connection", "close")
+		}
+		cost := estimateCost(request, op.maxBodyBytes)
+		caller, refusal := s.admitRequest(request, &op, cost)
+		if refusal != nil {
+			// Otherwise net/http would wait for the unread body before it answers.
+			w.Header().Set("Connection", "close")
+			writeProblem(w, refusal)
+			observeRequest(refusal.Status, startTime)
+			return
+		}
+		defer s.admission.release(caller.Id, cost)
+		next(huma.WithValue(ctx, callerKey{}, caller))
+		observeRequest(ctx.Status(), startTime)
+	}
+}
+
+// admitRequest returns the caller and reserves cost, or returns a refusal.
+func (s *server) admitRequest(request *http.Request, op *operation, cost int64) (*wire.Token, *problem) {
+	caller, refusal := s.authenticator.authenticate(request.Context(), request.Header.Get("Authorization"))
+	switch {
+	case refusal != nil:
+		return nil, refusal
+	case op.access == accessAdmin && caller.Role != token.RoleAdmin:
+		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an admin token")
+	case op.access == accessWriter && caller.Role == token.RoleViewer:
+		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token cannot write")
+	}
+	if refusal := checkRequest(request, op.maxBodyBytes); refusal != nil {
+		return nil, refusal
+	}
+	return caller, s.admission.reserve(caller.Id, cost)
+}
+
+// checkRequest refuses a body that is announced as too large, and the forms of
+// dry_run and If-Match that huma would read as absent, which would turn a dry
+// run or a conditional write into an unconditional one.
+func checkRequest(request *http.Request, maxBodyBytes int64) *problem {
+	if request.ContentLength > maxBodyBytes {
+		return newFieldProblem(http.StatusRequestEntityTooLarge, "Content-Length", request.ContentLength, "the limit is %d bytes", maxBodyBytes)
+	}
+	if values := request.Header["If-Match"]; len(values) > 1 || len(values) == 1 && values[0] == "" {
+		return newFieldProblem(http.StatusBadRequest, "If-Match", strings.Join(values, ","), "must be one version")
+	}
+	if request.URL.RawQuery == "" {
+		return nil
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newFieldProblem(http.StatusBadRequest, "query", request.URL.RawQuery, "%v", err)
+	}
+	if values := query["dry_run"]; len(values) > 1 || len(values) == 1 && values[0] == "" {
+		return newFieldProblem(http.StatusBadRequest, "dry_run", strings.Join(values, ","), "must be true or false")
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const (
+	// ownerCallTimeout is how long a paused or unreachable controller delays a query.
+	ownerCallTimeout = 500 * time.Millisecond
+	// ownerRetryTimeout is how long a query waits for a depot to get a new owner.
+	ownerRetryTimeout = 2 * time.Second
+	// previewCallTimeout allows for the allocation of all of a controller's depots.
+	previewCallTimeout = ownerRetryTimeout
+
+	initialPollInterval = time.Millisecond
+	maxPollInterval     = 100 * time.Millisecond
+)
+
+var errOwnerUnavailable = errors.New("the depot's controller did not answer")
+
+// newPollBackOff returns intervals that grow by half, up to maxPollInterval.
+func newPollBackOff() *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: initialPollInterval, Multiplier: 1.5, MaxInterval: maxPollInterval}
+}
+
+// retryAcrossOwners repeats query on the latest directory until it succeeds,
+// which covers a change of owner or epoch. Its error wraps errOwnerUnavailable.
+func retryAcrossOwners[T any](ctx context.Context, cache *directoryCache, query func(context.Context, *directory) (T, error)) (T, error) {
+	result, err := backoff.Retry(ctx, func() (T, error) { return query(ctx, cache.get()) },
+		backoff.WithBackOff(newPollBackOff()), backoff.WithMaxElapsedTime(ownerRetryTimeout))
+	if err != nil {
+		return result, fmt.Errorf("%w: %w", errOwnerUnavailable, err)
+	}
+	return result, nil
+}
+
+// groupByOwner maps controller names to their depots. Unowned depots are under "".
+func (d *directory) groupByOwner(depotIDs iter.Seq[string]) map[string][]string {
+	groups := map[string][]string{}
+	for id := range depotIDs {
+		owner := d.depots[id].GetOwner()
+		groups[owner] = append(groups[owner], id)
+	}
+	return groups
+}
+
+// callControllers calls the named controllers in parallel and returns the
+// responses that arrive within timeout, by name.
+func callControllers[T any](ctx context.Context, d *directory, names iter.Seq[string], timeout time.Duration,
+	call func(ctx context.Context, name string, controller rpc.ControllerClient) (T, error),
+) map[string]T {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	responses := map[string]T{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for name := range names {
+		controller := d.controllers[name]
+		if controller == nil {
+			continue
+		}
+		calls.Go(func() {
+			if response, err := call(ctx, name, controller); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				responses[name] = response
+			}
+		})
+	}
+	calls.Wait()
+	return responses
+}
+
+// previewTargets asks the owners which targets the changes of rules would alter.
+func (s *server) previewTargets(ctx context.Context, previews []*wire.DepotPreview) ([]client.TargetChange, error) {
+	pending := make(map[string]*wire.DepotPreview, len(previews))
+	for _, preview := range previews {
+		pending[preview.DepotId] = preview
+	}
+	changes := []client.TargetChange{}
+	return retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) ([]client.TargetChange, error) {
+		groups := d.groupByOwner(maps.Keys(pending))
+		responses := callControllers(ctx, d, maps.Keys(groups), previewCallTimeout,
+			func(ctx context.Context, name string, owner rpc.ControllerClient) (*wire.PreviewResponse, error) {
+				depots := convertAll(groups[name], func(id string) *wire.DepotPreview { return pending[id] })
+				return owner.Preview(ctx, &wire.PreviewRequest{Depots: depots})
+			})
+		for name, response := range responses {
+			changes = append(changes, convertAll(response.Changes, convertTargetChange)...)
+			for _, id := range groups[name] {
+				delete(pending, id)
+			}
+		}
+		if len(pending) > 0 {
+			return nil, fmt.Errorf("no preview of depot %s", slices.Sorted(maps.Keys(pending))[0])
+		}
+		slices.SortFunc(changes, func(a, b client.TargetChange) int {
+			return cmp.Or(cmp.Compare(a.Depot, b.Depot), cmp.Compare(a.Charger, b.Charger))
+		})
+		return changes, nil
+	})
+}
+
+func convertTargetChange(change *wire.TargetChange) client.TargetChange {
+	return client.TargetChange{
+		Depot:         change.DepotId,
+		Charger:       change.ChargerId,
+		OldTargetAmps: change.OldTargetAmps,
+		NewTargetAmps: change.NewTargetAmps,
+	}
+}

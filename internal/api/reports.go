@@ -1,0 +1,112 @@
+package api
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// This file converts the owners' reports to the API's documents.
+
+func convertSummary(summary *wire.DepotSummary, owner string) client.DepotSummary {
+	return client.DepotSummary{
+		ID:                summary.DepotId,
+		Labels:            summary.Labels,
+		Condition:         classifyDepot(summary),
+		Owner:             owner,
+		Epoch:             summary.Epoch,
+		RuleVersion:       summary.Revision,
+		RatingAmps:        summary.RatingAmps,
+		CapAmps:           summary.CapAmps,
+		ExposureAmps:      summary.ExposureAmps,
+		ChargerCount:      summary.ChargerCount,
+		ConnectedCount:    summary.ConnectedCount,
+		UnresponsiveCount: summary.UnresponsiveCount,
+		PluggedCount:      summary.PluggedCount,
+		PausedCount:       summary.PausedCount,
+		WaitingCount:      summary.WaitingCount,
+		DrainingCount:     summary.DrainingCount,
+		NoFallbackCount:   summary.NoFallbackCount,
+		OverCapCount:      summary.OverCapCount,
+		ConfirmationAgeMS: summary.ConfirmationAgeMs,
+	}
+}
+
+func convertDepotReport(report *wire.DepotReport, owner string) client.DepotStatus {
+	return client.DepotStatus{
+		DepotSummary: convertSummary(report.Summary, owner),
+		Circuits:     convertAll(report.Circuits, convertCircuitReport),
+		Chargers: convertAll(report.Chargers, func(charger *wire.ChargerReport) client.ChargerStatus {
+			return convertChargerReport(charger, report.Summary.DepotId)
+		}),
+		ActiveRules: convertAll(report.ActiveRules, convertRule),
+		Samples: convertAll(report.Samples, func(sample *wire.ExposureSample) client.ExposureSample {
+			return client.ExposureSample{AgeMS: sample.AgeMs, CapAmps: sample.CapAmps, ExposureAmps: sample.ExposureAmps}
+		}),
+	}
+}
+
+func convertCircuitReport(circuit *wire.CircuitReport) client.CircuitStatus {
+	return client.CircuitStatus{
+		ID:           circuit.Id,
+		Parent:       circuit.Parent,
+		RatingAmps:   circuit.RatingAmps,
+		CapAmps:      circuit.CapAmps,
+		CapRule:      circuit.CapRuleId,
+		ExposureAmps: circuit.ExposureAmps,
+	}
+}
+
+func convertChargerReport(charger *wire.ChargerReport, depotID string) client.ChargerStatus {
+	status := client.ChargerStatus{
+		ID:              charger.Id,
+		Depot:           depotID,
+		Circuit:         charger.Circuit,
+		MaxAmps:         charger.MaxAmps,
+		TargetAmps:      charger.TargetAmps,
+		LimitAmps:       charger.LimitAmps,
+		FallbackAmps:    charger.FallbackAmps,
+		RuleVersion:     charger.RuleVersion,
+		ExposureAmps:    charger.ExposureAmps,
+		Connected:       charger.Connected,
+		Responsive:      charger.Responsive,
+		Draining:        charger.Draining,
+		DemandMinAmps:   charger.DemandMinAmps,
+		DemandMaxAmps:   charger.DemandMaxAmps,
+		SessionEnergyWh: charger.SessionEnergyWh,
+		Priority:        charger.Priority,
+		Constraint: client.Constraint{
+			Kind:    charger.Constraint.GetKind(),
+			Amps:    charger.Constraint.GetAmps(),
+			Circuit: charger.Constraint.GetCircuitId(),
+			Rule:    charger.Constraint.GetRuleId(),
+		},
+		PendingIncrease: convertPendingIncrease(charger.PendingIncrease),
+	}
+	status.Explanation = explainStatus(&status)
+	return status
+}
+
+func convertPendingIncrease(increase *wire.PendingIncrease) *client.PendingIncrease {
+	if increase == nil {
+		return nil
+	}
+	converted := &client.PendingIncrease{
+		WaitingFor: increase.WaitingFor,
+		Circuit:    increase.CircuitId,
+		Blockers:   convertAll(increase.Blockers, convertBlocker),
+	}
+	for _, blocker := range increase.Blockers {
+		converted.MaxWaitMS = max(converted.MaxWaitMS, blocker.LeaseRemainingMs)
+	}
+	return converted
+}
+
+func convertBlocker(blocker *wire.Blocker) client.Blocker {
+	return client.Blocker{
+		Charger:          blocker.ChargerId,
+		ExposureAmps:     blocker.ExposureAmps,
+		ExcessAmps:       blocker.ExcessAmps,
+		LeaseRemainingMS: blocker.LeaseRemainingMs,
+		FallbackAmps:     blocker.FallbackAmps,
+	}
+}

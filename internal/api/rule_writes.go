@@ -1,0 +1,187 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/core/document"
+	"github.com/veltra-depots/ampgrant/internal/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// ruleBody accepts the body of a GET. The id is optional, because the path has it.
+type ruleBody struct {
+	ID string `json:"id,omitempty"`
+	rules.Entry
+}
+
+type putRuleInput struct {
+	ID          string `path:"id"`
+	IfNoneMatch string `header:"If-None-Match" enum:"*" doc:"Requires that the rule does not exist"`
+	WriteParameters
+	VersionParameters
+	WaitParameters
+	RawBody []byte
+}
+
+type ruleWriteOutput struct {
+	Status int
+	ETag   string `header:"ETag"`
+	Body   client.WriteResult
+}
+
+func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRuleInput) (*ruleWriteOutput, error) {
+	operation, err := input.decodeOperation()
+	if err != nil {
+		return nil, err
+	}
+	waitTimeout, err := input.getWaitTimeout()
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{operation})
+	if err != nil || input.DryRun || input.Wait == "" {
+		return response, err
+	}
+	// The rule is saved, so from here on no failure may become an error response.
+	status := s.waitForEnforcement(ctx, caller, newEnforcementTracker(input.ID, response.Body.Version), waitTimeout)
+	response.Status = getWaitStatusCode(status)
+	response.Body.Status, response.Body.PendingDepots = status.Status, status.PendingDepots
+	return response, nil
+}
+
+func (input *putRuleInput) decodeOperation() (*wire.RuleOperation, error) {
+	var body ruleBody
+	if err := document.DecodeJSON(input.RawBody, &body); err != nil {
+		return nil, err
+	}
+	ifVersion, err := input.getVersion()
+	if err := cmp.Or(err, validatePathID(input.ID, body.ID), body.Validate()); err != nil {
+		return nil, err
+	}
+	if input.IfNoneMatch != "" {
+		if ifVersion != nil {
+			return nil, invalid.Errorf("If-None-Match", input.IfNoneMatch, "cannot be combined with If-Match")
+		}
+		ifVersion = new(uint64)
+	}
+	return &wire.RuleOperation{Id: input.ID, Rule: wire.EncodeRule(input.ID, &body.Rule), IfVersion: ifVersion}, nil
+}
+
+// validatePathID checks the id in the path, and that the body has no other.
+func validatePathID(pathID, bodyID string) error {
+	if bodyID != "" && bodyID != pathID {
+		return invalid.Errorf("id", bodyID, "differs from the id in the path")
+	}
+	return topology.ValidateID("id", pathID)
+}
+
+type deleteInput struct {
+	ID string `path:"id"`
+	WriteParameters
+	VersionParameters
+}
+
+func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *deleteInput) (*ruleWriteOutput, error) {
+	ifVersion, err := input.getVersion()
+	if err := cmp.Or(err, topology.ValidateID("id", input.ID)); err != nil {
+		return nil, err
+	}
+	return s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{{Id: input.ID, IfVersion: ifVersion}})
+}
+
+type ruleBatchInput struct {
+	WriteParameters
+	RawBody []byte
+}
+
+func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {
+	var batch client.RuleBatch
+	if err := document.DecodeJSON(input.RawBody, &batch); err != nil {
+		return nil, err
+	}
+	operations, err := encodeBatch(&batch)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, operations)
+	if refusal, ok := errors.AsType[refusalError](err); ok {
+		locateInBatch(refusal.Refusal, len(batch.Put))
+	}
+	return response, err
+}
+
+// encodeBatch validates batch and returns its puts followed by its deletes.
+func encodeBatch(batch *client.RuleBatch) ([]*wire.RuleOperation, error) {
+	operationCount := len(batch.Put) + len(batch.Delete)
+	if operationCount == 0 {
+		return nil, invalid.Errorf("put", "", "a batch needs at least one put or delete")
+	}
+	if err := rules.ValidateEntries("put", batch.Put); err != nil {
+		return nil, err
+	}
+	operations := make([]*wire.RuleOperation, 0, operationCount)
+	for index := range batch.Put {
+		entry := &batch.Put[index]
+		operations = append(operations, &wire.RuleOperation{Id: entry.ID, Rule: wire.EncodeRule(entry.ID, &entry.Rule)})
+	}
+	for index, id := range batch.Delete {
+		if err := topology.ValidateID("", id); err != nil {
+			return nil, invalid.PrefixElement("delete", index, err)
+		}
+		operations = append(operations, &wire.RuleOperation{Id: id})
+	}
+	for _, operation := range operations {
+		if version, exists := batch.IfVersions[operation.Id]; exists {
+			operation.IfVersion = &version
+			delete(batch.IfVersions, operation.Id)
+		}
+	}
+	if len(batch.IfVersions) > 0 {
+		return nil, invalid.Errorf("if_versions", slices.Min(slices.Collect(maps.Keys(batch.IfVersions))), "is not an id in put or delete")
+	}
+	return operations, nil
+}
+
+// locateInBatch turns the field of a refused operation into a path in the request.
+func locateInBatch(refusal *wire.Refusal, putCount int) {
+	rootField, _, _ := strings.Cut(refusal.Field, ".")
+	switch index := int(refusal.OperationIndex); {
+	case !slices.Contains(operationFields, rootField):
+	case index < putCount:
+		refusal.Field = fmt.Sprintf("put[%d].%s", index, refusal.Field)
+	default:
+		refusal.Field = fmt.Sprintf("delete[%d]", index-putCount)
+	}
+}
+
+// operationFields are the fields of one operation that only the store can check.
+var operationFields = []string{"id", "tier", "scope", "version", "if_version", "end_time"}
+
+func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, operations []*wire.RuleOperation) (*ruleWriteOutput, error) {
+	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{
+		Change:     &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}},
+		SafetyLane: caller.Role == token.RoleSafety,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !parameters.DryRun {
+		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version}}, nil
+	}
+	changes, err := s.previewTargets(ctx, result.Previews)
+	if err != nil {
+		return nil, err
+	}
+	return &ruleWriteOutput{Status: http.StatusOK, Body: client.WriteResult{DryRun: true, TargetChanges: changes}}, nil
+}

@@ -1,0 +1,123 @@
+// Package api is the stateless REST server. It authenticates and validates
+// requests, passes writes and linearizable reads to the store, which authorizes
+// them, and asks a depot's owner for live state. Package client defines the
+// JSON documents.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+)
+
+const (
+	maxHeaderBytes    = 16 << 10
+	readHeaderTimeout = 5 * time.Second
+	// responseTimeout runs from the end of the request's header.
+	responseTimeout = maxWaitTimeout + 30*time.Second
+	idleTimeout     = 2 * time.Minute
+	// drainTimeout is long enough for any write to get its answer.
+	drainTimeout = 10 * time.Second
+)
+
+// Config configures an api node.
+type Config struct {
+	Node           *node.Node
+	ListenAddress  string
+	StoreAddresses []string
+	// Without these two PEM files the node serves plain HTTP, and ListenAddress
+	// must be a loopback address.
+	TLSCertificateFile, TLSKeyFile string
+}
+
+// Run serves until ctx ends, and then finishes the requests in progress.
+func Run(ctx context.Context, config Config) error {
+	listener, err := listen(config)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	store, err := storeclient.New(config.Node, config.StoreAddresses)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return serve(ctx, config.Node, store, listener)
+}
+
+func listen(config Config) (net.Listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
+	}
+	var tlsConfig *tls.Config
+	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", config.TLSCertificateFile, config.TLSKeyFile, err)
+		}
+		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+	} else if !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen address %q is not a loopback address, so --tls-cert and --tls-key are required", config.ListenAddress)
+	}
+	tcpListener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener := netutil.LimitListener(tcpListener, maxConnectionCount)
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	return listener, nil
+}
+
+func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
+	s := newServer(localNode, store, ctx.Done())
+	defer s.directory.close()
+	localNode.SetReadinessCheck(s.checkReadiness)
+
+	// The watch outlives ctx, because draining requests still need it.
+	watchCtx, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer stopWatch()
+	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.directory.update) })
+
+	httpServer := &http.Server{
+		Handler:           s.newHandler(),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       bodyReadTimeout,
+		WriteTimeout:      responseTimeout,
+		IdleTimeout:       idleTimeout,
+		ConnState:         s.admission.countConnection,
+		ErrorLog:          slog.NewLogLogger(localNode.Logger.Handler(), slog.LevelWarn),
+	}
+	defer httpServer.Close()
+	serveErrors := make(chan error, 1)
+	goroutines.Go(func() { serveErrors <- httpServer.Serve(listener) })
+	localNode.Logger.Info("serving the REST API", "address", listener.Addr().String())
+
+	select {
+	case err := <-serveErrors:
+		return fmt.Errorf("serve the REST API: %w", err)
+	case <-ctx.Done():
+	}
+	drainCtx, cancel := context.WithTimeout(watchCtx, drainTimeout)
+	defer cancel()
+	if errors.Is(httpServer.Shutdown(drainCtx), context.DeadlineExceeded) {
+		localNode.Logger.Warn("closing connections that did not finish", "drain_timeout", drainTimeout.String())
+	}
+	return nil
+}

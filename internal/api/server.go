@@ -1,0 +1,160 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// storeClient is the part of *storeclient.Client that the server uses.
+type storeClient interface {
+	Write(context.Context, *wire.Write) (*wire.WriteResult, error)
+	Read(context.Context, *wire.Read) (*wire.ReadResult, error)
+	WatchDirectory(context.Context, func(*wire.Directory))
+	IsDirectoryFresh() bool
+	ListMembers(context.Context) ([]*wire.Member, error)
+	AddMember(ctx context.Context, name, address string) error
+	RemoveMember(ctx context.Context, name string) error
+	Backup(context.Context, io.Writer) error
+}
+
+// server holds what the handlers share.
+type server struct {
+	node          *node.Node
+	store         storeClient
+	directory     *directoryCache
+	authenticator *authenticator
+	admission     *admission
+	metrics       *metrics
+	// draining is closed when the node starts to shut down.
+	draining <-chan struct{}
+}
+
+func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}) *server {
+	directory := newDirectoryCache(localNode)
+	admission := newAdmission()
+	return &server{
+		node:          localNode,
+		store:         store,
+		directory:     directory,
+		authenticator: newAuthenticator(store, directory),
+		admission:     admission,
+		metrics:       newMetrics(localNode.Registry, admission),
+		draining:      draining,
+	}
+}
+
+// newHandler routes /v1/, /openapi.json, /healthz and /readyz.
+func (s *server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	router := &router{server: s, api: humago.New(mux, newHumaConfig())}
+	s.registerRuleOperations(router)
+	s.registerTopologyOperations(router)
+	s.registerStatusOperations(router)
+	s.registerTokenOperations(router)
+	s.registerClusterOperations(router)
+	registerFallbacks(mux)
+
+	// Huma's own OpenAPI handler caches the document without synchronization.
+	encodeOpenAPI := sync.OnceValues(func() ([]byte, error) { return json.Marshal(router.api.OpenAPI()) })
+	mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) {
+		document, err := encodeOpenAPI()
+		writeContent(w, "application/json", document, err)
+	})
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		writeContent(w, "text/plain", []byte("ok\n"), nil)
+	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		writeContent(w, "text/plain", []byte("ok\n"), s.checkReadiness())
+	})
+	return mux
+}
+
+// configureHuma sets the options that huma offers only as package variables.
+var configureHuma = sync.OnceFunc(func() {
+	huma.NewError = convertHumaError
+	huma.DefaultArrayNullable = false
+})
+
+func newHumaConfig() huma.Config {
+	configureHuma()
+	return huma.Config{
+		OpenAPI: &huma.OpenAPI{
+			Info: &huma.Info{
+				Title:       "ampgrant",
+				Version:     "1",
+				Description: "Rules, topology and live state of chargers behind shared current limits.",
+			},
+			Components: &huma.Components{
+				Schemas:         huma.NewMapRegistry("#/components/schemas/", huma.DefaultSchemaNamer),
+				SecuritySchemes: map[string]*huma.SecurityScheme{"bearer": {Type: "http", Scheme: "bearer"}},
+			},
+			Security: []map[string][]string{{"bearer": {}}},
+		},
+		Formats: huma.DefaultFormats,
+		// A misspelled dry_run must not become a real write.
+		RejectUnknownQueryParameters: true,
+	}
+}
+
+// registerFallbacks answers an unknown path or method with a problem document.
+func registerFallbacks(mux *http.ServeMux) {
+	const prefix = "/v1/"
+	methods := []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete, http.MethodPatch}
+	handle := func(w http.ResponseWriter, r *http.Request) {
+		var allowed []string
+		for _, method := range methods {
+			if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); !strings.HasSuffix(pattern, prefix) {
+				allowed = append(allowed, method)
+			}
+		}
+		if len(allowed) == 0 {
+			writeProblem(w, newFieldProblem(http.StatusNotFound, "path", r.URL.Path, "no such endpoint"))
+			return
+		}
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		writeProblem(w, newFieldProblem(http.StatusMethodNotAllowed, "method", r.Method, "must be one of %s", strings.Join(allowed, ", ")))
+	}
+	for _, method := range methods {
+		mux.HandleFunc(method+" "+prefix, handle)
+	}
+}
+
+// writeContent sends content, or 503 if err is not nil.
+func writeContent(w http.ResponseWriter, contentType string, content []byte, err error) {
+	if err != nil {
+		writeProblem(w, newProblem(http.StatusServiceUnavailable, err.Error()))
+		return
+	}
+	w.Header().Set("Content-Type", contentType)
+	_, _ = w.Write(content) // A failure means that the client has left.
+}
+
+func (s *server) isDraining() bool {
+	select {
+	case <-s.draining:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *server) checkReadiness() error {
+	switch {
+	case s.isDraining():
+		return errors.New("the node is draining")
+	case !s.store.IsDirectoryFresh():
+		return errors.New("the node has not heard from a store leader in the last 2 s")
+	}
+	return nil
+}

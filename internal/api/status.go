@@ -1,0 +1,141 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const (
+	// summaryCallTimeout is how long a paused controller delays the list of depots.
+	summaryCallTimeout = 300 * time.Millisecond
+	// maxConfirmationAge is far above the usual 100 ms and a store election.
+	maxConfirmationAge = 2 * time.Second
+)
+
+func (s *server) registerStatusOperations(r *router) {
+	register(r, operation{id: "list-depots", route: "GET /v1/depots", summary: "Summarize all depots, the most severe condition first"}, s.listDepots)
+	register(r, operation{id: "get-depot-status", route: "GET /v1/depots/{id}/status", summary: "Get a depot's live state"}, s.getDepotStatus)
+	register(r, operation{id: "explain-charger", route: "GET /v1/chargers/{id}/explanation", summary: "Explain a charger's limit"}, s.explainCharger)
+}
+
+func fetchSummaries(ctx context.Context, d *directory) map[string]*wire.ListDepotsResponse {
+	return callControllers(ctx, d, maps.Keys(d.controllers), summaryCallTimeout,
+		func(ctx context.Context, _ string, controller rpc.ControllerClient) (*wire.ListDepotsResponse, error) {
+			return controller.ListDepots(ctx, &wire.ListDepotsRequest{})
+		})
+}
+
+func (s *server) listDepots(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.DepotList], error) {
+	d := s.directory.get()
+	reported := make(map[string]client.DepotSummary, len(d.depots))
+	for name, response := range fetchSummaries(ctx, d) {
+		for _, summary := range response.Depots {
+			// A deposed owner may still report a depot.
+			if summary.Epoch >= reported[summary.DepotId].Epoch {
+				reported[summary.DepotId] = convertSummary(summary, name)
+			}
+		}
+	}
+	depots := make([]client.DepotSummary, 0, len(d.depots))
+	for id, entry := range d.depots {
+		if !canSeeDepot(caller, entry) {
+			continue
+		}
+		summary, exists := reported[id]
+		if !exists {
+			summary = client.DepotSummary{ID: id, Labels: entry.Labels, Condition: client.ConditionNoOwner, Owner: entry.Owner, Epoch: entry.Epoch}
+		}
+		depots = append(depots, summary)
+	}
+	slices.SortFunc(depots, compareSeverity)
+	return &output[client.DepotList]{client.DepotList{Depots: depots}}, nil
+}
+
+var conditionsBySeverity = []client.Condition{
+	client.ConditionNoOwner, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionUnresponsive,
+	client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
+}
+
+func compareSeverity(a, b client.DepotSummary) int {
+	return cmp.Or(
+		cmp.Compare(slices.Index(conditionsBySeverity, a.Condition), slices.Index(conditionsBySeverity, b.Condition)),
+		cmp.Compare(b.OverCapCount, a.OverCapCount),
+		cmp.Compare(b.UnresponsiveCount, a.UnresponsiveCount),
+		cmp.Compare(b.PausedCount, a.PausedCount),
+		cmp.Compare(a.ID, b.ID),
+	)
+}
+
+func classifyDepot(summary *wire.DepotSummary) client.Condition {
+	switch {
+	case summary.ConfirmationAgeMs > maxConfirmationAge.Milliseconds():
+		return client.ConditionUnconfirmed
+	case summary.OverCapCount > 0:
+		return client.ConditionOverCap
+	case summary.UnresponsiveCount > 0 || summary.ConnectedCount < summary.ChargerCount:
+		return client.ConditionUnresponsive
+	case summary.DrainingCount > 0:
+		return client.ConditionDraining
+	case summary.PausedCount > 0:
+		return client.ConditionPaused
+	}
+	return client.ConditionOK
+}
+
+func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.DepotStatus], error) {
+	if entry := s.directory.get().depots[input.ID]; entry == nil || !canSeeDepot(caller, entry) {
+		// The directory may lag behind the depot's creation, so the store decides.
+		if _, err := s.getDepot(ctx, caller, input); err != nil {
+			return nil, err
+		}
+	}
+	status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: input.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &output[client.DepotStatus]{status}, nil
+}
+
+func (s *server) explainCharger(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.ChargerStatus], error) {
+	location, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_ChargerId{ChargerId: input.ID}})
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: location.ChargerDepotId, ChargerId: input.ID})
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Chargers) == 0 {
+		return nil, newFieldProblem(http.StatusServiceUnavailable, "charger", input.ID, "is being moved or removed")
+	}
+	return &output[client.ChargerStatus]{status.Chargers[0]}, nil
+}
+
+func (s *server) fetchDepotStatus(ctx context.Context, request *wire.GetDepotRequest) (client.DepotStatus, error) {
+	return retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (client.DepotStatus, error) {
+		owner := d.getOwner(request.DepotId)
+		if owner == nil {
+			return client.DepotStatus{}, fmt.Errorf("depot %s has no owner", request.DepotId)
+		}
+		ctx, cancel := context.WithTimeout(ctx, ownerCallTimeout)
+		defer cancel()
+		entry := d.depots[request.DepotId]
+		report, err := owner.GetDepot(ctx, request)
+		switch {
+		case err != nil:
+			return client.DepotStatus{}, fmt.Errorf("controller %s: %w", entry.Owner, err)
+		case report.GetSummary().GetEpoch() < entry.Epoch:
+			return client.DepotStatus{}, fmt.Errorf("controller %s has not yet started epoch %d", entry.Owner, entry.Epoch)
+		}
+		return convertDepotReport(report, entry.Owner), nil
+	})
+}

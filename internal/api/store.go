@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// The parameter types are exported because huma ignores unexported embedded structs.
+
+// WriteParameters are the parameters of every write.
+type WriteParameters struct {
+	IdempotencyKey string `header:"Idempotency-Key" maxLength:"128" doc:"Retries of a write with the same key apply at most once"`
+	DryRun         bool   `query:"dry_run" doc:"Checks the write, reports its effect and changes nothing"`
+}
+
+// VersionParameters make a write conditional.
+type VersionParameters struct {
+	IfMatch string `header:"If-Match" doc:"The version from the ETag, with or without quotes"`
+}
+
+// getVersion returns nil for an unconditional write.
+func (p *VersionParameters) getVersion() (*uint64, error) {
+	if p.IfMatch == "" {
+		return nil, nil
+	}
+	version, err := strconv.ParseUint(strings.Trim(p.IfMatch, `"`), 10, 64)
+	if err != nil {
+		return nil, invalid.Errorf("If-Match", p.IfMatch, "must be one version")
+	}
+	return &version, nil
+}
+
+func formatETag(version uint64) string {
+	return `"` + strconv.FormatUint(version, 10) + `"`
+}
+
+// writeStore submits write on behalf of caller. A refusal is a refusalError.
+func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*wire.WriteResult, error) {
+	write.TokenId, write.DryRun = caller.Id, parameters.DryRun
+	if !parameters.DryRun {
+		write.IdempotencyKey = parameters.IdempotencyKey
+	}
+	result, err := s.store.Write(ctx, write)
+	if err == nil && result.Refusal != nil {
+		return nil, refusalError{result.Refusal}
+	}
+	return result, err
+}
+
+// applyWrite is writeStore for a handler that responds with only the version.
+func (s *server) applyWrite(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*output[client.WriteResult], error) {
+	result, err := s.writeStore(ctx, caller, parameters, write)
+	switch {
+	case err != nil:
+		return nil, err
+	case parameters.DryRun:
+		return &output[client.WriteResult]{client.WriteResult{DryRun: true}}, nil
+	}
+	return &output[client.WriteResult]{client.WriteResult{Version: result.Version}}, nil
+}
+
+// readStore runs read on behalf of caller. A refusal is a refusalError.
+func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.Read) (*wire.ReadResult, error) {
+	read.TokenId = caller.Id
+	result, err := s.store.Read(ctx, read)
+	if err == nil && result.Refusal != nil {
+		return nil, refusalError{result.Refusal}
+	}
+	return result, err
+}
+
+// convertAll returns a list that is never nil, so that JSON shows [] and not null.
+func convertAll[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/document"
+	"github.com/veltra-depots/ampgrant/internal/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func (s *server) registerTokenOperations(r *router) {
+	register(r, operation{
+		id: "create-token", route: "POST /v1/tokens", summary: "Create a token",
+		access: accessAdmin, bodyType: reflect.TypeFor[client.TokenSpec](),
+	}, s.createToken)
+	register(r, operation{id: "list-tokens", route: "GET /v1/tokens", summary: "List tokens, without secrets", access: accessAdmin}, s.listTokens)
+	register(r, operation{id: "revoke-token", route: "DELETE /v1/tokens/{id}", summary: "Revoke a token", access: accessAdmin}, s.revokeToken)
+	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token"}, getIdentity)
+}
+
+// bodyInput is the input of an operation that has only a body.
+type bodyInput struct {
+	RawBody []byte
+}
+
+type createTokenOutput struct {
+	CacheControl string `header:"Cache-Control"`
+	Body         client.CreatedToken
+}
+
+// createToken takes no Idempotency-Key: a replayed success would come with a
+// new secret that the store does not know.
+func (s *server) createToken(ctx context.Context, caller *wire.Token, input *bodyInput) (*createTokenOutput, error) {
+	var spec client.TokenSpec
+	if err := document.DecodeJSON(input.RawBody, &spec); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(topology.ValidateID("id", spec.ID), validateTokenLimits(&spec)); err != nil {
+		return nil, err
+	}
+	bearer, record := token.Generate(spec.ID, spec.Role)
+	record.DepotIds, record.Labels = spec.Depots, spec.Labels
+	if _, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}}); err != nil {
+		return nil, err
+	}
+	s.waitForDirectory(ctx, func(d *directory) bool { return slices.Equal(d.tokens[spec.ID].GetSecretSha256(), record.SecretSha256) })
+	return &createTokenOutput{CacheControl: "no-store", Body: client.CreatedToken{TokenSpec: spec, Bearer: bearer}}, nil
+}
+
+// validateTokenLimits refuses an empty limit, which the store would read as none.
+func validateTokenLimits(spec *client.TokenSpec) error {
+	const message = "is empty; omit it for a token without this limit"
+	switch {
+	case spec.Depots != nil && len(spec.Depots) == 0:
+		return invalid.Errorf("depots", "", message)
+	case spec.Labels != nil && len(spec.Labels) == 0:
+		return invalid.Errorf("labels", "", message)
+	}
+	return nil
+}
+
+func (s *server) revokeToken(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RevokeTokenId{RevokeTokenId: input.ID}})
+	if err == nil && !input.DryRun {
+		s.waitForDirectory(ctx, func(d *directory) bool { return d.tokens[input.ID] == nil })
+	}
+	return response, err
+}
+
+// waitForDirectory delays a response until this node sees the write's effect.
+func (s *server) waitForDirectory(ctx context.Context, condition func(*directory) bool) {
+	ctx, cancel := context.WithTimeout(ctx, directoryLagTimeout)
+	defer cancel()
+	s.directory.waitUntil(ctx, condition)
+}
+
+func (s *server) listTokens(context.Context, *wire.Token, *struct{}) (*output[client.TokenList], error) {
+	tokens := convertAll(s.directory.get().entries.Tokens, convertToken)
+	slices.SortFunc(tokens, func(a, b client.Token) int { return strings.Compare(a.ID, b.ID) })
+	return &output[client.TokenList]{client.TokenList{Tokens: tokens}}, nil
+}
+
+func getIdentity(_ context.Context, caller *wire.Token, _ *struct{}) (*output[client.Token], error) {
+	return &output[client.Token]{convertToken(caller)}, nil
+}
+
+func convertToken(record *wire.Token) client.Token {
+	converted := client.Token{TokenSpec: client.TokenSpec{ID: record.Id, Role: record.Role, Depots: record.DepotIds, Labels: record.Labels}}
+	if record.CreatedUnixMicros != 0 {
+		converted.CreatedAt = time.UnixMicro(record.CreatedUnixMicros).UTC()
+	}
+	return converted
+}

@@ -1,0 +1,203 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/veltra-depots/ampgrant/internal/core/document"
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const (
+	// replaceTopologyTimeout covers the read and the write together.
+	replaceTopologyTimeout = 4500 * time.Millisecond
+	// maxReplaceAttempts bounds the retries after concurrent topology changes.
+	maxReplaceAttempts = 5
+)
+
+func (s *server) registerTopologyOperations(r *router) {
+	register(r, operation{id: "get-topology", route: "GET /v1/topology", summary: "Get the topology"}, s.getTopology)
+	register(r, operation{
+		id: "put-topology", route: "PUT /v1/topology", summary: "Replace the whole topology, given as JSON or YAML",
+		access: accessAdmin, bodyType: reflect.TypeFor[client.Fleet](), maxBodyBytes: document.MaxBytes,
+	}, s.putTopology)
+	register(r, operation{id: "get-depot", route: "GET /v1/depots/{id}", summary: "Get a depot's configuration"}, s.getDepot)
+	register(r, operation{
+		id: "put-depot", route: "PUT /v1/depots/{id}", summary: "Create or replace a depot, given as JSON or YAML",
+		access: accessAdmin, bodyType: reflect.TypeFor[depotBody](), maxBodyBytes: largeBodyBytes,
+	}, s.putDepot)
+	register(r, operation{id: "delete-depot", route: "DELETE /v1/depots/{id}", summary: "Remove a depot", access: accessAdmin}, s.deleteDepot)
+	register(r, operation{
+		id: "retire-charger", route: "POST /v1/chargers/{id}/retire", summary: "Drain a charger's device so that another may replace it",
+		access: accessAdmin,
+	}, s.retireCharger)
+	register(r, operation{
+		id: "isolate-charger", route: "POST /v1/chargers/{id}/isolate", summary: "Attest that a draining charger is electrically isolated",
+		access: accessAdmin,
+	}, s.isolateCharger)
+}
+
+// readDepots reads the listed depots, or all of them.
+func (s *server) readDepots(ctx context.Context, caller *wire.Token, ids ...string) (*wire.ReadResult, error) {
+	return s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_Topology{Topology: &wire.TopologyFilter{DepotIds: ids}}})
+}
+
+func (s *server) getTopology(ctx context.Context, caller *wire.Token, _ *struct{}) (*versionedOutput[client.Fleet], error) {
+	result, err := s.readDepots(ctx, caller)
+	if err != nil {
+		return nil, err
+	}
+	fleet := client.Fleet{Depots: convertAll(result.Depots, (*wire.Depot).Decode)}
+	return &versionedOutput[client.Fleet]{ETag: formatETag(result.TopologyRevision), Body: fleet}, nil
+}
+
+func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInput) (*versionedOutput[client.Depot], error) {
+	result, err := s.readDepots(ctx, caller, input.ID)
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Depots) == 0 {
+		return nil, newDepotNotFoundProblem(input.ID)
+	}
+	return &versionedOutput[client.Depot]{ETag: formatETag(result.TopologyRevision), Body: result.Depots[0].Decode()}, nil
+}
+
+func newDepotNotFoundProblem(id string) *problem {
+	return newFieldProblem(http.StatusNotFound, "depot", id, "no such depot")
+}
+
+type putTopologyInput struct {
+	WriteParameters
+	VersionParameters
+	RawBody []byte
+}
+
+func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput) (*output[client.WriteResult], error) {
+	ifRevision, err := input.getVersion()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, replaceTopologyTimeout)
+	defer cancel()
+	fleet, err := topology.Parse(input.RawBody)
+	if err != nil {
+		return nil, err
+	}
+	for attempt := 1; ; attempt++ {
+		response, err := s.replaceTopology(ctx, caller, input.WriteParameters, fleet, ifRevision)
+		if ifRevision != nil || attempt == maxReplaceAttempts || !hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH) {
+			return response, err
+		}
+	}
+}
+
+// replaceTopology writes the difference between the stored topology and fleet,
+// on condition that the stored one has not changed since it was read.
+func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, parameters WriteParameters, fleet *topology.Fleet, ifRevision *uint64) (*output[client.WriteResult], error) {
+	current, err := s.readDepots(ctx, caller)
+	if err != nil {
+		return nil, err
+	}
+	change, summary := diffTopology(current.Depots, fleet)
+	summary.Version, summary.DryRun = current.TopologyRevision, parameters.DryRun
+	// Without a difference there is no write, so a retry succeeds whatever its If-Match.
+	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
+		change.IfRevision = cmp.Or(ifRevision, &current.TopologyRevision)
+		response, err := s.applyWrite(ctx, caller, parameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+		if err != nil {
+			return nil, err
+		}
+		summary.Version = response.Body.Version
+	}
+	return &output[client.WriteResult]{summary}, nil
+}
+
+func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyChange, client.WriteResult) {
+	var change wire.TopologyChange
+	var summary client.WriteResult
+	unmatched := indexByID(current)
+	for index := range fleet.Depots {
+		depot := wire.EncodeDepot(&fleet.Depots[index])
+		stored := unmatched[depot.Id]
+		delete(unmatched, depot.Id)
+		switch {
+		case stored == nil:
+			summary.AddedDepots = append(summary.AddedDepots, depot.Id)
+		case !proto.Equal(stored, depot):
+			summary.ChangedDepots = append(summary.ChangedDepots, depot.Id)
+		default:
+			continue
+		}
+		change.PutDepots = append(change.PutDepots, depot)
+	}
+	change.DeletedDepotIds = slices.Sorted(maps.Keys(unmatched))
+	summary.RemovedDepots = change.DeletedDepotIds
+	return &change, summary
+}
+
+// depotBody makes the id optional, because the path has it.
+type depotBody struct {
+	ID string `json:"id,omitempty"`
+	topology.Depot
+}
+
+type putDepotInput struct {
+	ID string `path:"id"`
+	WriteParameters
+	VersionParameters
+	RawBody []byte
+}
+
+func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDepotInput) (*output[client.WriteResult], error) {
+	var body depotBody
+	err := document.Parse(input.RawBody, &body, func() error {
+		body.Depot.ID = input.ID
+		if err := cmp.Or(validatePathID(input.ID, body.ID), body.Validate()); err != nil {
+			return err
+		}
+		return body.CheckTimeZone()
+	})
+	if err != nil {
+		return nil, err
+	}
+	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
+	return s.changeTopology(ctx, caller, input.WriteParameters, input.VersionParameters, change)
+}
+
+func (s *server) deleteDepot(ctx context.Context, caller *wire.Token, input *deleteInput) (*output[client.WriteResult], error) {
+	if err := topology.ValidateID("id", input.ID); err != nil {
+		return nil, err
+	}
+	return s.changeTopology(ctx, caller, input.WriteParameters, input.VersionParameters, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}})
+}
+
+func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters WriteParameters, condition VersionParameters, change *wire.TopologyChange) (*output[client.WriteResult], error) {
+	var err error
+	if change.IfRevision, err = condition.getVersion(); err != nil {
+		return nil, err
+	}
+	return s.applyWrite(ctx, caller, parameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+}
+
+// actionInput is the input of a write that consists of an id.
+type actionInput struct {
+	ID string `path:"id" pattern:"^[A-Za-z0-9._:-]{1,128}$"`
+	WriteParameters
+}
+
+func (s *server) retireCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: input.ID}})
+}
+
+func (s *server) isolateCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: input.ID}})
+}
