@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/veltra-depots/ampgrant/internal/dashboard"
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -54,7 +55,7 @@ func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}
 	}
 }
 
-// newHandler routes /v1/, /openapi.json, /healthz and /readyz.
+// newHandler routes /v1/, /openapi.json, /healthz, /readyz and the dashboard.
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	router := &router{server: s, api: humago.New(mux, newHumaConfig())}
@@ -64,6 +65,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerTokenOperations(router)
 	s.registerClusterOperations(router)
 	registerFallbacks(mux)
+	dashboard.Register(mux)
 
 	// Huma's own OpenAPI handler caches the document without synchronization.
 	encodeOpenAPI := sync.OnceValues(func() ([]byte, error) { return json.Marshal(router.api.OpenAPI()) })
