@@ -1,10 +1,26 @@
 package replica
 
 import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+)
+
+const (
+	defaultHeartbeatInterval = 25 * time.Millisecond
+	defaultElectionTimeout   = 250 * time.Millisecond
+	defaultSnapshotLogBytes  = 32 << 20
+
+	minHeartbeatInterval     = time.Millisecond
+	minHeartbeatsPerElection = 4
 )
 
 // StateMachine is the replicated state. Its methods and the callbacks in Config
@@ -19,17 +35,6 @@ type StateMachine interface {
 	// Restore replaces the whole state with the output of serialize, or with
 	// the initial snapshot given to Bootstrap.
 	Restore(io.Reader) error
-}
-
-// Leadership is a node's view of who leads.
-type Leadership struct {
-	// Name and Address are empty while no leader is known.
-	Name    string
-	Address string
-	Term    uint64
-	// IsLeader reports that this node leads and has applied every entry of
-	// earlier terms.
-	IsLeader bool
 }
 
 // Config configures a Replica. Durations and sizes have defaults.
@@ -54,4 +59,63 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// SnapshotLogBytes is the log volume between snapshots. It defaults to 32 MiB.
 	SnapshotLogBytes int
+}
+
+// buildCoreConfig validates c and fills in its defaults.
+func (c Config) buildCoreConfig() (consensus.Config, error) {
+	core := consensus.Config{
+		Name:              c.Node.Name,
+		Peers:             c.Peers,
+		HeartbeatInterval: cmp.Or(c.HeartbeatInterval, defaultHeartbeatInterval),
+		ElectionTimeout:   cmp.Or(c.ElectionTimeout, defaultElectionTimeout),
+		SnapshotLogBytes:  cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
+		Random:            newRandom(),
+		Logger:            raftLogger{c.Node.Logger},
+	}
+	if core.HeartbeatInterval < minHeartbeatInterval {
+		return core, fmt.Errorf("heartbeat interval %v must be at least %v", core.HeartbeatInterval, minHeartbeatInterval)
+	}
+	if core.ElectionTimeout < minHeartbeatsPerElection*core.HeartbeatInterval {
+		return core, fmt.Errorf("election timeout %v must be at least %d heartbeat intervals of %v",
+			core.ElectionTimeout, minHeartbeatsPerElection, core.HeartbeatInterval)
+	}
+	return core, errors.Join(validateMembers(c.Peers), c.validateDirectories())
+}
+
+func (c Config) validateDirectories() error {
+	if c.DataDirectory == "" || c.RuntimeDirectory == "" {
+		return fmt.Errorf("data directory %q and runtime directory %q must both be set", c.DataDirectory, c.RuntimeDirectory)
+	}
+	dataPath, dataErr := filepath.Abs(c.DataDirectory)
+	runtimePath, runtimeErr := filepath.Abs(c.RuntimeDirectory)
+	if err := errors.Join(dataErr, runtimeErr); err != nil {
+		return err
+	}
+	if relativePath, err := filepath.Rel(dataPath, runtimePath); err == nil && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("runtime directory %s must not be inside data directory %s, or a restore would roll both back", runtimePath, dataPath)
+	}
+	return nil
+}
+
+func validateMembers(members map[string]string) error {
+	if len(members) > consensus.MaxMemberCount {
+		return fmt.Errorf("%d members exceed the limit of %d", len(members), consensus.MaxMemberCount)
+	}
+	names := map[string]string{}
+	for name, address := range members {
+		if err := consensus.ValidateMember(name, address); err != nil {
+			return err
+		}
+		if other, exists := names[address]; exists {
+			return fmt.Errorf("members %s and %s have the same address %s", min(name, other), max(name, other), address)
+		}
+		names[address] = name
+	}
+	return nil
+}
+
+func newRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	return rand.New(rand.NewChaCha8(seed))
 }

@@ -1,105 +1,228 @@
-// Package replica replicates a state machine with Raft.
+// Package replica replicates a state machine over store nodes. It connects the
+// deterministic core in package consensus to disks, sockets and time.
+//
+// One mutex guards the core. Whichever goroutine has an input takes the mutex,
+// calls the core and passes its outputs on, so a proposal crosses no event loop.
+// The slow work runs outside the mutex, on one goroutine each: the disk, the
+// state machine, snapshots, and every peer.
 package replica
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
+
+// drainTimeouts limits a graceful shutdown, in election timeouts.
+const drainTimeouts = 8
 
 var (
 	// ErrNotLeader reports that this node does not lead. A proposal refused
 	// with it was not appended.
-	ErrNotLeader = errors.New("this store node is not the leader")
+	ErrNotLeader = consensus.ErrNotLeader
 	// ErrOverloaded reports too many uncommitted bytes. The proposal was not appended.
-	ErrOverloaded = errors.New("too many uncommitted proposals")
+	ErrOverloaded = consensus.ErrOverloaded
 	// ErrInvalidChange reports a membership change that was refused.
-	ErrInvalidChange = errors.New("invalid membership change")
-
-	errPending = errors.New("not implemented yet")
+	ErrInvalidChange = consensus.ErrInvalidChange
 )
 
-// Status describes a node and the cluster as that node sees it.
-type Status struct {
-	Name      string
-	ClusterID string
-	// State is "leader", "follower", "candidate", "learner", "recovering" or "removed".
-	State        string
-	Leader       string
-	Term         uint64
-	CommitIndex  uint64
-	AppliedIndex uint64
-	// WaitingFor names the nodes whose return would let recovery finish.
-	WaitingFor []string
-	Members    []MemberStatus
-}
-
-// MemberStatus describes one member.
-type MemberStatus struct {
-	Name    string
-	Address string
-	RaftID  uint64
-	// State is as in Status, or "unreachable".
-	State   string
-	Healthy bool
-	// LagEntries is how far the member's log is behind the longest known log.
-	LagEntries uint64
-}
+type (
+	// Leadership is a node's view of who leads.
+	Leadership = consensus.Leadership
+	// Status describes a node and the cluster as that node sees it.
+	Status = consensus.Status
+	// MemberStatus describes one member.
+	MemberStatus = consensus.MemberStatus
+)
 
 // Replica is one member of the replicated log.
-type Replica struct{}
+type Replica struct {
+	config     Config
+	coreConfig consensus.Config
+	directory  *disk.Directory
+	markFile   *disk.MarkFile
+	metrics    *metrics
 
-// Bootstrap creates the data directory of member name of a new cluster. Every
-// member needs the same clusterID, members (name to address) and initialSnapshot.
-func Bootstrap(dataDirectory, name, clusterID string, members map[string]string, initialSnapshot []byte) error {
-	return errPending
+	// Each signal has capacity 1 and wakes one of Run's goroutines.
+	writeSignal chan struct{}
+	taskSignal  chan struct{}
+	pruneSignal chan struct{}
+	// snapshots has capacity 1, since the core asks for one at a time.
+	snapshots chan snapshotJob
+	// lifetime ends when the replica stops; its cause is the failure, if any.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	// transfers counts the goroutines that talk to peers.
+	transfers sync.WaitGroup
+
+	mutex             sync.Mutex
+	core              *consensus.Node
+	peers             map[string]*peer
+	readRounds        []*readRound
+	leadership        Leadership
+	leadershipChanged chan struct{}
 }
 
-// Replay loads the newest state in a stopped node's data directory into
-// stateMachine, uncommitted entries included, and returns the node's view of
-// the cluster. It changes nothing.
-func Replay(dataDirectory string, stateMachine StateMachine) (Status, error) {
-	return Status{}, errPending
+// readRound is shared by the reads that one quorum round answers.
+type readRound struct {
+	number uint64
+	done   chan struct{}
+	err    error
 }
-
-// Archive moves a stopped node's log into a subdirectory of dataDirectory, so
-// that Bootstrap can create a new cluster there, and returns that subdirectory.
-func Archive(dataDirectory string) (string, error) { return "", errPending }
 
 // Open loads the data directory. An empty or corrupt one is not an error: the
-// node then rejoins through its peers. The state machine is restored by Run.
-func Open(config Config) (*Replica, error) { return nil, errPending }
+// node then rejoins through its peers. Run must follow; it restores the state
+// machine, and releases the directory when it returns.
+func Open(config Config) (*Replica, error) {
+	coreConfig, err := config.buildCoreConfig()
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		config:            config,
+		coreConfig:        coreConfig,
+		writeSignal:       make(chan struct{}, 1),
+		taskSignal:        make(chan struct{}, 1),
+		pruneSignal:       make(chan struct{}, 1),
+		snapshots:         make(chan snapshotJob, 1),
+		peers:             map[string]*peer{},
+		leadershipChanged: make(chan struct{}),
+	}
+	if r.directory, err = disk.Lock(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if r.markFile, err = disk.OpenMarkFile(config.RuntimeDirectory, config.Node.Name); err != nil {
+		return nil, errors.Join(err, r.directory.Close())
+	}
+	if err := r.loadCore(); err != nil {
+		return nil, errors.Join(err, r.closeFiles())
+	}
+	r.lifetime, r.stop = context.WithCancelCause(context.Background())
+	r.metrics = registerMetrics(config.Node.Registry, r.GetStatus)
+	return r, nil
+}
+
+func (r *Replica) loadCore() error {
+	stored, err := r.directory.Load()
+	if errors.Is(err, disk.ErrCorrupt) {
+		path, moveErr := r.directory.Quarantine()
+		r.config.Node.Logger.Error("the data directory is corrupt; rejoining as an empty node", "error", err, "moved_to", path)
+		stored, err = consensus.Stored{}, moveErr
+	}
+	if err != nil {
+		return err
+	}
+	if stored.Identity != nil && stored.Identity.GetName() != r.config.Node.Name {
+		return fmt.Errorf("data directory %s belongs to member %s, not to %s", r.config.DataDirectory, stored.Identity.GetName(), r.config.Node.Name)
+	}
+	r.core, err = consensus.New(r.coreConfig, stored, r.markFile.Read())
+	return err
+}
+
+func (r *Replica) closeFiles() error {
+	return errors.Join(r.directory.Close(), r.markFile.Close())
+}
 
 // Register adds the peer service to server, which must accept pki.RoleStore.
-func (r *Replica) Register(server *grpc.Server) {}
+func (r *Replica) Register(server *grpc.Server) {
+	rpc.RegisterRaftServer(server, &service{replica: r})
+}
 
 // Run replicates until ctx ends, then transfers leadership and returns nil.
 // Keep the gRPC server running until it returns. It returns an error if the disk fails.
-func (r *Replica) Run(ctx context.Context) error { return errPending }
+func (r *Replica) Run(ctx context.Context) error {
+	var group errgroup.Group
+	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, func() error { return r.runClock(ctx) }} {
+		group.Go(func() error {
+			err := loop()
+			r.stop(err)
+			return err
+		})
+	}
+	<-r.lifetime.Done()
+	r.mutex.Lock()
+	r.finishReads(consensus.ReadResult{Round: ^uint64(0), Err: ErrNotLeader})
+	r.mutex.Unlock()
+	// The first failure is the lifetime's cause.
+	_ = group.Wait()
+	r.transfers.Wait()
+	r.publishLeadership(Leadership{Term: r.leadership.Term})
 
-// Propose queues data for the log without blocking and takes ownership of it.
-// An accepted proposal is applied, in the order of the calls, unless
-// OnLeadership first reports the end of this leadership; then its outcome is unknown.
-func (r *Replica) Propose(data []byte) error { return errPending }
+	err := context.Cause(r.lifetime)
+	if errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	if errors.Is(err, consensus.ErrMarkDisproved) {
+		err = errors.Join(fmt.Errorf("%w; start the store again and it will rejoin", err), r.markFile.Clear())
+	}
+	return errors.Join(err, r.closeFiles())
+}
 
-// ReadIndex returns once the state machine holds every write committed before
-// the call. Concurrent calls share one quorum round. Only the leader answers.
-func (r *Replica) ReadIndex(ctx context.Context) error { return errPending }
+// runClock ticks the core until ctx has ended and the core is drained.
+func (r *Replica) runClock(ctx context.Context) error {
+	ticker := time.NewTicker(r.coreConfig.GetTickInterval())
+	defer ticker.Stop()
+	var drainDeadline time.Time
+	for isDone := false; !isDone; {
+		select {
+		case <-r.lifetime.Done():
+			return nil
+		case <-ticker.C:
+		}
+		r.update(func() {
+			if ctx.Err() != nil && drainDeadline.IsZero() {
+				drainDeadline = time.Now().Add(drainTimeouts * r.coreConfig.ElectionTimeout)
+				r.core.Drain()
+			}
+			r.core.Tick()
+			isDone = !drainDeadline.IsZero() && (r.core.IsDrained() || time.Now().After(drainDeadline))
+		})
+	}
+	return nil
+}
 
-// WatchLeadership returns the current leadership and a channel that is closed
-// when it changes.
-func (r *Replica) WatchLeadership() (Leadership, <-chan struct{}) { return Leadership{}, nil }
+// update runs change with the core locked and passes on the core's outputs. Once
+// the replica has stopped, it does nothing.
+func (r *Replica) update(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.lifetime.Err() != nil {
+		return
+	}
+	change()
+	r.sendMessages(r.core.TakeMessages())
+	if r.core.HasWrite() {
+		signal(r.writeSignal)
+	}
+	if r.core.HasTasks() {
+		signal(r.taskSignal)
+	}
+	for _, result := range r.core.TakeReadResults() {
+		r.finishReads(result)
+	}
+}
 
-// CheckReady returns nil if this node is a voter that knows a leader, and otherwise says why not.
-func (r *Replica) CheckReady() error { return errPending }
+// finishReads needs the mutex.
+func (r *Replica) finishReads(result consensus.ReadResult) {
+	for len(r.readRounds) > 0 && r.readRounds[0].number <= result.Round {
+		r.readRounds[0].err = result.Err
+		close(r.readRounds[0].done)
+		r.readRounds = r.readRounds[1:]
+	}
+}
 
-// GetStatus works on any node, with or without a leader.
-func (r *Replica) GetStatus() Status { return Status{} }
-
-// AddMember adds a learner, which is promoted once it has caught up. Only the leader accepts it.
-func (r *Replica) AddMember(ctx context.Context, name, address string) error { return errPending }
-
-// RemoveMember removes a member. Only the leader accepts it; asked to remove
-// itself, it transfers leadership and returns ErrNotLeader, so retry at the new leader.
-func (r *Replica) RemoveMember(ctx context.Context, name string) error { return errPending }
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+)
+
+// Leadership is a node's view of who leads.
+type Leadership struct {
+	// Name and Address are empty while no leader is known.
+	Name    string
+	Address string
+	Term    uint64
+	// IsLeader reports that this node leads and has applied every entry of
+	// earlier terms.
+	IsLeader bool
+}
+
+// Task is work for the state machine. One of its exported fields is set.
+type Task struct {
+	// Restore names a stored snapshot that replaces the state.
+	Restore *replicapb.SnapshotHeader
+	// Entries are committed. Those for which IsProposal holds are to be applied.
+	Entries []*raftpb.Entry
+	// Snapshot asks to store the state under this header, which may happen in
+	// the background, and then to call FinishSnapshot.
+	Snapshot *replicapb.SnapshotHeader
+	// Leadership announces a change.
+	Leadership *Leadership
+
+	responses []*raftpb.Message
+}
+
+// IsProposal reports whether entry holds data that was given to Propose.
+func IsProposal(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0
+}
+
+type applierState struct {
+	tasks []Task
+	// queued is the last entry in any task, and configuration is the one in
+	// force there. Raft counts its quorums by that configuration.
+	queued        *replicapb.EntryID
+	configuration *replicapb.Configuration
+	appliedIndex  uint64
+	leadership    Leadership
+
+	isSnapshotting     bool
+	bytesSinceSnapshot int
+	snapshotBytes      int
+}
+
+// HasTasks reports whether TakeTasks would return any.
+func (n *Node) HasTasks() bool {
+	return len(n.applier.tasks) > 0
+}
+
+// TakeTasks returns the queued tasks.
+func (n *Node) TakeTasks() []Task {
+	tasks := n.applier.tasks
+	n.applier.tasks = nil
+	return tasks
+}
+
+// FinishTask reports that the state machine has carried out task.
+func (n *Node) FinishTask(task Task) {
+	if task.Restore != nil {
+		n.applier.appliedIndex = task.Restore.GetLast().GetIndex()
+	}
+	if len(task.Entries) == 0 {
+		return
+	}
+	n.applier.appliedIndex = task.Entries[len(task.Entries)-1].GetIndex()
+	n.observeApplied(task.Entries)
+	n.releaseReads()
+	n.deliver(task.responses)
+	n.advance()
+}
+
+// FinishSnapshot reports that the snapshot that a task asked for is stored.
+func (n *Node) FinishSnapshot(header *replicapb.SnapshotHeader, sizeBytes int) {
+	n.applier.isSnapshotting, n.applier.snapshotBytes = false, sizeBytes
+	if header.GetLast().GetIndex() <= n.log.snapshot.GetLast().GetIndex() {
+		return
+	}
+	retainedBytes := n.getSnapshotThresholdBytes() / 4
+	if n.isAnyFollowerCatchingUp() {
+		// Otherwise it could need another snapshot by the time it has this one.
+		retainedBytes = 2 * n.getSnapshotThresholdBytes()
+	}
+	n.log.compact(header, retainedBytes)
+	n.log.isSnapshotRequested = false
+	n.writer.isDirty, n.writer.isSnapshotDirty = true, true
+}
+
+// restoreSnapshot queues a snapshot that is durable as the base of the log.
+func (n *Node) restoreSnapshot(header *replicapb.SnapshotHeader) {
+	a := &n.applier
+	a.tasks = append(a.tasks, Task{Restore: header})
+	a.queued, a.configuration, a.bytesSinceSnapshot = header.GetLast(), header.GetConfiguration(), 0
+}
+
+// queueEntries handles a MsgStorageApply.
+func (n *Node) queueEntries(message *raftpb.Message) {
+	a, entries := &n.applier, message.GetEntries()
+	for _, entry := range entries {
+		a.bytesSinceSnapshot += getEntryBytes(entry)
+		if entry.GetType() == raftpb.EntryConfChange {
+			n.applyConfiguration(entry)
+		}
+	}
+	last := entries[len(entries)-1]
+	a.queued = &replicapb.EntryID{Term: last.GetTerm(), Index: last.GetIndex()}
+	a.tasks = append(a.tasks, Task{Entries: entries, responses: message.GetResponses()})
+}
+
+func (n *Node) queueSnapshotIfDue() {
+	a := &n.applier
+	isDue := n.log.isSnapshotRequested || a.bytesSinceSnapshot >= n.getSnapshotThresholdBytes()
+	if !isDue || a.isSnapshotting || a.queued.GetIndex() <= n.log.snapshot.GetLast().GetIndex() {
+		return
+	}
+	a.isSnapshotting, a.bytesSinceSnapshot = true, 0
+	a.tasks = append(a.tasks, Task{Snapshot: &replicapb.SnapshotHeader{Last: a.queued, Configuration: a.configuration}})
+}
+
+// getSnapshotThresholdBytes grows with the state, so that snapshots stay at most
+// a third of all bytes written.
+func (n *Node) getSnapshotThresholdBytes() int {
+	return max(n.config.SnapshotLogBytes, 2*n.applier.snapshotBytes)
+}
+
+// publishLeadership queues a change of leadership behind the entries before it.
+func (n *Node) publishLeadership() {
+	a := &n.applier
+	current := Leadership{Term: n.log.hardState.GetTerm(), IsLeader: n.proposals.isServing}
+	if n.leaderID != raft.None {
+		current.Name = n.findName(n.leaderID)
+		current.Address = findMember(n.log.getCommittedConfiguration(), current.Name).GetAddress()
+	}
+	if current == a.leadership {
+		return
+	}
+	// A stuck state machine keeps only the newest of consecutive changes.
+	if count := len(a.tasks); count > 0 && a.tasks[count-1].Leadership != nil && !a.leadership.IsLeader {
+		a.tasks = a.tasks[:count-1]
+	}
+	a.leadership = current
+	a.tasks = append(a.tasks, Task{Leadership: new(current)})
+}

@@ -1,0 +1,165 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+)
+
+const (
+	maxElectionBackoffExponent = 4
+	// slowDiskRatio is how much faster a peer's disk must be to take over.
+	slowDiskRatio = 4
+)
+
+// electionState replaces Raft's election timer, which draws from a global random
+// source and waits up to twice the timeout. Only a leader calls RawNode.Tick.
+type electionState struct {
+	leaderContactTime time.Duration
+	campaignTime      time.Duration
+	nextHeartbeatTime time.Duration
+	// leaderlessTermCount counts the terms since a leader was last heard.
+	leaderlessTermCount int
+	isTransferring      bool
+	isDraining          bool
+}
+
+// Drain makes the node give up leadership and never seek it again.
+func (n *Node) Drain() {
+	n.election.isDraining = true
+	n.peers.nextBeaconTime = n.now
+}
+
+// IsDrained reports whether another node leads or none can take over.
+func (n *Node) IsDrained() bool {
+	if n.role == raft.StateLeader {
+		return !n.election.isTransferring && n.findSuccessor() == nil
+	}
+	// A transfer may still need this node's vote.
+	return n.leaderID != raft.None || n.now-n.election.leaderContactTime > n.config.ElectionTimeout
+}
+
+// ReportDisconnect reports that the stream from the named peer has ended. If that
+// is the leader, an election starts without waiting for the timeout. After a false
+// alarm the other followers, which still hear the leader, ignore the pre-vote.
+func (n *Node) ReportDisconnect(name string) {
+	if n.role != raft.StateFollower || n.leaderID == raft.None || n.findName(n.leaderID) != name {
+		return
+	}
+	n.scheduleCampaign(0)
+	n.forgetLeader()
+}
+
+func (n *Node) tickElection() {
+	e := &n.election
+	n.queueSnapshotIfDue()
+	if n.role == raft.StateLeader {
+		n.tickLeader()
+		return
+	}
+	e.isTransferring = false
+	if n.leaderID != raft.None && n.now-e.leaderContactTime >= n.config.ElectionTimeout {
+		n.forgetLeader()
+	}
+	// Waiting for the disk keeps a slow one from aborting its own election.
+	if n.now >= e.campaignTime && n.isEligibleToLead() && n.isWriterIdle() {
+		e.campaignTime = n.now + n.drawDelay(n.config.ElectionTimeout/2)
+		requireSuccess("campaign", n.raft.Campaign())
+	}
+}
+
+func (n *Node) tickLeader() {
+	e := &n.election
+	e.leaderContactTime, e.leaderlessTermCount = n.now, 0
+	e.campaignTime = n.now + n.config.ElectionTimeout
+	if n.now >= e.nextHeartbeatTime {
+		e.nextHeartbeatTime = n.now + n.config.HeartbeatInterval
+		n.raft.Tick()
+		n.advance()
+	}
+	e.isTransferring = n.raft.BasicStatus().LeadTransferee != raft.None
+	if n.role != raft.StateLeader || e.isTransferring {
+		return
+	}
+	latency := n.getWriteLatency()
+	if !e.isDraining && latency < n.config.ElectionTimeout/2 {
+		return
+	}
+	if successor := n.findSuccessor(); successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
+		n.transferLeadership(successor)
+	}
+}
+
+// findSuccessor returns the beacon of the live voter with the fastest disk, or nil.
+func (n *Node) findSuccessor() *replicapb.Beacon {
+	var successor *replicapb.Beacon
+	for _, member := range n.applier.configuration.GetMembers() {
+		beacon := n.getRecentBeacon(member.GetName())
+		if !isLiveVoter(member, beacon) || beacon.GetIsDraining() || n.getProgress(member.GetVoterId()).State != tracker.StateReplicate {
+			continue
+		}
+		if successor == nil || getWriteLatency(beacon) < getWriteLatency(successor) {
+			successor = beacon
+		}
+	}
+	return successor
+}
+
+func (n *Node) transferLeadership(successor *replicapb.Beacon) {
+	n.config.Logger.Warningf("transferring leadership to %s; own write latency is %v", n.findName(successor.GetRaftId()), n.getWriteLatency())
+	n.appendHeldProposals()
+	n.election.isTransferring = true
+	n.raft.TransferLeader(successor.GetRaftId())
+	n.advance()
+}
+
+func (n *Node) isEligibleToLead() bool {
+	return n.isVoter() && n.recovery.floor == nil && !n.election.isDraining
+}
+
+// forgetLeader lets the node grant votes again.
+func (n *Node) forgetLeader() {
+	requireSuccess("forget leader", n.raft.ForgetLeader())
+	n.advance()
+}
+
+func (n *Node) observeLeaderMessage(message *raftpb.Message) {
+	isFromLeader := message.GetFrom() == n.leaderID && message.GetTerm() == n.log.hardState.GetTerm()
+	if isFromLeader && message.GetType() != raftpb.MsgPreVote {
+		n.election.leaderContactTime, n.election.leaderlessTermCount = n.now, 0
+		n.scheduleCampaign(n.config.ElectionTimeout)
+	}
+}
+
+// observeTermChange gives the new term's election time to finish, and more each
+// time, in case disks or links are slower than the timeout assumes.
+func (n *Node) observeTermChange() {
+	e := &n.election
+	e.campaignTime = n.now + n.drawDelay(n.config.ElectionTimeout<<min(e.leaderlessTermCount, maxElectionBackoffExponent))
+	e.leaderlessTermCount++
+}
+
+// scheduleCampaign staggers the voters by name, one heartbeat interval apart, so
+// that the first attempt does not split the vote.
+func (n *Node) scheduleCampaign(delay time.Duration) {
+	delay += 2 * n.config.GetTickInterval()
+	for _, member := range n.log.getCommittedConfiguration().GetMembers() {
+		if member.GetName() < n.config.Name && member.GetVoterId() != n.leaderID {
+			delay += n.config.HeartbeatInterval
+		}
+	}
+	n.election.campaignTime = n.now + delay
+}
+
+// drawDelay returns a random delay between half of limit and limit.
+func (n *Node) drawDelay(limit time.Duration) time.Duration {
+	return limit/2 + time.Duration(n.config.Random.Int64N(int64(limit/2)))
+}
+
+func getWriteLatency(beacon *replicapb.Beacon) time.Duration {
+	return time.Duration(beacon.GetWriteLatencyMicros()) * time.Microsecond
+}

@@ -1,0 +1,311 @@
+// Package consensus makes every decision of a store replica, with no I/O and no
+// clock of its own: Raft (go.etcd.io/raft/v3), elections, membership, and
+// recovery from a disk that may be old.
+//
+// The caller feeds a Node with ticks, messages and proposals, and after each
+// call collects its four outputs:
+//
+//   - TakeMessages: send these to peers. They may be lost, duplicated or
+//     reordered, but not delivered to a process that started after the sender's
+//     process ended.
+//   - TakeWrite: make this durable, then call FinishWrite.
+//   - TakeTasks: give these to the state machine in order, calling FinishTask
+//     after each.
+//   - TakeReadResults: answer these reads.
+//
+// A Node is not safe for concurrent use.
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+)
+
+const (
+	ticksPerHeartbeat   = 5
+	maxAppendBytes      = 1 << 20
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	maxApplyingBytes    = 16 << 20
+)
+
+var (
+	// ErrNotLeader reports that this node does not lead.
+	ErrNotLeader = errors.New("this store node is not the leader")
+	// ErrOverloaded reports that too many proposed bytes are not yet applied.
+	ErrOverloaded = errors.New("too many uncommitted proposals")
+	// ErrMarkDisproved reports that the node lacks entries that it acknowledged,
+	// although its mark matched its disk. It must restart without the mark.
+	ErrMarkDisproved = errors.New("the data directory and the high-water mark were rolled back together")
+)
+
+// Config configures a Node.
+type Config struct {
+	Name string
+	// Peers maps names to addresses that are used until a configuration has them.
+	Peers             map[string]string
+	HeartbeatInterval time.Duration
+	ElectionTimeout   time.Duration
+	SnapshotLogBytes  int
+	// Random is the only source of randomness. It must be seeded differently for
+	// each process, because it draws Raft IDs.
+	Random *rand.Rand
+	Logger raft.Logger
+}
+
+// GetTickInterval returns how often Tick must be called.
+func (c Config) GetTickInterval() time.Duration {
+	return c.HeartbeatInterval / ticksPerHeartbeat
+}
+
+// Stored is the content of a data directory; the zero value is an empty one.
+type Stored struct {
+	Identity  *replicapb.Identity
+	Snapshot  *replicapb.SnapshotHeader
+	HardState *raftpb.HardState
+	// Entries follow the snapshot.
+	Entries []*raftpb.Entry
+}
+
+// Message is a Raft message or a beacon for the peer with the name To.
+type Message struct {
+	To     string
+	Raft   *raftpb.Message
+	Beacon *replicapb.Beacon
+}
+
+// Node is the deterministic part of one replica.
+type Node struct {
+	config Config
+	// now counts ticks, so time stands still while the process is paused.
+	now       time.Duration
+	clusterID string
+	raftID    uint64
+	log       *memoryLog
+	// raft is nil while the node is recovering. It then counts toward no quorum.
+	raft     *raft.RawNode
+	role     raft.StateType
+	leaderID uint64
+	outbox   []Message
+
+	peers     peerTable
+	recovery  recoveryState
+	election  electionState
+	writer    writerState
+	applier   applierState
+	proposals proposalState
+	reads     readState
+}
+
+// New returns a node that starts from stored. mark is nil if there is none.
+func New(config Config, stored Stored, mark *replicapb.Mark) (*Node, error) {
+	log, err := loadLog(stored)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:    config,
+		clusterID: stored.Identity.GetClusterId(),
+		raftID:    stored.Identity.GetRaftId(),
+		log:       log,
+	}
+	if stored.Snapshot != nil {
+		n.restoreSnapshot(stored.Snapshot)
+	}
+	n.startRecovery(mark)
+	n.advance()
+	return n, nil
+}
+
+// GetClusterID returns the cluster's ID, or "" until an empty node has joined one.
+func (n *Node) GetClusterID() string {
+	return n.clusterID
+}
+
+// Tick advances time by the tick interval.
+func (n *Node) Tick() {
+	n.now += n.config.GetTickInterval()
+	n.tickPeers()
+	n.continueRecovery()
+	if n.raft == nil {
+		return
+	}
+	n.tickElection()
+	n.advance()
+	n.reconcileMembers()
+}
+
+// Step handles a Raft message from the peer with the name from, which the caller
+// has checked to be of this cluster. Before a MsgSnap, the caller must have
+// stored its snapshot. The only error is ErrMarkDisproved.
+func (n *Node) Step(from string, message *raftpb.Message) error {
+	if n.raft == nil || message.GetTo() != n.raftID || !n.isAcceptable(message) {
+		return nil
+	}
+	if message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= n.log.hardState.GetTerm() &&
+		message.GetCommit() > n.log.getLast().GetIndex() {
+		return fmt.Errorf("%w: %s holds an acknowledgement of index %d, but the log ends at %d",
+			ErrMarkDisproved, from, message.GetCommit(), n.log.getLast().GetIndex())
+	}
+	n.peers.getOrAdd(from).raftID = message.GetFrom()
+	// Raft refuses only responses from IDs that are no longer members.
+	_ = n.raft.Step(message)
+	n.advance()
+	n.observeLeaderMessage(message)
+	return nil
+}
+
+func (n *Node) isAcceptable(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		return true
+	case raftpb.MsgApp, raftpb.MsgSnap:
+		return !n.isWriterBacklogged()
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return !n.isWriterBacklogged() && n.isAtFloor(&replicapb.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	case raftpb.MsgTimeoutNow:
+		return n.isEligibleToLead()
+	default:
+		return false
+	}
+}
+
+// ReportUnreachable reports that messages to the named peer may have been lost.
+func (n *Node) ReportUnreachable(name string) {
+	if n.role != raft.StateLeader {
+		return
+	}
+	member := findMember(n.applier.configuration, name)
+	n.raft.ReportUnreachable(member.GetVoterId())
+	n.raft.ReportUnreachable(member.GetLearnerId())
+}
+
+// ReportSnapshot reports the end of the transfer that a MsgSnap asked for.
+func (n *Node) ReportSnapshot(message *raftpb.Message, isDelivered bool) {
+	status := raft.SnapshotFailure
+	if isDelivered {
+		status = raft.SnapshotFinish
+	}
+	n.raft.ReportSnapshot(message.GetTo(), status)
+}
+
+// TakeMessages returns the messages to send. The slice is valid until the next
+// call of any method.
+func (n *Node) TakeMessages() []Message {
+	messages := n.outbox
+	n.outbox = n.outbox[:0]
+	return messages
+}
+
+func (n *Node) startRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        n.raftID,
+		HeartbeatTick:             1,
+		ElectionTick:              int(n.config.ElectionTimeout / n.config.HeartbeatInterval),
+		Storage:                   n.log,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    n.config.Logger,
+	})
+	requireSuccess("start raft", err)
+	n.raft = node
+	// The first write syncs what a killed process left in the page cache, and
+	// renews the mark. Every reply waits for it.
+	n.writer.isDirty = true
+	n.scheduleCampaign(2 * n.config.HeartbeatInterval)
+}
+
+// advance runs Raft until it has nothing more to do.
+func (n *Node) advance() {
+	if n.raft == nil {
+		return
+	}
+	for {
+		for n.raft.HasReady() {
+			n.handleReady(n.raft.Ready())
+		}
+		if !n.flushProposals() && !n.startReadRound() {
+			break
+		}
+	}
+	n.clearFloorIfReached()
+	n.publishLeadership()
+}
+
+func (n *Node) handleReady(ready raft.Ready) {
+	previousTerm := n.log.hardState.GetTerm()
+	for _, message := range ready.Messages {
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			n.queueWrite(message)
+		case raft.LocalApplyThread:
+			n.queueEntries(message)
+		default:
+			n.send(message)
+		}
+	}
+	n.confirmReads(ready.ReadStates)
+	hasTermChanged := n.log.hardState.GetTerm() != previousTerm
+	if hasTermChanged {
+		n.observeTermChange()
+	}
+	if ready.SoftState != nil {
+		n.role, n.leaderID = ready.RaftState, ready.Lead
+	}
+	if n.proposals.isServing && (hasTermChanged || n.role != raft.StateLeader) {
+		n.proposals = proposalState{}
+		n.failReads()
+	}
+}
+
+// deliver passes on responses that had to wait for a write or for the state machine.
+func (n *Node) deliver(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == n.raftID {
+			// Raft refuses only this node's own acknowledgement after its removal.
+			_ = n.raft.Step(response)
+		} else {
+			n.send(response)
+		}
+	}
+}
+
+func (n *Node) send(message *raftpb.Message) {
+	name := n.findName(message.GetTo())
+	if name == "" {
+		return
+	}
+	if message.GetType() == raftpb.MsgApp {
+		// Raft announces each new commit index with an empty append, which would
+		// double the traffic. The next append or heartbeat carries it anyway.
+		// Empty appends also detect loss, so one passes per heartbeat interval.
+		peer := n.peers.getOrAdd(name)
+		if len(message.GetEntries()) == 0 && n.now < peer.nextEmptyAppendTime {
+			return
+		}
+		peer.nextEmptyAppendTime = n.now + n.config.HeartbeatInterval
+	}
+	n.outbox = append(n.outbox, Message{To: name, Raft: message})
+}
+
+// requireSuccess panics on an error that only a programming mistake can cause.
+func requireSuccess(operation string, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("consensus: %s: %v", operation, err))
+	}
+}

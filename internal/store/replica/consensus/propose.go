@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxUnappliedBytes bounds proposals that are accepted and not yet applied. A
+// single larger proposal is accepted when there are no others.
+const maxUnappliedBytes = 128 << 20
+
+// proposalState lasts for one term of leadership.
+type proposalState struct {
+	// isServing is set once this leader has applied an entry of its own term.
+	isServing bool
+	// held is the next group commit.
+	held           []*raftpb.Entry
+	unappliedBytes int
+}
+
+// Propose accepts data for the log. If it returns an error, data was not appended.
+func (n *Node) Propose(data []byte) error {
+	if len(data) == 0 {
+		return errors.New("proposal data is empty")
+	}
+	p, entry := &n.proposals, &raftpb.Entry{Data: data}
+	if !p.isServing || n.election.isTransferring {
+		return ErrNotLeader
+	}
+	if p.unappliedBytes > 0 && p.unappliedBytes+getEntryBytes(entry) > maxUnappliedBytes {
+		return ErrOverloaded
+	}
+	p.held = append(p.held, entry)
+	p.unappliedBytes += getEntryBytes(entry)
+	if n.isWriterIdle() {
+		n.advance()
+	}
+	return nil
+}
+
+// flushProposals appends the held proposals once the disk is free, so that the
+// network carries one append per fsync. It reports whether it appended any.
+func (n *Node) flushProposals() bool {
+	return n.isWriterIdle() && n.appendHeldProposals()
+}
+
+// appendHeldProposals holds back while a membership change is uncommitted. Every
+// append with later proposals then tells its receiver of that commit, so a node
+// that takes itself for a learner never holds a vote's worth of client data.
+func (n *Node) appendHeldProposals() bool {
+	p := &n.proposals
+	if len(p.held) == 0 || n.log.hasUncommittedConfiguration() {
+		return false
+	}
+	// Raft drops proposals during a transfer and after a step down.
+	if n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.raftID, Entries: p.held}) != nil {
+		return false
+	}
+	p.held = nil
+	return true
+}
+
+func (n *Node) observeApplied(entries []*raftpb.Entry) {
+	if n.role != raft.StateLeader {
+		return
+	}
+	for _, entry := range entries {
+		if entry.GetTerm() != n.log.hardState.GetTerm() {
+			continue
+		}
+		n.proposals.isServing = true
+		if IsProposal(entry) {
+			n.proposals.unappliedBytes -= getEntryBytes(entry)
+		}
+	}
+}

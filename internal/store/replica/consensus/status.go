@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+)
+
+// Status describes a node and the cluster as that node sees it.
+type Status struct {
+	Name      string
+	ClusterID string
+	// State is "leader", "follower", "candidate", "learner", "recovering" or "removed".
+	State        string
+	Leader       string
+	Term         uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	// Problem is empty if the node is a voter that knows a leader, and otherwise
+	// says what it lacks.
+	Problem string
+	// WaitingFor names the nodes whose return would let recovery finish.
+	WaitingFor []string
+	Members    []MemberStatus
+}
+
+// MemberStatus describes one member.
+type MemberStatus struct {
+	Name    string
+	Address string
+	// RaftID is the ID that has the member's vote, or 0.
+	RaftID uint64
+	// State is as in Status, or "unreachable".
+	State string
+	// Healthy reports that the member is reachable and votes.
+	Healthy bool
+	// LagEntries is how far the member's log was behind the commit index at its
+	// last report.
+	LagEntries uint64
+}
+
+// GetStatus returns the node's status.
+func (n *Node) GetStatus() Status {
+	status := Status{
+		Name:         n.config.Name,
+		ClusterID:    n.clusterID,
+		State:        formatState(n.getState()),
+		Leader:       n.applier.leadership.Name,
+		Term:         n.log.hardState.GetTerm(),
+		CommitIndex:  n.log.hardState.GetCommit(),
+		AppliedIndex: n.applier.appliedIndex,
+	}
+	for _, member := range getFirst(n.getNewestConfigurations()).GetMembers() {
+		status.Members = append(status.Members, n.getMemberStatus(member))
+	}
+	status.Problem, status.WaitingFor = n.describeProblem(status.Members)
+	return status
+}
+
+func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
+	beacon, lastIndex := n.buildBeacon(), n.log.getLast().GetIndex()
+	if member.GetName() != n.config.Name {
+		beacon, lastIndex = n.getRecentBeacon(member.GetName()), 0
+		if p := n.peers.find(member.GetName()); p != nil {
+			lastIndex = p.beacon.GetLast().GetIndex()
+		}
+	}
+	if n.role == raft.StateLeader {
+		lastIndex = max(lastIndex, n.getProgress(getRunningID(beacon)).Match)
+	}
+	commitIndex := n.log.hardState.GetCommit()
+	return MemberStatus{
+		Name:       member.GetName(),
+		Address:    member.GetAddress(),
+		RaftID:     member.GetVoterId(),
+		State:      formatState(beacon.GetState()),
+		Healthy:    isLiveVoter(member, beacon),
+		LagEntries: commitIndex - min(commitIndex, lastIndex),
+	}
+}
+
+func (n *Node) describeProblem(members []MemberStatus) (problem string, waitingFor []string) {
+	switch {
+	case len(members) == 0:
+		return "the data directory is empty and no member has made contact; only init creates a cluster",
+			slices.Sorted(maps.Keys(n.GetAddresses()))
+	case findMember(getFirst(n.getNewestConfigurations()), n.config.Name) == nil:
+		return n.config.Name + " is not a member of the cluster", nil
+	case n.raft == nil:
+		return n.describeRecovery()
+	case n.leaderID == raft.None:
+		for _, member := range members {
+			if !member.Healthy {
+				waitingFor = append(waitingFor, member.Name)
+			}
+		}
+		return fmt.Sprintf("no leader is known; members that do not vote: %v", waitingFor), waitingFor
+	case !n.isVoter() || n.recovery.floor != nil:
+		return "catching up from the leader", nil
+	default:
+		return "", nil
+	}
+}
+
+func (n *Node) describeRecovery() (problem string, waitingFor []string) {
+	switch result := n.compareLogs(); {
+	case result.hasLeader:
+		return "recovering: waiting for the leader to commit a new Raft ID", result.missing
+	case len(result.missing) > 0:
+		return "recovering: the disk may be old and there is no leader; waiting for " + strings.Join(result.missing, ", "), result.missing
+	case result.isQuorumLost:
+		return "recovering: too many members have lost their logs to rule out lost writes; override recovery or restore a backup", nil
+	default:
+		return "recovering: waiting for the other members to elect a leader", nil
+	}
+}
+
+func formatState(state replicapb.Beacon_State) string {
+	if state == replicapb.Beacon_STATE_UNSPECIFIED {
+		return "unreachable"
+	}
+	return strings.ToLower(strings.TrimPrefix(state.String(), "STATE_"))
+}

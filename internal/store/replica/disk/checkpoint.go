@@ -1,0 +1,143 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+)
+
+// SaveSnapshot stores the output of serialize under header and returns its size.
+func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize func(io.Writer) error) (sizeBytes int, err error) {
+	temporaryPath, err := d.writeTemporaryFile(func(file *os.File) error {
+		writer := &syncingWriter{file: file}
+		err := encodeSnapshot(writer, header, serialize)
+		sizeBytes = writer.writtenBytes
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return sizeBytes, d.addCheckpoint(header.GetLast(), temporaryPath)
+}
+
+// ReceiveSnapshot stores a file from another node's OpenSnapshotFile, which must
+// be the snapshot at index.
+func (d *Directory) ReceiveSnapshot(index uint64, copyFile func(io.Writer) error) error {
+	var header *replicapb.SnapshotHeader
+	temporaryPath, err := d.writeTemporaryFile(func(file *os.File) (err error) {
+		if err := copyFile(&syncingWriter{file: file}); err != nil {
+			return err
+		}
+		if header, err = verifySnapshot(file.Name()); err == nil && header.GetLast().GetIndex() != index {
+			err = fmt.Errorf("received the snapshot at index %d, expected index %d", header.GetLast().GetIndex(), index)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.addCheckpoint(header.GetLast(), temporaryPath)
+}
+
+// OpenSnapshotFile opens the whole file of the snapshot at index.
+func (d *Directory) OpenSnapshotFile(index uint64) (io.ReadCloser, error) {
+	return os.Open(d.getSnapshotPath(index))
+}
+
+// RestoreSnapshot passes the state in the snapshot at index to restore.
+func (d *Directory) RestoreSnapshot(index uint64, restore func(io.Reader) error) error {
+	file, err := os.Open(d.getSnapshotPath(index))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return decodeSnapshot(file, func(_ *replicapb.SnapshotHeader, state io.Reader) error { return restore(state) })
+}
+
+// Prune deletes the checkpoints that precede both the active one and appliedIndex.
+func (d *Directory) Prune(appliedIndex uint64) error {
+	for {
+		index, log := d.findObsoleteCheckpoint(appliedIndex)
+		if log == nil {
+			return nil
+		}
+		if err := errors.Join(log.Close(), d.removeAtomically(formatIndex(index))); err != nil {
+			return err
+		}
+		d.mutex.Lock()
+		delete(d.checkpoints, index)
+		d.mutex.Unlock()
+	}
+}
+
+func (d *Directory) findObsoleteCheckpoint(appliedIndex uint64) (uint64, *wal.WAL) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index, log := range d.checkpoints {
+		if index < min(d.activeIndex, appliedIndex) {
+			return index, log
+		}
+	}
+	return 0, nil
+}
+
+// addCheckpoint consumes the snapshot file at temporaryPath.
+func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	index := last.GetIndex()
+	if d.checkpoints[index] != nil || index < d.activeIndex {
+		return os.Remove(temporaryPath)
+	}
+	if err := os.Mkdir(d.getPath(formatIndex(index)), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, d.getSnapshotPath(index)); err != nil {
+		return err
+	}
+	if err := errors.Join(syncDirectory(d.getPath(formatIndex(index))), syncDirectory(d.getPath())); err != nil {
+		return err
+	}
+	log, err := wal.Create(zap.NewNop(), d.getWALPath(index), nil)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", d.getWALPath(index), err)
+	}
+	d.checkpoints[index] = log
+	return log.SaveSnapshot(getWALStart(last))
+}
+
+// removeAtomically renames first, so that a crash cannot leave half a checkpoint
+// that would pass for a corrupt one.
+func (d *Directory) removeAtomically(name string) error {
+	obsoletePath := d.getPath(name + ".obsolete")
+	if err := os.Rename(d.getPath(name), obsoletePath); err != nil {
+		return err
+	}
+	return os.RemoveAll(obsoletePath)
+}
+
+func (d *Directory) getSnapshotPath(index uint64) string {
+	return d.getPath(formatIndex(index), "snapshot")
+}
+
+func (d *Directory) getWALPath(index uint64) string {
+	return d.getPath(formatIndex(index), "wal")
+}
+
+// formatIndex pads index, so that names sort by it.
+func formatIndex(index uint64) string {
+	return fmt.Sprintf("%020d", index)
+}
+
+func getWALStart(last *replicapb.EntryID) *walpb.Snapshot {
+	// The WAL insists on a ConfState; the membership is in the snapshot's header.
+	return &walpb.Snapshot{Index: new(last.GetIndex()), Term: new(last.GetTerm()), ConfState: &raftpb.ConfState{}}
+}

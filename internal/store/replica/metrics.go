@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const metricPrefix = "ampgrant_store_"
+
+type metrics struct {
+	isLeader        prometheus.Gauge
+	hasLeader       prometheus.Gauge
+	writeSeconds    prometheus.Histogram
+	writtenEntries  prometheus.Counter
+	snapshotSeconds prometheus.Histogram
+	snapshotBytes   prometheus.Gauge
+	sentSnapshots   prometheus.Counter
+	droppedMessages prometheus.Counter
+}
+
+func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
+	addStatusGauge := func(name, help string, getValue func(Status) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return getValue(getStatus()) })
+	}
+	addStatusGauge("raft_term", "The Raft term.", func(s Status) float64 { return float64(s.Term) })
+	addStatusGauge("raft_commit_index", "The highest committed log index.", func(s Status) float64 { return float64(s.CommitIndex) })
+	addStatusGauge("raft_applied_index", "The highest applied log index.", func(s Status) float64 { return float64(s.AppliedIndex) })
+	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
+		func(s Status) float64 { return convertBool(s.State == "recovering") })
+	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
+	addStatusGauge("healthy_members", "Members that this node can hear and that vote.", countHealthyMembers)
+	return &metrics{
+		isLeader:  factory.NewGauge(prometheus.GaugeOpts{Name: "is_leader", Help: "1 while this node leads the store."}),
+		hasLeader: factory.NewGauge(prometheus.GaugeOpts{Name: "has_leader", Help: "1 while this node knows a leader."}),
+		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "raft_write_seconds", Help: "Duration of a group commit, fsync included.", Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),
+		}),
+		writtenEntries: factory.NewCounter(prometheus.CounterOpts{Name: "raft_written_entries_total", Help: "Log entries written to disk."}),
+		snapshotSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "raft_snapshot_seconds", Help: "Duration of storing a snapshot.", Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
+		}),
+		snapshotBytes:   factory.NewGauge(prometheus.GaugeOpts{Name: "raft_snapshot_bytes", Help: "Size of the last snapshot that this node took."}),
+		sentSnapshots:   factory.NewCounter(prometheus.CounterOpts{Name: "raft_sent_snapshots_total", Help: "Snapshots sent to other members."}),
+		droppedMessages: factory.NewCounter(prometheus.CounterOpts{Name: "raft_dropped_messages_total", Help: "Messages dropped for slow or unreachable peers."}),
+	}
+}
+
+func (m *metrics) observeLeadership(leadership Leadership) {
+	m.isLeader.Set(convertBool(leadership.IsLeader))
+	m.hasLeader.Set(convertBool(leadership.Name != ""))
+}
+
+func countHealthyMembers(status Status) float64 {
+	count := 0.0
+	for _, member := range status.Members {
+		count += convertBool(member.Healthy)
+	}
+	return count
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+)
+
+// Propose queues data for the log without blocking and takes ownership of it.
+// An accepted proposal is applied, in the order of the calls, unless
+// OnLeadership first reports the end of this leadership; then its outcome is unknown.
+func (r *Replica) Propose(data []byte) error {
+	err := ErrNotLeader
+	r.update(func() { err = r.core.Propose(data) })
+	return err
+}
+
+// ReadIndex returns once the state machine holds every write committed before
+// the call. Concurrent calls share one quorum round. Only the leader answers.
+func (r *Replica) ReadIndex(ctx context.Context) error {
+	var round *readRound
+	r.update(func() {
+		number, err := r.core.RequestRead()
+		if err != nil {
+			return
+		}
+		if count := len(r.readRounds); count == 0 || r.readRounds[count-1].number != number {
+			r.readRounds = append(r.readRounds, &readRound{number: number, done: make(chan struct{})})
+		}
+		round = r.readRounds[len(r.readRounds)-1]
+	})
+	if round == nil {
+		return ErrNotLeader
+	}
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// WatchLeadership returns the current leadership and a channel that is closed
+// when it changes.
+func (r *Replica) WatchLeadership() (Leadership, <-chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leadership, r.leadershipChanged
+}
+
+// CheckReady returns nil if this node is a voter that knows a leader, and otherwise says why not.
+func (r *Replica) CheckReady() error {
+	if problem := r.GetStatus().Problem; problem != "" {
+		return errors.New(problem)
+	}
+	return nil
+}
+
+// GetStatus works on any node, with or without a leader.
+func (r *Replica) GetStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.GetStatus()
+}
+
+// AddMember adds a member, which becomes a learner when it starts and a voter
+// when it has caught up. Only the leader accepts it. Repeating it is harmless.
+func (r *Replica) AddMember(ctx context.Context, name, address string) error {
+	return r.changeMembers(ctx, func() error { return r.core.AddMember(name, address) })
+}
+
+// RemoveMember removes a member. Only the leader accepts it; asked to remove
+// itself, it transfers leadership and returns ErrNotLeader, so retry at the new leader.
+func (r *Replica) RemoveMember(ctx context.Context, name string) error {
+	isFirstAttempt := true
+	return r.changeMembers(ctx, func() error {
+		wasMember := r.core.IsMember(name)
+		err := r.core.RemoveMember(name)
+		if err == nil && isFirstAttempt && !wasMember {
+			return fmt.Errorf("%w: there is no member %q", ErrInvalidChange, name)
+		}
+		isFirstAttempt = false
+		return err
+	})
+}
+
+// changeMembers repeats attempt, with the core locked, until it is decided.
+func (r *Replica) changeMembers(ctx context.Context, attempt func() error) error {
+	for {
+		err := ErrNotLeader
+		r.update(func() { err = attempt() })
+		if !errors.Is(err, consensus.ErrChangePending) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(r.coreConfig.GetTickInterval()):
+		}
+	}
+}
