@@ -116,7 +116,7 @@ func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *
 	}
 	response, err := s.writeRules(ctx, caller, input.WriteParameters, operations)
 	if refusal, ok := errors.AsType[refusalError](err); ok {
-		locateInBatch(refusal.Refusal, len(batch.Put))
+		locateInBatch(refusal.Refusal, operations, len(batch.Put))
 	}
 	return response, err
 }
@@ -153,20 +153,20 @@ func encodeBatch(batch *client.RuleBatch) ([]*wire.RuleOperation, error) {
 	return operations, nil
 }
 
-// locateInBatch turns the field of a refused operation into a path in the request.
-func locateInBatch(refusal *wire.Refusal, putCount int) {
-	rootField, _, _ := strings.Cut(refusal.Field, ".")
-	switch index := int(refusal.OperationIndex); {
-	case !slices.Contains(operationFields, rootField):
+// locateInBatch turns the field of a refused operation into a path in the
+// request. It leaves a refusal of the whole batch as it is.
+func locateInBatch(refusal *wire.Refusal, operations []*wire.RuleOperation, putCount int) {
+	index := int(refusal.OperationIndex)
+	switch rootField, _, _ := strings.Cut(refusal.Field, "."); {
+	case rootField == "If-Match":
+		refusal.Field = "if_versions." + operations[index].Id
+	case rootField != "id" && rootField != "tier" && rootField != "scope":
 	case index < putCount:
 		refusal.Field = fmt.Sprintf("put[%d].%s", index, refusal.Field)
 	default:
 		refusal.Field = fmt.Sprintf("delete[%d]", index-putCount)
 	}
 }
-
-// operationFields are the fields of one operation that only the store can check.
-var operationFields = []string{"id", "tier", "scope", "version", "if_version", "end_time"}
 
 func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, operations []*wire.RuleOperation) (*ruleWriteOutput, error) {
 	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{

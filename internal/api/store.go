@@ -14,7 +14,7 @@ import (
 
 // WriteParameters are the parameters of every write.
 type WriteParameters struct {
-	IdempotencyKey string `header:"Idempotency-Key" maxLength:"128" doc:"Retries of a write with the same key apply at most once"`
+	IdempotencyKey string `header:"Idempotency-Key" maxLength:"256" doc:"Retries of a write with the same key apply at most once"`
 	DryRun         bool   `query:"dry_run" doc:"Checks the write, reports its effect and changes nothing"`
 }
 

@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/http"
 	"reflect"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/internal/core/document"
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
@@ -65,14 +62,7 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 	if err != nil {
 		return nil, err
 	}
-	if len(result.Depots) == 0 {
-		return nil, newDepotNotFoundProblem(input.ID)
-	}
 	return &versionedOutput[client.Depot]{ETag: formatETag(result.TopologyRevision), Body: result.Depots[0].Decode()}, nil
-}
-
-func newDepotNotFoundProblem(id string) *problem {
-	return newFieldProblem(http.StatusNotFound, "depot", id, "no such depot")
 }
 
 type putTopologyInput struct {
@@ -132,7 +122,7 @@ func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyC
 		switch {
 		case stored == nil:
 			summary.AddedDepots = append(summary.AddedDepots, depot.Id)
-		case !proto.Equal(stored, depot):
+		case !stored.EqualVT(depot):
 			summary.ChangedDepots = append(summary.ChangedDepots, depot.Id)
 		default:
 			continue
@@ -190,7 +180,7 @@ func (s *server) changeTopology(ctx context.Context, caller *wire.Token, paramet
 
 // actionInput is the input of a write that consists of an id.
 type actionInput struct {
-	ID string `path:"id" pattern:"^[A-Za-z0-9._:-]{1,128}$"`
+	ID string `path:"id" pattern:"^[A-Za-z0-9._:-]{1,128}$" patternDescription:"an id"`
 	WriteParameters
 }
 

@@ -106,6 +106,10 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 			return response, nil
 		}
 		if !isRetryable(err) {
+			// The store checks the token before it recognizes a repeated write.
+			if unresolvedErr != nil && HasStatus(err, http.StatusUnauthorized) {
+				return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+			}
 			return nil, err
 		}
 		if r.method != http.MethodGet && mayHaveApplied(err) {
