@@ -1,0 +1,182 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// Limits on the number of rules. A batch that puts only safety rules may exceed
+// each by its reserve, so routine rules can never lock safety rules out.
+const (
+	MaxRuleCount      = 1_000_000
+	SafetyRuleReserve = 100_000
+	// Wide rules have a fleet or label scope.
+	MaxWideRuleCount      = 1_000
+	SafetyWideRuleReserve = 1_000
+)
+
+func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
+	oldRules := make([]*wire.Rule, len(operations))
+	for index, operation := range operations {
+		oldRules[index] = s.rules.getRule(operation.Id)
+		if refusal := s.checkRuleOperation(token, operation, oldRules[index]); refusal != nil {
+			refusal.OperationIndex = uint32(index)
+			return &wire.WriteResult{Refusal: refusal}
+		}
+	}
+	if refusal := s.checkRuleCounts(operations, oldRules); refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	if write.DryRun {
+		return &wire.WriteResult{Previews: s.previewRuleBatch(operations, oldRules)}
+	}
+	s.revision++
+	for index, operation := range operations {
+		oldRule, newRule := oldRules[index], operation.Rule
+		if newRule == nil {
+			s.recordAudit(write.TokenId, actionDeleteRule, operation.Id, oldRule)
+		} else {
+			newRule.Version = s.revision
+			s.recordRuleReplacement(write.TokenId, oldRule, newRule)
+		}
+		s.replaceRule(oldRule, newRule)
+	}
+	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperation, oldRule *wire.Rule) *wire.Refusal {
+	if operation.Rule != nil {
+		if refusal := s.authorizeRule(token, operation.Rule); refusal != nil {
+			return refusal
+		}
+		if refusal := s.checkScopeTarget(operation.Rule.Scope); refusal != nil {
+			return refusal
+		}
+	}
+	if oldRule != nil {
+		if refusal := s.authorizeRule(token, oldRule); refusal != nil {
+			refusal.Message = "cannot change existing rule " + oldRule.Id + ": " + refusal.Message
+			return refusal
+		}
+	}
+	switch {
+	case operation.IfVersion != nil && oldRule == nil && *operation.IfVersion != 0:
+		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion, "rule %s does not exist", operation.Id)
+	case operation.IfVersion != nil && *operation.IfVersion != oldRule.GetVersion():
+		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion,
+			"rule %s has version %d", operation.Id, oldRule.Version)
+	case operation.Rule == nil && oldRule == nil:
+		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", operation.Id, "no such rule")
+	}
+	return nil
+}
+
+func (s *State) checkScopeTarget(scope *wire.Scope) *wire.Refusal {
+	const code = wire.Refusal_CODE_INVALID
+	switch {
+	case scope.Charger != "":
+		if s.configuredDepots[scope.Charger] == nil {
+			return refuse(code, "scope.charger", scope.Charger, "no such charger")
+		}
+	case scope.Depot != "":
+		if s.getConfig(scope.Depot) == nil {
+			return refuse(code, "scope.depot", scope.Depot, "no such depot")
+		}
+		if !s.depots[scope.Depot].isInScope(scope) {
+			return refuse(code, "scope.circuit", scope.Circuit, "depot %s has no such circuit", scope.Depot)
+		}
+	case !scope.Fleet:
+		if !slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool { return depot.isInScope(scope) }) {
+			return refuse(code, "scope.labels", formatLabels(scope.Labels), "no depot has these labels")
+		}
+	}
+	return nil
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for key, value := range labels {
+		pairs = append(pairs, key+"="+value)
+	}
+	slices.Sort(pairs)
+	return strings.Join(pairs, ",")
+}
+
+// checkRuleCounts never refuses a batch that does not raise a count.
+func (s *State) checkRuleCounts(operations []*wire.RuleOperation, oldRules []*wire.Rule) *wire.Refusal {
+	countIf := func(condition bool) int {
+		if condition {
+			return 1
+		}
+		return 0
+	}
+	addedCount, addedWideCount := 0, 0
+	maxCount, maxWideCount := MaxRuleCount+SafetyRuleReserve, MaxWideRuleCount+SafetyWideRuleReserve
+	for index, operation := range operations {
+		addedCount += countIf(operation.Rule != nil) - countIf(oldRules[index] != nil)
+		addedWideCount += countIf(isWide(operation.Rule)) - countIf(isWide(oldRules[index]))
+		if operation.Rule != nil && !operation.Rule.IsSafety() {
+			maxCount, maxWideCount = MaxRuleCount, MaxWideRuleCount
+		}
+	}
+	if count := s.rules.byID.Len() + addedCount; addedCount > 0 && count > maxCount {
+		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count, "exceeds the limit of %d rules", maxCount)
+	}
+	if count := len(s.rules.wide) + addedWideCount; addedWideCount > 0 && count > maxWideCount {
+		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count,
+			"exceeds the limit of %d rules with a fleet or label scope", maxWideCount)
+	}
+	return nil
+}
+
+// replaceRule saves newRule in place of oldRule, one of which may be nil, and
+// records the change for each depot in which either is active.
+func (s *State) replaceRule(oldRule, newRule *wire.Rule) {
+	var oldBuffer, newBuffer [1]*depot
+	newDepots := s.appendActiveDepots(newBuffer[:0], newRule)
+	for _, depot := range subtractDepots(s.appendActiveDepots(oldBuffer[:0], oldRule), newDepots) {
+		update := s.recordRuleChange(depot)
+		update.DeletedRuleIds = append(update.DeletedRuleIds, oldRule.Id)
+	}
+	for _, depot := range newDepots {
+		update := s.recordRuleChange(depot)
+		update.PutRules = append(update.PutRules, newRule)
+	}
+	s.rules.replaceRule(oldRule, newRule)
+	s.timers.removeRule(oldRule)
+	s.scheduleRule(newRule)
+}
+
+// subtractDepots removes the depots of excluded, which is in id order, from depots.
+func subtractDepots(depots, excluded []*depot) []*depot {
+	return slices.DeleteFunc(depots, func(candidate *depot) bool {
+		_, isExcluded := slices.BinarySearchFunc(excluded, candidate.id, func(other *depot, id string) int {
+			return strings.Compare(other.id, id)
+		})
+		return isExcluded
+	})
+}
+
+func (s *State) previewRuleBatch(operations []*wire.RuleOperation, oldRules []*wire.Rule) []*wire.DepotPreview {
+	previews := map[string]*wire.DepotPreview{}
+	getPreview := func(depot *depot) *wire.DepotPreview {
+		if previews[depot.id] == nil {
+			previews[depot.id] = &wire.DepotPreview{DepotId: depot.id}
+		}
+		return previews[depot.id]
+	}
+	for index, operation := range operations {
+		newDepots := s.appendTargetDepots(nil, operation.Rule)
+		for _, depot := range subtractDepots(s.appendActiveDepots(nil, oldRules[index]), newDepots) {
+			preview := getPreview(depot)
+			preview.DeletedRuleIds = append(preview.DeletedRuleIds, operation.Id)
+		}
+		for _, depot := range newDepots {
+			preview := getPreview(depot)
+			preview.PutRules = append(preview.PutRules, operation.Rule)
+		}
+	}
+	return getSortedValues(previews)
+}
