@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newControllerCommand())
 	root.AddCommand(newDevCommand())
 	root.AddCommand(newInitCommand())
+	root.AddCommand(newStoreCommand())
 	root.AddCommand(newSimCommand())
 	root.AddCommand(newGatewayCommand())
 	root.AddCommand(newBenchCommand())

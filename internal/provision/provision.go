@@ -16,6 +16,7 @@ import (
 	"strconv"
 
 	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -134,17 +135,13 @@ func writeCluster(directory Directory, nodes []NodeSpec) error {
 			members[node.Name] = node.Address
 		}
 	}
-	clusterID := rand.Text()
+	genesis := store.Genesis{ClusterID: rand.Text(), Members: members, Tokens: tokens}
 	for name := range members {
-		if err := bootstrapStore(directory.GetDataPath(name), name, clusterID, members, tokens); err != nil {
+		if err := store.Bootstrap(directory.GetDataPath(name), name, genesis); err != nil {
 			return fmt.Errorf("bootstrap store %q: %w", name, err)
 		}
 	}
 	return nil
-}
-
-func bootstrapStore(_, _, _ string, _ map[string]string, _ []*wire.Token) error {
-	return errors.New("the store is not implemented")
 }
 
 func writeCredentials(directory Directory, authority *pki.Authority, role pki.Role, name string) error {

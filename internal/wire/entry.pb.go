@@ -310,10 +310,7 @@ type ControllerCommand struct {
 	Name        string                   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Incarnation uint64                   `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For ACTION_REGISTER.
-	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// For ACTION_REGISTER: lets the leader find the stream that waits for this
-	// entry. The state machine ignores it.
-	StreamId      uint64 `protobuf:"varint,5,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,13 +373,6 @@ func (x *ControllerCommand) GetAddress() string {
 	return ""
 }
 
-func (x *ControllerCommand) GetStreamId() uint64 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
 var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
@@ -406,13 +396,12 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x126\n" +
 	"\x17oldest_pending_sequence\x18\x04 \x01(\x04R\x15oldestPendingSequence\x12\x19\n" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
-	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\xa0\x02\n" +
+	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\x83\x02\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tstream_id\x18\x05 \x01(\x04R\bstreamId\"Z\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"Z\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +

@@ -119,7 +119,6 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.Name = m.Name
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
-	r.StreamId = m.StreamId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -293,9 +292,6 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 		return false
 	}
 	if this.Address != that.Address {
-		return false
-	}
-	if this.StreamId != that.StreamId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -545,11 +541,6 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StreamId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
 		copy(dAtA[i:], m.Address)
@@ -683,9 +674,6 @@ func (m *ControllerCommand) SizeVT() (n int) {
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.StreamId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1337,25 +1325,6 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
-			}
-			m.StreamId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StreamId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -140,8 +140,12 @@ type Member struct {
 	// The next two are filled in by the client, from its own watch of the member.
 	Reachable         bool   `protobuf:"varint,5,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	UnavailableReason string `protobuf:"bytes,6,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// "leader", "follower", "candidate", "learner", "recovering" or "unreachable".
+	State string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	// How far the member's log is behind the longest known one.
+	LagEntries    uint64 `protobuf:"varint,8,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -214,6 +218,20 @@ func (x *Member) GetUnavailableReason() string {
 		return x.UnavailableReason
 	}
 	return ""
+}
+
+func (x *Member) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Member) GetLagEntries() uint64 {
+	if x != nil {
+		return x.LagEntries
+	}
+	return 0
 }
 
 type WatchDirectoryRequest struct {
@@ -851,14 +869,17 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
 	"leaderTerm\x122\n" +
 	"\amembers\x18\x03 \x03(\v2\x18.ampgrant.wire.v1.MemberR\amembers\x12-\n" +
-	"\x12unavailable_reason\x18\x04 \x01(\tR\x11unavailableReason\"\xb1\x01\n" +
+	"\x12unavailable_reason\x18\x04 \x01(\tR\x11unavailableReason\"\xe8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x1c\n" +
 	"\treachable\x18\x05 \x01(\bR\treachable\x12-\n" +
-	"\x12unavailable_reason\x18\x06 \x01(\tR\x11unavailableReason\"\x17\n" +
+	"\x12unavailable_reason\x18\x06 \x01(\tR\x11unavailableReason\x12\x14\n" +
+	"\x05state\x18\a \x01(\tR\x05state\x12\x1f\n" +
+	"\vlag_entries\x18\b \x01(\x04R\n" +
+	"lagEntries\"\x17\n" +
 	"\x15WatchDirectoryRequest\"L\n" +
 	"\x0fDirectoryUpdate\x129\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\"\xa0\x01\n" +

@@ -72,6 +72,8 @@ func (m *Member) CloneVT() *Member {
 	r.Leader = m.Leader
 	r.Reachable = m.Reachable
 	r.UnavailableReason = m.UnavailableReason
+	r.State = m.State
+	r.LagEntries = m.LagEntries
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -423,6 +425,12 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.UnavailableReason != that.UnavailableReason {
+		return false
+	}
+	if this.State != that.State {
+		return false
+	}
+	if this.LagEntries != that.LagEntries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -869,6 +877,18 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagEntries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagEntries))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.State) > 0 {
+		i -= len(m.State)
+		copy(dAtA[i:], m.State)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.State)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.UnavailableReason) > 0 {
 		i -= len(m.UnavailableReason)
@@ -1564,6 +1584,13 @@ func (m *Member) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.State)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LagEntries != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagEntries))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2170,6 +2197,57 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnavailableReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.State = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagEntries", wireType)
+			}
+			m.LagEntries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagEntries |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,9 +104,13 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]record) {
 func (s *State) findCharger(chargerID string) (*depot, int, *wire.Refusal) {
 	depot := s.countingDepots[chargerID]
 	if depot == nil {
-		return nil, 0, refuse(wire.Refusal_CODE_NOT_FOUND, "charger_id", chargerID, "no such charger")
+		return nil, 0, refuseUnknownCharger(chargerID)
 	}
 	return depot, depot.findSlot(chargerID), nil
+}
+
+func refuseUnknownCharger(chargerID string) *wire.Refusal {
+	return refuse(wire.Refusal_CODE_NOT_FOUND, "charger_id", chargerID, "no such charger")
 }
 
 func (s *State) retireCharger(write *wire.Write, chargerID string) *wire.WriteResult {

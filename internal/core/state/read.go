@@ -31,6 +31,12 @@ func (s *State) Read(read *wire.Read) *wire.ReadResult {
 		result = s.readTopology(caller, query.Topology.GetDepotIds())
 	case *wire.Read_Audit:
 		result = s.readAudit(caller, query.Audit)
+	case *wire.Read_ChargerId:
+		depot, _, refusal := s.findVisibleCharger(caller, query.ChargerId)
+		result = &wire.ReadResult{Refusal: refusal}
+		if refusal == nil {
+			result.ChargerDepotId = depot.id
+		}
 	default:
 		result = &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_INVALID, "query", "", "is missing or of an unknown kind")}
 	}
@@ -90,10 +96,7 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 	}
 	switch {
 	case chargerID != "":
-		depot, index, refusal := s.findCharger(chargerID)
-		if refusal == nil {
-			refusal = s.authorizeDepot(caller, depot.id)
-		}
+		depot, index, refusal := s.findVisibleCharger(caller, chargerID)
 		if refusal != nil || depotID != "" && depotID != depot.id {
 			return slices.Values[[]*wire.Rule](nil), refusal
 		}
@@ -117,20 +120,24 @@ func (s *slot) isInScope(scope *wire.Scope) bool {
 		(scope.Circuit == "" || slices.Contains(s.circuitPath, scope.Circuit))
 }
 
-func (s *State) authorizeDepot(caller *wire.Token, depotID string) *wire.Refusal {
-	if !s.canAccessDepot(caller, depotID) {
-		return refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "is limited to other depots")
+// findVisibleCharger is findCharger among the depots that the caller may access.
+func (s *State) findVisibleCharger(caller *wire.Token, chargerID string) (*depot, int, *wire.Refusal) {
+	depot, index, refusal := s.findCharger(chargerID)
+	if refusal == nil && !s.canAccessDepot(caller, depot.id) {
+		return nil, 0, refuseUnknownCharger(chargerID)
 	}
-	return nil
+	return depot, index, refusal
 }
 
 // checkDepotAccess checks that the caller may access the depot and that it exists.
 func (s *State) checkDepotAccess(caller *wire.Token, depotID string) *wire.Refusal {
-	refusal := s.authorizeDepot(caller, depotID)
-	if refusal == nil && s.getConfig(depotID) == nil {
+	switch {
+	case !s.canAccessDepot(caller, depotID):
+		return refuse(wire.Refusal_CODE_FORBIDDEN, "depot_id", depotID, "is outside the depots to which token %s is limited", caller.Id)
+	case s.getConfig(depotID) == nil:
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")
 	}
-	return refusal
+	return nil
 }
 
 func (s *State) readTopology(caller *wire.Token, depotIDs []string) *wire.ReadResult {

@@ -54,34 +54,51 @@ func (c *Client) fetchMembers(ctx context.Context) (members []*wire.Member, err 
 // AddMember adds a member, which votes once it has been started and has caught up.
 // The errors are ErrMembershipRefused, ErrNotSaved and ErrOutcomeUnknown.
 func (c *Client) AddMember(ctx context.Context, name, address string) error {
-	return c.changeMembership(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+	isDone := func(members []*wire.Member) bool {
+		return slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Name == name && member.Address == address })
+	}
+	return c.changeMembership(ctx, isDone, func(ctx context.Context, store rpc.StoreClient) error {
 		_, err := store.AddMember(ctx, &wire.AddMemberRequest{Name: name, Address: address})
 		return err
 	})
 }
 
-// RemoveMember removes a member. It has the errors of AddMember.
+// RemoveMember removes a member, which may be the leader. It has the errors of AddMember.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
-	return c.changeMembership(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+	isDone := func(members []*wire.Member) bool {
+		return !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Name == name })
+	}
+	return c.changeMembership(ctx, isDone, func(ctx context.Context, store rpc.StoreClient) error {
 		_, err := store.RemoveMember(ctx, &wire.RemoveMemberRequest{Name: name})
 		return err
 	})
 }
 
-func (c *Client) changeMembership(ctx context.Context, call func(context.Context, rpc.StoreClient) error) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	leader, err := c.tracker.waitForLeader(ctx)
-	if err != nil {
-		return ErrNotSaved
-	}
-	switch err := leader.call(ctx, call); {
+// changeMembership retries change across leaders. An attempt without an answer may
+// have succeeded, so each retry first asks isDone about the leader's members.
+func (c *Client) changeMembership(
+	ctx context.Context, isDone func([]*wire.Member) bool, change func(context.Context, rpc.StoreClient) error,
+) error {
+	wasSent := false
+	err := c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) error {
+		if wasSent {
+			response, err := store.ListMembers(ctx, &wire.ListMembersRequest{})
+			if err != nil || isDone(response.Members) {
+				return err
+			}
+		}
+		wasSent = true
+		return change(ctx, store)
+	})
+	switch {
 	case err == nil:
 		return nil
-	case isTransient(err):
+	case !errors.Is(err, ErrUnavailable):
+		return fmt.Errorf("%w: %s", ErrMembershipRefused, status.Convert(err).Message())
+	case wasSent:
 		return ErrOutcomeUnknown
 	default:
-		return fmt.Errorf("%w: %s", ErrMembershipRefused, status.Convert(err).Message())
+		return ErrNotSaved
 	}
 }
 

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/store"
+)
+
+type storeOptions struct {
+	node          node.Options
+	listenAddress string
+	config        store.Config
+}
+
+func newStoreCommand() *cobra.Command {
+	var options storeOptions
+	command := &cobra.Command{
+		Use:   "store",
+		Short: "Run a member of the replicated store",
+		Long: "Replicate the topology, rules, depot owners and charger ceilings with Raft.\n" +
+			"Only 'ampgrant init' creates a cluster. With an empty data directory, the member rejoins through --peers.\n" +
+			"On SIGINT or SIGTERM a leader first transfers its leadership.",
+		Example: "  ampgrant store --credentials cluster/store-1 --listen :7410 --data-dir /var/lib/ampgrant --runtime-dir /run/ampgrant",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runStore(command.Context(), options) },
+	}
+	flags := command.Flags()
+	options.node.AddFlags(flags)
+	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which all other nodes connect")
+	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "`directory` of the log and the snapshots")
+	flags.StringVar(&options.config.RuntimeDirectory, "runtime-dir", "",
+		"`directory` on tmpfs, with which a restarted process proves that its disk is current")
+	flags.StringToStringVar(&options.config.Peers, "peers", nil, "the members as `name=address` pairs, for a rejoin with an empty disk")
+	flags.DurationVar(&options.config.ControllerTimeout, "controller-timeout", store.DefaultControllerTimeout,
+		"silence after which a controller's depots move to the others")
+	for _, name := range []string{"listen", "data-dir", "runtime-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func runStore(ctx context.Context, options storeOptions) error {
+	localNode, err := node.Start(options.node)
+	if err != nil {
+		return err
+	}
+	defer localNode.Close()
+	listener, err := net.Listen("tcp", options.listenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	config := options.config
+	config.Node, config.Listener = localNode, listener
+	return store.Run(ctx, config)
+}

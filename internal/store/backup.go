@@ -1,0 +1,69 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+const (
+	// A backup file is backupHeader, a wire.Snapshot, and the SHA-256 of both.
+	backupMagic      = "ampgrant-backup "
+	backupHeader     = backupMagic + "1\n"
+	backupChunkBytes = 256 << 10
+)
+
+func (s *server) Backup(_ *wire.BackupRequest, stream rpc.Store_BackupServer) error {
+	if err := s.requireCurrentState(stream.Context()); err != nil {
+		return err
+	}
+	file, err := encodeBackup(s.machine.takeSnapshot())
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(file, backupChunkBytes) {
+		if err := stream.Send(&wire.BackupChunk{Data: chunk}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeBackup(snapshot *state.Snapshot) ([]byte, error) {
+	encoded, err := snapshot.Encode().MarshalVT()
+	if err != nil {
+		return nil, fmt.Errorf("encode snapshot: %w", err)
+	}
+	file := append([]byte(backupHeader), encoded...)
+	checksum := sha256.Sum256(file)
+	return append(file, checksum[:]...), nil
+}
+
+func decodeBackup(input io.Reader) (*state.State, error) {
+	header := make([]byte, len(backupHeader))
+	if _, err := io.ReadFull(input, header); err != nil {
+		return nil, fmt.Errorf("read the header of the backup: %w", err)
+	}
+	if !bytes.HasPrefix(header, []byte(backupMagic)) {
+		return nil, errors.New("the file is not an ampgrant backup")
+	}
+	if string(header) != backupHeader {
+		return nil, fmt.Errorf("the backup has the header %q; this build reads %q", header, backupHeader)
+	}
+	file, err := io.ReadAll(io.MultiReader(bytes.NewReader(header), input))
+	if err != nil {
+		return nil, fmt.Errorf("read the backup: %w", err)
+	}
+	end := max(len(backupHeader), len(file)-sha256.Size)
+	if checksum := sha256.Sum256(file[:end]); !bytes.Equal(checksum[:], file[end:]) {
+		return nil, errors.New("the backup is truncated or corrupt: its checksum does not match")
+	}
+	return decodeSnapshot(file[len(backupHeader):end])
+}

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// proposalIDBytes is the length of the prefix of a log entry's data. The rest is
+// a wire.Entry. The prefix lets the leader find the stream that waits for the
+// entry, and reuse the decoded form.
+const proposalIDBytes = 8
+
+// machine adapts a state.State to replica.StateMachine and guards it.
+type machine struct {
+	mutex sync.RWMutex
+	state *state.State
+	// term is nil unless this member is the leader.
+	term *leaderTerm
+	// Each channel is closed and replaced on a change.
+	termChanged, directoryChanged chan struct{}
+}
+
+func newMachine() *machine {
+	return &machine{state: state.New(nil), termChanged: make(chan struct{}), directoryChanged: make(chan struct{})}
+}
+
+func notifyChange(changed *chan struct{}) {
+	close(*changed)
+	*changed = make(chan struct{})
+}
+
+// Apply panics on an entry that it cannot read, since skipping it would make this
+// member diverge.
+func (m *machine) Apply(index uint64, data []byte) {
+	if err := m.applyEntry(data); err != nil {
+		panic(fmt.Sprintf("apply log entry %d: %v", index, err))
+	}
+}
+
+func (m *machine) applyEntry(data []byte) error {
+	if len(data) < proposalIDBytes {
+		return fmt.Errorf("its %d bytes hold no proposal id", len(data))
+	}
+	term, _ := m.getTerm()
+	var applied *proposal
+	if term != nil {
+		applied = term.proposer.takeProposal(binary.BigEndian.Uint64(data))
+	}
+	if applied == nil {
+		applied = &proposal{entry: &wire.Entry{}}
+		if err := applied.entry.UnmarshalVT(data[proposalIDBytes:]); err != nil {
+			return err
+		}
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	effects, err := m.state.Apply(applied.entry)
+	if err != nil {
+		return err
+	}
+	if term != nil {
+		term.publishEffectsLocked(applied, effects)
+	}
+	if effects.DirectoryChanged {
+		notifyChange(&m.directoryChanged)
+	}
+	return nil
+}
+
+func (m *machine) Snapshot() func(io.Writer) error {
+	snapshot := m.takeSnapshot()
+	return func(output io.Writer) error {
+		data, err := snapshot.Encode().MarshalVT()
+		if err == nil {
+			_, err = output.Write(data)
+		}
+		return err
+	}
+}
+
+func (m *machine) takeSnapshot() *state.Snapshot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.TakeSnapshot()
+}
+
+func (m *machine) Restore(input io.Reader) error {
+	data, err := io.ReadAll(input)
+	if err != nil {
+		return fmt.Errorf("read snapshot: %w", err)
+	}
+	restored, err := decodeSnapshot(data)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state = restored
+	return nil
+}
+
+func decodeSnapshot(data []byte) (*state.State, error) {
+	snapshot := &wire.Snapshot{}
+	if err := snapshot.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	return state.Restore(snapshot)
+}
+
+// getTerm returns nil unless this member is the leader, and a channel that is
+// closed when that changes.
+func (m *machine) getTerm() (*leaderTerm, <-chan struct{}) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.term, m.termChanged
+}
+
+// replaceTerm ends the current term, if any, with all its streams. next may be nil.
+func (m *machine) replaceTerm(next *leaderTerm) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.term != nil {
+		m.term.cancel(errNotLeader)
+	}
+	m.term = next
+	notifyChange(&m.termChanged)
+}
+
+// readState calls a read-only function of the state.
+func readState[T any](m *machine, read func(*state.State) T) T {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return read(m.state)
+}
+
+// getDirectory also returns a channel that is closed when the directory changes.
+func (m *machine) getDirectory(includeTokens bool) (*wire.Directory, <-chan struct{}) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.state.BuildDirectory(includeTokens), m.directoryChanged
+}

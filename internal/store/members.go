@@ -1,0 +1,85 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchMemberServer) error {
+	for {
+		term, termChanged := s.machine.getTerm()
+		memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers()}
+		if term != nil {
+			memberStatus.LeaderTerm = term.number
+		}
+		if err := s.replica.CheckReady(); err != nil {
+			memberStatus.UnavailableReason = err.Error()
+		}
+		if err := stream.Send(memberStatus); err != nil {
+			return err
+		}
+		select {
+		case <-termChanged:
+		case <-time.After(watchHeartbeatInterval):
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+}
+
+func (s *server) listMembers() []*wire.Member {
+	var members []*wire.Member
+	cluster := s.replica.GetStatus()
+	for _, member := range cluster.Members {
+		members = append(members, &wire.Member{
+			Name:       member.Name,
+			Address:    member.Address,
+			Voter:      member.State != "learner",
+			Leader:     member.Name == cluster.Leader,
+			State:      member.State,
+			LagEntries: member.LagEntries,
+		})
+	}
+	return members
+}
+
+func (s *server) ListMembers(ctx context.Context, _ *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
+	if err := s.requireCurrentState(ctx); err != nil {
+		return nil, err
+	}
+	return &wire.ListMembersResponse{Members: s.listMembers()}, nil
+}
+
+func (s *server) AddMember(ctx context.Context, request *wire.AddMemberRequest) (*wire.AddMemberResponse, error) {
+	if _, err := s.requireLeader(ctx, pki.RoleAPI); err != nil {
+		return nil, err
+	}
+	return &wire.AddMemberResponse{}, toMembershipStatus(s.replica.AddMember(ctx, request.Name, request.Address))
+}
+
+func (s *server) RemoveMember(ctx context.Context, request *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
+	if _, err := s.requireLeader(ctx, pki.RoleAPI); err != nil {
+		return nil, err
+	}
+	return &wire.RemoveMemberResponse{}, toMembershipStatus(s.replica.RemoveMember(ctx, request.Name))
+}
+
+func toMembershipStatus(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrInvalidChange):
+		return status.Error(codes.FailedPrecondition, err.Error())
+	default:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+}

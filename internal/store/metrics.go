@@ -1,0 +1,65 @@
+package store
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+)
+
+const metricPrefix = "ampgrant_store_"
+
+type metrics struct {
+	acceptedWrites, overloadedWrites [laneCount]prometheus.Counter
+	commitSeconds                    [laneCount]prometheus.Observer
+	refusedWrites                    prometheus.Counter
+	depotWrites                      prometheus.Counter
+	controllerExpiries               prometheus.Counter
+	streamOverflows                  prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
+	registerStateGauges(factory, machine)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m := &metrics{
+		refusedWrites:      newCounter("refused_writes_total", "Writes that were invalid, forbidden or in conflict."),
+		depotWrites:        newCounter("depot_writes_total", "Writes of targets and ceilings that controllers have sent."),
+		controllerExpiries: newCounter("controller_expiries_total", "Controllers that lost their depots by a timeout."),
+		streamOverflows:    newCounter("stream_overflows_total", "Streams closed because their client read too slowly."),
+	}
+	byLane := []string{"lane"}
+	accepted := factory.NewCounterVec(prometheus.CounterOpts{Name: "writes_total", Help: "Successful writes of api nodes."}, byLane)
+	overloaded := factory.NewCounterVec(prometheus.CounterOpts{Name: "overloaded_writes_total", Help: "Writes refused as backpressure."}, byLane)
+	commitSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "proposal_duration_seconds", Help: "Time from the arrival of a proposal to its commit.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 13),
+	}, byLane)
+	for lane := range laneCount {
+		m.commitSeconds[lane] = commitSeconds.WithLabelValues(lane.String())
+		if lane != laneControl {
+			m.acceptedWrites[lane] = accepted.WithLabelValues(lane.String())
+			m.overloadedWrites[lane] = overloaded.WithLabelValues(lane.String())
+		}
+	}
+	return m
+}
+
+func registerStateGauges(factory promauto.Factory, machine *machine) {
+	addGauge := func(name, help string, read func(*state.State) int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(readState(machine, read)) })
+	}
+	addGauge("revision", "The revision of the latest applied change.", func(s *state.State) int { return int(s.GetRevision()) })
+	addGauge("depots", "Depots, including removed ones that still drain.", func(s *state.State) int { return s.GetCounts().DepotCount })
+	addGauge("chargers", "Configured chargers.", func(s *state.State) int { return s.GetCounts().ChargerCount })
+	addGauge("rules", "Saved rules.", func(s *state.State) int { return s.GetCounts().RuleCount })
+	addGauge("controllers", "Registered controllers.", func(s *state.State) int { return s.GetCounts().ControllerCount })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "is_leader", Help: "1 if this member serves clients as the leader."}, func() float64 {
+		if term, _ := machine.getTerm(); term != nil {
+			return 1
+		}
+		return 0
+	})
+}

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// Genesis defines a new cluster. All its members need the same one.
+type Genesis struct {
+	ClusterID string
+	// Members maps names to addresses.
+	Members map[string]string
+	Tokens  []*wire.Token
+}
+
+// Bootstrap creates the data directory of the member called name.
+func Bootstrap(dataDirectory, name string, genesis Genesis) error {
+	snapshot, err := state.New(genesis.Tokens).TakeSnapshot().Encode().MarshalVT()
+	if err != nil {
+		return fmt.Errorf("encode snapshot: %w", err)
+	}
+	return replica.Bootstrap(dataDirectory, name, genesis.ClusterID, genesis.Members, snapshot)
+}
+
+// RecoveredMember is a member of the cluster that RestoreBackup or OverrideRecovery
+// creates. Its data directory is on this host; for a member on another host, copy
+// it there. Alternatively create one member, and add the others once it runs.
+type RecoveredMember struct {
+	Name, Address, DataDirectory string
+}
+
+// Recovery describes the created cluster.
+type Recovery struct {
+	// ClusterID is new, so members of the old cluster cannot join or disturb it.
+	ClusterID string
+	// RecoveredRevision is the last revision that was recovered, and Revision the
+	// first of the new generation.
+	RecoveredRevision, Revision uint64
+	// ArchiveDirectories hold what was in the data directories before.
+	ArchiveDirectories []string
+}
+
+// RestoreBackup creates a cluster from a backup file. Every member of the old
+// cluster must be stopped. Writes after the backup are lost, token revocations
+// included. See state.State.StartGeneration for how chargers stay within their caps.
+func RestoreBackup(backup io.Reader, members []RecoveredMember) (Recovery, error) {
+	recovered, err := decodeBackup(backup)
+	if err != nil {
+		return Recovery{}, err
+	}
+	return createGeneration(recovered, members)
+}
+
+// OverrideRecovery is RestoreBackup from the data directory of a stopped member,
+// for when the members that recovery waits for will not return. It keeps all that
+// this member has, committed or not. The directory may be one of members'.
+func OverrideRecovery(sourceDataDirectory string, members []RecoveredMember) (Recovery, error) {
+	replayed := newMachine()
+	if _, err := replica.Replay(sourceDataDirectory, replayed); err != nil {
+		return Recovery{}, fmt.Errorf("replay %s: %w", sourceDataDirectory, err)
+	}
+	return createGeneration(replayed.state, members)
+}
+
+func createGeneration(recovered *state.State, members []RecoveredMember) (Recovery, error) {
+	addresses, err := indexAddresses(members)
+	if err != nil {
+		return Recovery{}, err
+	}
+	recovery := Recovery{ClusterID: rand.Text(), RecoveredRevision: recovered.GetRevision()}
+	if err := recovered.StartGeneration(time.Now().UnixMicro()); err != nil {
+		return Recovery{}, err
+	}
+	recovery.Revision = recovered.GetRevision()
+	snapshot, err := recovered.TakeSnapshot().Encode().MarshalVT()
+	if err != nil {
+		return Recovery{}, fmt.Errorf("encode snapshot: %w", err)
+	}
+	for _, member := range members {
+		if files, _ := os.ReadDir(member.DataDirectory); len(files) > 0 {
+			archive, err := replica.Archive(member.DataDirectory)
+			if err != nil {
+				return recovery, fmt.Errorf("archive %s: %w", member.DataDirectory, err)
+			}
+			recovery.ArchiveDirectories = append(recovery.ArchiveDirectories, archive)
+		}
+		if err := replica.Bootstrap(member.DataDirectory, member.Name, recovery.ClusterID, addresses, snapshot); err != nil {
+			return recovery, fmt.Errorf("create %s: %w", member.DataDirectory, err)
+		}
+	}
+	return recovery, nil
+}
+
+func indexAddresses(members []RecoveredMember) (map[string]string, error) {
+	if len(members) == 0 {
+		return nil, errors.New("the new cluster needs at least one member")
+	}
+	addresses, directories := map[string]string{}, map[string]bool{}
+	for _, member := range members {
+		switch {
+		case member.Name == "" || member.Address == "" || member.DataDirectory == "":
+			return nil, fmt.Errorf("member %+v needs a name, an address and a data directory", member)
+		case addresses[member.Name] != "" || directories[member.DataDirectory]:
+			return nil, fmt.Errorf("member %q repeats the name or the data directory of another", member.Name)
+		}
+		addresses[member.Name], directories[member.DataDirectory] = member.Address, true
+	}
+	return addresses, nil
+}

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// lane is a class of proposals with its own backpressure.
+type lane int
+
+const (
+	laneRoutine lane = iota
+	laneSafety
+	// laneControl holds controllers' writes and the leader's own entries.
+	laneControl
+	laneCount
+)
+
+func (l lane) String() string {
+	return [laneCount]string{"routine", "safety", "control"}[l]
+}
+
+// maxPendingBytes is the backlog at which each lane refuses further proposals.
+// The routine one is about 20,000 rule writes.
+var maxPendingBytes = [laneCount]int{laneRoutine: 2 << 20, laneSafety: 16 << 20, laneControl: 64 << 20}
+
+const (
+	// routineWindowBytes bounds the routine entries in the log that are not yet
+	// applied, and so the work ahead of a safety write: about 1,000 rule writes.
+	routineWindowBytes = 128 << 10
+	// maxQueuedEntryBytes is the backlog that a queue of large batches may reach.
+	// They count toward maxPendingBytes with routineWindowBytes each, so that one
+	// large batch does not get all other routine writes refused.
+	maxQueuedEntryBytes = 4 * wire.MaxWriteBytes
+	// headerBytes is room for the header of an entry without zone offsets.
+	headerBytes = 16
+)
+
+// proposal is one entry on its way through the log.
+type proposal struct {
+	entry *wire.Entry
+	// handleEffects, if set, is called once the entry is applied, with
+	// machine.mutex and leaderTerm.mutex held.
+	handleEffects func(*state.Effects)
+	// handleFailure is called if a routine proposal was queued and the log then
+	// refused it. It must not block.
+	handleFailure func(error)
+
+	lane lane
+	// data is the encoded entry, until it is proposed.
+	data        []byte
+	sizeBytes   int
+	submittedAt time.Time
+}
+
+// getBacklogBytes is what the proposal counts toward maxPendingBytes.
+func (p *proposal) getBacklogBytes() int {
+	if p.lane == laneRoutine {
+		return min(p.sizeBytes, routineWindowBytes)
+	}
+	return p.sizeBytes
+}
+
+// proposer orders one term's proposals. Safety and control proposals enter the log
+// at once. Routine ones wait here while the routine window is full, so the others
+// overtake them. The log's group commit does the batching.
+type proposer struct {
+	log     replicatedLog
+	metrics *metrics
+
+	mutex sync.Mutex
+	zones zoneOffsets
+	// nextID starts at a random value, so that ids differ between terms.
+	nextID       uint64
+	inLog        map[uint64]*proposal
+	routineQueue []*proposal
+	// backlogBytes covers inLog and routineQueue.
+	backlogBytes                   [laneCount]int
+	routineInLogBytes, queuedBytes int
+}
+
+func newProposer(log replicatedLog, metrics *metrics) *proposer {
+	return &proposer{log: log, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}}
+}
+
+// submitProposal does not block. After an error the entry is certainly not in the
+// log; replica.ErrOverloaded is backpressure.
+func (p *proposer) submitProposal(submitted *proposal, lane lane) error {
+	submitted.lane, submitted.submittedAt = lane, time.Now()
+	submitted.sizeBytes = proposalIDBytes + submitted.entry.SizeVT()
+	submitted.data = make([]byte, submitted.sizeBytes, submitted.sizeBytes+headerBytes)
+	if _, err := submitted.entry.MarshalToSizedBufferVT(submitted.data[proposalIDBytes:]); err != nil {
+		return fmt.Errorf("encode entry: %w", err)
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.backlogBytes[lane] >= maxPendingBytes[lane] || lane == laneRoutine && p.queuedBytes >= maxQueuedEntryBytes {
+		return replica.ErrOverloaded
+	}
+	if lane == laneRoutine && p.routineInLogBytes >= routineWindowBytes {
+		p.routineQueue = append(p.routineQueue, submitted)
+		p.queuedBytes += submitted.sizeBytes
+	} else if err := p.proposeLocked(submitted); err != nil {
+		return err
+	}
+	p.backlogBytes[lane] += submitted.getBacklogBytes()
+	return nil
+}
+
+// proposeLocked stamps the entry and appends it to the log. The time is read under
+// the mutex, so that no entry has a time for which the offsets follow later.
+func (p *proposer) proposeLocked(next *proposal) error {
+	now := time.Now()
+	header := &wire.Entry{FormatVersion: state.FormatVersion, UnixMicros: now.UnixMicro()}
+	if p.zones.areDue(now) {
+		header.ZoneOffsets = p.zones.getOffsets(now)
+	}
+	// Concatenated protobuf messages decode as their union.
+	encodedHeader, err := header.MarshalVT()
+	if err != nil {
+		return fmt.Errorf("encode entry header: %w", err)
+	}
+	next.entry.FormatVersion, next.entry.UnixMicros, next.entry.ZoneOffsets = header.FormatVersion, header.UnixMicros, header.ZoneOffsets
+	p.nextID++
+	binary.BigEndian.PutUint64(next.data, p.nextID)
+	if err := p.log.Propose(append(next.data, encodedHeader...)); err != nil {
+		return err
+	}
+	p.zones.markProposed(now)
+	next.data = nil
+	p.inLog[p.nextID] = next
+	if next.lane == laneRoutine {
+		p.routineInLogBytes += next.sizeBytes
+	}
+	return nil
+}
+
+// takeProposal returns the committed proposal with this id, or nil if it is from
+// another term, and refills the routine window.
+func (p *proposer) takeProposal(id uint64) *proposal {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	committed := p.inLog[id]
+	if committed == nil {
+		return nil
+	}
+	delete(p.inLog, id)
+	p.metrics.commitSeconds[committed.lane].Observe(time.Since(committed.submittedAt).Seconds())
+	p.backlogBytes[committed.lane] -= committed.getBacklogBytes()
+	if committed.lane == laneRoutine {
+		p.routineInLogBytes -= committed.sizeBytes
+	}
+	for len(p.routineQueue) > 0 && p.routineInLogBytes < routineWindowBytes {
+		next := p.routineQueue[0]
+		p.routineQueue[0], p.routineQueue = nil, p.routineQueue[1:]
+		p.queuedBytes -= next.sizeBytes
+		if err := p.proposeLocked(next); err != nil {
+			p.backlogBytes[laneRoutine] -= next.getBacklogBytes()
+			next.handleFailure(err)
+		}
+	}
+	return committed
+}
+
+// addTimeZone makes the next entry carry the zone's UTC offset.
+func (p *proposer) addTimeZone(name string) error {
+	location, err := time.LoadLocation(name)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.zones.addZone(name, location)
+	return nil
+}
+
+func (p *proposer) areOffsetsDue(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.zones.areDue(now)
+}

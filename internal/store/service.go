@@ -1,0 +1,99 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+// watchHeartbeatInterval lets a client tell a quiet member from a paused one.
+const watchHeartbeatInterval = 500 * time.Millisecond
+
+// requireLeader checks the caller's role and returns the current term.
+func (s *server) requireLeader(ctx context.Context, allowed ...pki.Role) (*leaderTerm, error) {
+	if err := node.RequireRole(ctx, allowed...); err != nil {
+		return nil, err
+	}
+	term, _ := s.machine.getTerm()
+	if term == nil {
+		return nil, errNotLeader
+	}
+	return term, nil
+}
+
+// requireCurrentState returns once an api node's request may be answered from the
+// local state.
+func (s *server) requireCurrentState(ctx context.Context) error {
+	term, err := s.requireLeader(ctx, pki.RoleAPI)
+	if err != nil {
+		return err
+	}
+	return term.confirmLeadership(ctx)
+}
+
+// runStream runs the loops of a stream and returns when ctx ends, which the first
+// loop to return causes. Only the handler's return unblocks a loop that is in Send
+// or Recv, so Run waits for the loops and the handler does not.
+func (s *server) runStream(ctx context.Context, cancel context.CancelCauseFunc, loops ...func() error) {
+	for _, loop := range loops {
+		s.goroutines.Go(func() {
+			err := loop()
+			if err == nil || errors.Is(err, io.EOF) {
+				err = status.Error(codes.Canceled, "the client closed the stream")
+			}
+			cancel(err)
+		})
+	}
+	<-ctx.Done()
+	if errors.Is(context.Cause(ctx), errOutboxOverflow) {
+		s.metrics.streamOverflows.Inc()
+	}
+}
+
+func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, error) {
+	if err := s.requireCurrentState(ctx); err != nil {
+		return nil, err
+	}
+	return readState(s.machine, func(current *state.State) *wire.ReadResult { return current.Read(read) }), nil
+}
+
+// WatchDirectory confirms its leadership before each message, so a client never
+// gets an older directory than it has, nor heartbeats from a deposed leader.
+func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_WatchDirectoryServer) error {
+	term, err := s.requireLeader(stream.Context(), pki.RoleAPI, pki.RoleGateway)
+	if err != nil {
+		return err
+	}
+	includeTokens := node.RequireRole(stream.Context(), pki.RoleAPI) == nil
+	ctx, _ := term.bindContext(stream.Context())
+	var changed <-chan struct{}
+	for {
+		if err := term.confirmLeadership(ctx); err != nil {
+			return err
+		}
+		update := &wire.DirectoryUpdate{}
+		if changed == nil {
+			update.Directory, changed = s.machine.getDirectory(includeTokens)
+		}
+		if err := stream.Send(update); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+			changed = nil
+		case <-time.After(watchHeartbeatInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

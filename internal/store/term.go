@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// timerInterval is the resolution of schedules and of controller timeouts.
+const timerInterval = 10 * time.Millisecond
+
+var errNotLeader = status.Error(codes.Unavailable, "this store member is not the leader")
+
+type termConfig struct {
+	log               replicatedLog
+	machine           *machine
+	logger            *slog.Logger
+	metrics           *metrics
+	controllerTimeout time.Duration
+}
+
+// leaderTerm holds everything that exists only while this member is the leader.
+// When the term ends, so do its streams, with no reply for what was still pending:
+// the outcome is unknown here, and the client learns it from the next leader.
+type leaderTerm struct {
+	termConfig
+	number uint64
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	proposer *proposer
+	liveness *livenessTable
+	// isTickPending is set while an entry of proposeTick awaits its commit.
+	isTickPending atomic.Bool
+
+	mutex sync.Mutex
+	// sessions holds the streams that have had their complete update, by name.
+	sessions map[string]*session
+}
+
+func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	term := &leaderTerm{
+		termConfig: config,
+		number:     number,
+		ctx:        ctx,
+		cancel:     cancel,
+		proposer:   newProposer(config.log, config.metrics),
+		liveness:   newLivenessTable(config.controllerTimeout, time.Now()),
+		sessions:   map[string]*session{},
+	}
+	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
+	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {
+		if err := term.proposer.addTimeZone(zone); err != nil {
+			config.logger.Error("time zone is unknown on this host; its UTC offset is not updated", "time_zone", zone, "error", err)
+		}
+	}
+	if lag := time.Until(time.UnixMicro(readState(config.machine, (*state.State).GetUnixMicros))); lag > time.Second {
+		config.logger.Warn("this member's clock is behind that of an earlier leader", "lag", lag)
+	}
+	return term
+}
+
+// bindContext returns a context that ends with requestCtx or with the term. The
+// end of the term reaches it before the next entry is applied.
+func (t *leaderTerm) bindContext(requestCtx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(t.ctx)
+	context.AfterFunc(requestCtx, func() { cancel(status.FromContextError(requestCtx.Err()).Err()) })
+	return ctx, cancel
+}
+
+// confirmLeadership returns once the state holds every write that was committed
+// before the call.
+func (t *leaderTerm) confirmLeadership(ctx context.Context) error {
+	if err := t.log.ReadIndex(ctx); err != nil {
+		return status.Errorf(codes.Unavailable, "confirm leadership: %v", err)
+	}
+	return context.Cause(t.ctx)
+}
+
+// publishEffectsLocked queues the output of an entry. The caller holds
+// machine.mutex, so the streams get their messages in log order.
+func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effects) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, session := range t.sessions {
+		if update := effects.GetSessionUpdate(session.id); update != nil {
+			session.queueUpdate(update)
+		}
+	}
+	if len(applied.entry.ControllerCommands) > 0 {
+		t.liveness.setRegistered(t.machine.state.ListControllers(), time.Now())
+		for name, session := range t.sessions {
+			if !t.machine.state.IsRegistered(session.id) {
+				session.cancel(errSessionExpired)
+				delete(t.sessions, name)
+			}
+		}
+	}
+	if applied.handleEffects != nil {
+		applied.handleEffects(effects)
+	}
+}
+
+// runTimers proposes what time alone causes, until the term ends.
+func (t *leaderTerm) runTimers() {
+	ticker := time.NewTicker(timerInterval)
+	defer ticker.Stop()
+	for {
+		t.proposeTick()
+		t.expireControllers()
+		select {
+		case <-ticker.C:
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+// proposeTick proposes an empty entry if the time or the UTC offsets that it
+// carries may start or end a rule.
+func (t *leaderTerm) proposeTick() {
+	now := time.Now()
+	isDue := t.proposer.areOffsetsDue(now) ||
+		readState(t.machine, func(s *state.State) bool { return s.IsScheduleDue(now.UnixMicro()) })
+	if !isDue || t.isTickPending.Swap(true) {
+		return
+	}
+	tick := &proposal{entry: &wire.Entry{}, handleEffects: func(*state.Effects) { t.isTickPending.Store(false) }}
+	if t.proposer.submitProposal(tick, laneControl) != nil {
+		t.isTickPending.Store(false)
+	}
+}
+
+func (t *leaderTerm) expireControllers() {
+	for _, id := range t.liveness.takeExpired(time.Now()) {
+		t.logger.Warn("controller timed out; its depots move to the others", "controller", id.Name)
+		t.metrics.controllerExpiries.Inc()
+		// After a failure, takeExpired returns the controller again one timeout later.
+		_ = t.proposer.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_EXPIRE, id), laneControl)
+	}
+}
+
+func newControllerProposal(action wire.ControllerCommand_Action, id state.ControllerID) *proposal {
+	command := &wire.ControllerCommand{Action: action, Name: id.Name, Incarnation: id.Incarnation}
+	return &proposal{entry: &wire.Entry{ControllerCommands: []*wire.ControllerCommand{command}}}
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+)
+
+const (
+	// maxUnsentReplyCount exceeds the number of writes that a storeclient has pending.
+	maxUnsentReplyCount = 100_000
+	// maxWritesPerEntry keeps an entry of single rule writes within the routine window.
+	maxWritesPerEntry = 500
+)
+
+// writeStream is one lane of one api node. A reply is always definite. A write
+// with an unknown outcome gets none; the stream ends and the client retries.
+type writeStream struct {
+	term    *leaderTerm
+	cancel  context.CancelCauseFunc
+	replies *outbox[*wire.WriteReply]
+}
+
+func (s *server) Write(stream rpc.Store_WriteServer) error {
+	term, err := s.requireLeader(stream.Context(), pki.RoleAPI)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := term.bindContext(stream.Context())
+	writes := &writeStream{term: term, cancel: cancel, replies: newOutbox[*wire.WriteReply](maxUnsentReplyCount, cancel)}
+	receiveBatches := func() error {
+		for {
+			batch, err := stream.Recv()
+			if err != nil || ctx.Err() != nil {
+				return err
+			}
+			writes.handleBatch(batch)
+		}
+	}
+	sendReplies := func(replies []*wire.WriteReply) error { return stream.Send(&wire.WriteReplies{Replies: replies}) }
+	s.runStream(ctx, cancel, receiveBatches, func() error { return writes.replies.sendItems(ctx, sendReplies) })
+	return context.Cause(ctx)
+}
+
+func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
+	var lanes [laneCount][]*wire.ClientWrite
+	for _, request := range batch.Requests {
+		write, refusal := w.prepareWrite(request.Write)
+		if refusal != nil {
+			w.term.metrics.refusedWrites.Inc()
+			w.replies.pushItems(1, &wire.WriteReply{Sequence: request.Sequence, Result: &wire.WriteResult{Refusal: refusal}})
+			continue
+		}
+		write.ClientId, write.Sequence, write.OldestPendingSequence = batch.ClientId, request.Sequence, batch.OldestPendingSequence
+		lane := laneRoutine
+		if write.Write.IsSafety() {
+			lane = laneSafety
+		}
+		lanes[lane] = append(lanes[lane], write)
+	}
+	for _, lane := range [...]lane{laneSafety, laneRoutine} {
+		for writes := range slices.Chunk(lanes[lane], maxWritesPerEntry) {
+			w.submitWrites(writes, lane)
+		}
+	}
+}
+
+// prepareWrite adds the check that depends on this host's time zone database.
+func (w *writeStream) prepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
+	prepared, refusal := state.PrepareWrite(write)
+	if refusal != nil {
+		return nil, refusal
+	}
+	for _, depot := range write.GetTopology().GetPutDepots() {
+		if w.term.proposer.addTimeZone(depot.TimeZone) != nil {
+			return nil, &wire.Refusal{
+				Code: wire.Refusal_CODE_INVALID, Field: "time_zone", Value: depot.TimeZone,
+				Message: "of depot " + depot.Id + " is not an IANA time zone",
+			}
+		}
+	}
+	return prepared, nil
+}
+
+func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane) {
+	submitted := &proposal{
+		entry:         &wire.Entry{Writes: writes},
+		handleEffects: func(effects *state.Effects) { w.replyWithResults(writes, effects.Results, lane) },
+		handleFailure: func(err error) { w.handleFailure(writes, lane, err) },
+	}
+	if err := w.term.proposer.submitProposal(submitted, lane); err != nil {
+		w.handleFailure(writes, lane, err)
+	}
+}
+
+func (w *writeStream) replyWithResults(writes []*wire.ClientWrite, results []*wire.WriteResult, lane lane) {
+	replies := make([]*wire.WriteReply, 0, len(writes))
+	for index, result := range results {
+		if result == nil {
+			continue
+		}
+		if result.Refusal == nil {
+			w.term.metrics.acceptedWrites[lane].Inc()
+		} else {
+			w.term.metrics.refusedWrites.Inc()
+		}
+		replies = append(replies, &wire.WriteReply{Sequence: writes[index].Sequence, Result: result})
+	}
+	w.replies.pushItems(len(replies), replies...)
+}
+
+func (w *writeStream) handleFailure(writes []*wire.ClientWrite, lane lane, err error) {
+	if !errors.Is(err, replica.ErrOverloaded) {
+		w.cancel(status.Errorf(codes.Unavailable, "propose: %v", err))
+		return
+	}
+	w.term.metrics.overloadedWrites[lane].Add(float64(len(writes)))
+	for _, write := range writes {
+		w.replies.pushItems(1, &wire.WriteReply{Sequence: write.Sequence})
+	}
+}
