@@ -1,0 +1,78 @@
+package state_test
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+func TestClientRetryIsAppliedOnce(t *testing.T) {
+	h := newFleetHarness(t)
+	send := func(sequence, oldestPending uint64, rule *wire.Rule) *wire.WriteResult {
+		write, refusal := state.PrepareWrite(newRuleWrite("utility", "cap", rule))
+		require.Nil(t, refusal)
+		write.ClientId, write.Sequence, write.OldestPendingSequence = 7, sequence, oldestPending
+		return h.applyEntry(&wire.Entry{Writes: []*wire.ClientWrite{write}}).Results[0]
+	}
+	require.NotNil(t, send(0, 0, nil).Refusal)
+	putVersion := send(2, 0, newRule("utility", northScope)).Version
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	assert.NotNil(t, send(0, 0, nil).Refusal, "a retry gets the first refusal, although it would succeed now")
+	assert.Equal(t, putVersion, send(2, 2, newRule("utility", northScope)).Version)
+	assert.Nil(t, send(1, 0, nil), "an abandoned write is skipped")
+	assert.Equal(t, putVersion, h.state.GetRevision())
+	assert.Len(t, h.state.TakeSnapshot().Encode().Clients[0].Results, 1)
+}
+
+func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
+	h := newFleetHarness(t)
+	newKeyedWrite := func(tokenID string, scope *wire.Scope) *wire.Write {
+		write := newRuleWrite(tokenID, "cap", newRule("utility", scope))
+		write.IdempotencyKey = "key"
+		return write
+	}
+	h.requireRefused(newKeyedWrite("utility", &wire.Scope{Depot: "west"}), wire.Refusal_CODE_INVALID, "scope.depot")
+	version := h.requireSaved(newKeyedWrite("utility", northScope))
+	h.requireSaved(newRuleWrite("utility", "cap", nil))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	assert.Equal(t, version, h.requireSaved(newKeyedWrite("utility", northScope)))
+	assert.Empty(t, h.readRuleIDs("viewer", nil))
+	h.requireRefused(newKeyedWrite("utility", southScope), wire.Refusal_CODE_CONFLICT, "Idempotency-Key")
+	assert.Greater(t, h.requireSaved(newKeyedWrite("admin", northScope)), version, "keys are per token")
+}
+
+func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
+	replica := state.New([]*wire.Token{newToken("admin", "admin")})
+	send := func(number, clientID uint64) uint64 {
+		write := &wire.ClientWrite{
+			Write: newRuleWrite("admin", "cap", newRule("utility", fleetScope)), ClientId: clientID,
+			KeyHash: binary.BigEndian.AppendUint64(make([]byte, 8, 16), number),
+		}
+		write.Write.GetRules().Operations[0].Rule.Id = "cap"
+		effects, err := replica.Apply(&wire.Entry{FormatVersion: state.FormatVersion, Writes: []*wire.ClientWrite{write}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return effects.Results[0].Version
+	}
+	const excessCount = 1500
+	for number := uint64(1); number <= state.RetainedKeyCount+excessCount; number++ {
+		if number <= excessCount {
+			send(number, number)
+		} else {
+			send(number, 0)
+		}
+	}
+	assert.EqualValues(t, excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
+	assert.Greater(t, send(1, 0), uint64(state.RetainedKeyCount), "a forgotten key")
+	snapshot := replica.TakeSnapshot().Encode()
+	assert.Less(t, len(snapshot.IdempotencyRecords), 32*(state.RetainedKeyCount+excessCount/2))
+	assert.Len(t, snapshot.Clients, 1024)
+}
