@@ -56,10 +56,4 @@ func registerStateGauges(factory promauto.Factory, machine *machine) {
 	addGauge("chargers", "Configured chargers.", func(s *state.State) int { return s.GetCounts().ChargerCount })
 	addGauge("rules", "Saved rules.", func(s *state.State) int { return s.GetCounts().RuleCount })
 	addGauge("controllers", "Registered controllers.", func(s *state.State) int { return s.GetCounts().ControllerCount })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "is_leader", Help: "1 if this member serves clients as the leader."}, func() float64 {
-		if term, _ := machine.getTerm(); term != nil {
-			return 1
-		}
-		return 0
-	})
 }
