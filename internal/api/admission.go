@@ -72,10 +72,14 @@ func (a *admission) release(tokenID string, costBytes int64) {
 	}
 }
 
-func (a *admission) countConnection(_ net.Conn, state http.ConnState) {
+// trackConnection closes a connection past the limit. A limiting listener would
+// hide CloseWrite from net/http, and an early refusal would then end in a reset.
+func (a *admission) trackConnection(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		a.connectionCount.Add(1)
+		if a.connectionCount.Add(1) > maxConnectionCount {
+			connection.Close()
+		}
 	case http.StateClosed, http.StateHijacked:
 		a.connectionCount.Add(-1)
 	}

@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
@@ -71,15 +69,10 @@ func listen(config Config) (net.Listener, error) {
 	} else if !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %q is not a loopback address, so --tls-cert and --tls-key are required", config.ListenAddress)
 	}
-	tcpListener, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	listener := netutil.LimitListener(tcpListener, maxConnectionCount)
 	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+		return tls.Listen("tcp", address.String(), tlsConfig)
 	}
-	return listener, nil
+	return net.Listen("tcp", address.String())
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
@@ -101,7 +94,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 		ReadTimeout:       bodyReadTimeout,
 		WriteTimeout:      responseTimeout,
 		IdleTimeout:       idleTimeout,
-		ConnState:         s.admission.countConnection,
+		ConnState:         s.admission.trackConnection,
 		ErrorLog:          slog.NewLogLogger(localNode.Logger.Handler(), slog.LevelWarn),
 	}
 	defer httpServer.Close()

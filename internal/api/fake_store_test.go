@@ -1,0 +1,178 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+const fakeBackup = "\x00backup\xff"
+
+type storeFaults struct {
+	// noQuorum fails reads and writes and stops the directory.
+	noQuorum bool
+	// directoryPaused holds back changes of the directory.
+	directoryPaused bool
+	overloaded      bool
+	// lostReplyCount is how many writes are applied but report an unknown outcome.
+	lostReplyCount int
+	// afterRead runs after each read, without the mutex.
+	afterRead func()
+}
+
+// fakeStore is the real state machine without replication, plus faults.
+type fakeStore struct {
+	t                testing.TB
+	directoryChanged chan struct{}
+
+	mutex   sync.Mutex
+	state   *state.State
+	faults  storeFaults
+	members []*wire.Member
+}
+
+func newFakeStore(t testing.TB, tokens []*wire.Token) *fakeStore {
+	return &fakeStore{
+		t:                t,
+		directoryChanged: make(chan struct{}, 1),
+		state:            state.New(tokens),
+		members:          []*wire.Member{{Name: "store-1", Address: "127.0.0.1:1", Voter: true, Reachable: true}},
+	}
+}
+
+func (s *fakeStore) setFaults(faults storeFaults) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.faults = faults
+	s.signalDirectory()
+}
+
+func (s *fakeStore) signalDirectory() {
+	select {
+	case s.directoryChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (s *fakeStore) getRevision() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.GetRevision()
+}
+
+func (s *fakeStore) buildDirectory() *wire.Directory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.BuildDirectory(true)
+}
+
+func (s *fakeStore) applyCommand(command *wire.ControllerCommand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applyLocked(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{command}})
+}
+
+func (s *fakeStore) applyLocked(entry *wire.Entry) *state.Effects {
+	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, time.Now().UnixMicro()
+	effects, err := s.state.Apply(entry)
+	if assert.NoError(s.t, err) && effects.DirectoryChanged {
+		s.signalDirectory()
+	}
+	return effects
+}
+
+func (s *fakeStore) Write(_ context.Context, write *wire.Write) (*wire.WriteResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.faults.noQuorum:
+		return nil, storeclient.ErrNotSaved
+	case s.faults.overloaded && !write.SafetyLane:
+		return nil, storeclient.ErrOverloaded
+	}
+	prepared, refusal := state.PrepareWrite(write.CloneVT())
+	if refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}, nil
+	}
+	result := s.applyLocked(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
+	if s.faults.lostReplyCount > 0 {
+		s.faults.lostReplyCount--
+		return nil, storeclient.ErrOutcomeUnknown
+	}
+	return result.CloneVT(), nil
+}
+
+func (s *fakeStore) Read(_ context.Context, read *wire.Read) (*wire.ReadResult, error) {
+	s.mutex.Lock()
+	result, faults := s.state.Read(read).CloneVT(), s.faults
+	s.mutex.Unlock()
+	if faults.noQuorum {
+		return nil, storeclient.ErrUnavailable
+	}
+	if faults.afterRead != nil {
+		faults.afterRead()
+	}
+	return result, nil
+}
+
+func (s *fakeStore) WatchDirectory(ctx context.Context, handle func(*wire.Directory)) {
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		if !s.faults.noQuorum && !s.faults.directoryPaused {
+			handle(s.state.BuildDirectory(true))
+		}
+		s.mutex.Unlock()
+		select {
+		case <-s.directoryChanged:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *fakeStore) IsDirectoryFresh() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.faults.noQuorum
+}
+
+func (s *fakeStore) ListMembers(context.Context) ([]*wire.Member, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.members), nil
+}
+
+func (s *fakeStore) AddMember(_ context.Context, name, address string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members = append(s.members, &wire.Member{Name: name, Address: address})
+	return nil
+}
+
+func (s *fakeStore) RemoveMember(_ context.Context, name string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.members, func(member *wire.Member) bool { return member.Name == name })
+	if index < 0 {
+		return fmt.Errorf("%w: no member %s", storeclient.ErrMembershipRefused, name)
+	}
+	s.members = slices.Delete(s.members, index, index+1)
+	return nil
+}
+
+func (s *fakeStore) Backup(_ context.Context, output io.Writer) error {
+	_, err := io.WriteString(output, fakeBackup)
+	if !s.IsDirectoryFresh() {
+		return storeclient.ErrUnavailable
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func listConditions(t *testing.T, c *client.Client) []string {
+	list, err := c.ListDepots(t.Context())
+	require.NoError(t, err)
+	return convertAll(list.Depots, func(depot client.DepotSummary) string { return depot.ID + " " + string(depot.Condition) })
+}
+
+func TestDepotsAreSortedBySeverityAndSurviveAPausedOwner(t *testing.T) {
+	f := newFixture(t)
+	controller := f.startController("controller-1")
+	controller.blockedDepotID.Store("south")
+	assert.Equal(t, []string{"south over_cap", "north ok"}, listConditions(t, f.admin))
+	controller.isPaused.Store(true)
+	assert.Equal(t, []string{"north no_owner", "south no_owner"}, listConditions(t, f.admin))
+}
+
+func TestDepotStatusFollowsAChangeOfOwner(t *testing.T) {
+	f := newFixture(t)
+	controllers := map[string]*fakeController{}
+	for _, name := range []string{"controller-1", "controller-2"} {
+		controllers[name] = f.startController(name)
+	}
+	before, err := f.admin.GetDepotStatus(t.Context(), "north")
+	require.NoError(t, err)
+	assert.Equal(t, []client.CircuitStatus{{ID: "main", RatingAmps: 100, CapAmps: 40, CapRule: "cut"}}, before.Circuits)
+
+	// The api node's directory names the old owner until that owner has been called.
+	oldOwner := controllers[before.Owner]
+	initialCallCount := oldOwner.callCount.Load()
+	f.store.setFaults(storeFaults{directoryPaused: true})
+	oldOwner.expire()
+	go func() {
+		assert.Eventually(t, func() bool { return oldOwner.callCount.Load() > initialCallCount }, testTimeout, testPollInterval)
+		f.store.setFaults(storeFaults{})
+	}()
+	after, err := f.admin.GetDepotStatus(t.Context(), "north")
+	require.NoError(t, err)
+	assert.NotEqual(t, before.Owner, after.Owner)
+}
+
+func TestDepotStatusDistinguishesUnknownFromUnowned(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.admin.GetDepotStatus(t.Context(), "west")
+	requireStatus(t, http.StatusNotFound, err)
+	_, err = f.admin.GetDepotStatus(t.Context(), "north")
+	requireStatus(t, http.StatusServiceUnavailable, err)
+	assert.ErrorContains(t, err, "depot north has no owner")
+}
+
+func TestExplanationFindsTheChargersDepot(t *testing.T) {
+	f := newFixture(t)
+	f.startController("controller-1")
+	actual, err := f.clients["viewer"].ExplainCharger(t.Context(), "s1")
+	require.NoError(t, err)
+	assert.Equal(t, "south", actual.Depot)
+	assert.Equal(t, "s1 has a limit of 10 A because the vehicle accepts at most 10 A.", actual.Explanation)
+	_, err = f.admin.ExplainCharger(t.Context(), "w1")
+	requireStatus(t, http.StatusNotFound, err)
+}
+
+func TestExplanationNamesConstraintAndDelay(t *testing.T) {
+	circuit := &wire.Constraint{Kind: "circuit", Amps: 40, CircuitId: "left", RuleId: "cut"}
+	cuts := &wire.PendingIncrease{WaitingFor: "cuts", CircuitId: "main", Blockers: []*wire.Blocker{
+		{ChargerId: "a"}, {ChargerId: "b"}, {ChargerId: "c"}, testBlocker,
+	}}
+	for expected, report := range map[string]*wire.ChargerReport{
+		"x has a limit of 0 A because circuit left, limited to 40 A by rule cut, has too little left for its minimum current.": {
+			Constraint: circuit,
+		},
+		"x has a limit of 6 A and a target of 20 A because circuit left, limited to 40 A by rule cut, is fully allocated; " +
+			"the increase waits for cuts of a, b, c and 1 more on circuit main, whose leases end within 21 s.": {
+			LimitAmps: 6, ExposureAmps: 6, TargetAmps: 20, Constraint: circuit, PendingIncrease: cuts,
+		},
+		"x has a limit of 32 A and a target of 8 A because rule slow caps it at 8 A; it counts as 32 A until it acknowledges the cut.": {
+			LimitAmps: 32, ExposureAmps: 32, TargetAmps: 8, Constraint: &wire.Constraint{Kind: "charger_rule", Amps: 8, RuleId: "slow"},
+		},
+		"x has a limit of 6 A because it is not connected, so it gets no increase.": {
+			LimitAmps: 6, ExposureAmps: 6, TargetAmps: 6, Constraint: &wire.Constraint{Kind: "unresponsive"},
+		},
+	} {
+		report.Id = "x"
+		assert.Equal(t, expected, convertChargerReport(report, "north").Explanation)
+	}
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func newEmptyDepot(id string) client.Depot {
+	return client.Depot{ID: id, Circuits: []client.Circuit{{ID: "main", RatingAmps: 10}}}
+}
+
+func TestPutTopologyWritesOnlyTheDifference(t *testing.T) {
+	f := newFixture(t)
+	expected, err := topology.Parse([]byte(testTopology))
+	require.NoError(t, err)
+	fleet, revision, err := f.admin.GetTopology(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, fleet)
+	result, err := f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{})
+	require.NoError(t, err)
+	assert.Equal(t, &client.WriteResult{Version: revision}, result)
+
+	fleet.Depots[0].Circuits[0].RatingAmps = 90
+	fleet.Depots[1] = newEmptyDepot("west")
+	summary := client.WriteResult{DryRun: true, AddedDepots: []string{"west"}, ChangedDepots: []string{"north"}, RemovedDepots: []string{"south"}}
+	result, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{DryRun: true})
+	require.NoError(t, err)
+	assert.Equal(t, &summary, result)
+	_, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{IfVersion: new(revision + 1)})
+	requireStatus(t, http.StatusPreconditionFailed, err)
+	require.Equal(t, revision, f.store.getRevision())
+
+	// The retry of a write whose reply was lost finds no difference.
+	f.store.setFaults(storeFaults{lostReplyCount: 1})
+	f.admin.MaxAttempts = 2
+	result, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{IfVersion: &revision})
+	require.NoError(t, err)
+	actual, actualRevision, err := f.admin.GetTopology(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, fleet, actual)
+	assert.Equal(t, actualRevision, result.Version)
+}
+
+func TestPutTopologyRepeatsAfterAConcurrentChange(t *testing.T) {
+	f := newFixture(t)
+	f.store.setFaults(storeFaults{afterRead: func() {
+		f.store.setFaults(storeFaults{})
+		_, err := f.admin.PutDepot(t.Context(), new(newEmptyDepot("east")), client.WriteOptions{})
+		assert.NoError(t, err)
+	}})
+	result, err := f.admin.PutTopology(t.Context(), &client.Fleet{Depots: []client.Depot{newEmptyDepot("west")}}, client.WriteOptions{})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"east", "north", "south"}, result.RemovedDepots)
+}
+
+func TestDepotAndChargerWrites(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, http.StatusOK, f.send("admin", "PUT /v1/depots/west", "circuits: [{id: main, rating_amps: 10}]").status)
+	depot, revision, err := f.admin.GetDepot(t.Context(), "west")
+	require.NoError(t, err)
+	assert.Equal(t, newEmptyDepot("west"), *depot)
+	_, err = f.admin.DeleteDepot(t.Context(), "west", client.WriteOptions{DryRun: true})
+	require.NoError(t, err)
+	_, err = f.admin.DeleteDepot(t.Context(), "west", client.WriteOptions{IfVersion: &revision})
+	require.NoError(t, err)
+	_, _, err = f.admin.GetDepot(t.Context(), "west")
+	requireStatus(t, http.StatusNotFound, err)
+
+	_, err = f.admin.IsolateCharger(t.Context(), "n1", client.WriteOptions{})
+	requireStatus(t, http.StatusConflict, err)
+	result, err := f.admin.RetireCharger(t.Context(), "n1", client.WriteOptions{})
+	require.NoError(t, err)
+	assert.Equal(t, f.store.getRevision(), result.Version)
+}
