@@ -97,7 +97,22 @@ func TestStartGenerationAssumesTheWorst(t *testing.T) {
 		assert.Equal(t, expected, []int32{record.LimitCeilingAmps, record.FallbackCeilingAmps})
 	}
 
-	require.NoError(t, h.state.StartGeneration(0))
-	assert.Greater(t, h.state.GetRevision(), north.epoch, "a slow clock does not lower the revision")
-	assert.Error(t, h.state.StartGeneration(1<<53))
+	for _, unixMicros := range []int64{0, h.now.UnixMicro(), 1 << 53} {
+		assert.ErrorContains(t, h.state.StartGeneration(unixMicros), "correct the clock")
+	}
+	assert.Equal(t, north.epoch, h.state.GetRevision())
+}
+
+func TestRepeatedRestoresNeverReuseEpochs(t *testing.T) {
+	h := newFleetHarness(t)
+	unixMicros := h.now.UnixMicro()
+	require.NoError(t, h.state.StartGeneration(unixMicros))
+	backup := h.state.TakeSnapshot()
+	for range 2 {
+		lostRevision := h.state.GetRevision()
+		unixMicros += 60_000_000
+		h.state = restoreCopy(t, backup)
+		require.NoError(t, h.state.StartGeneration(unixMicros))
+		assert.Greater(t, h.state.GetRevision(), lostRevision)
+	}
 }
