@@ -219,10 +219,11 @@ func (r *Reconciler) acceptFence(now time.Duration, index int) {
 // adoptReport makes the newest report the charger's only reservation.
 func (r *Reconciler) adoptReport(now time.Duration, index int) {
 	c := &r.chargers[index]
-	r.ledger.Reset(index, ledger.Reservation{
-		LimitAmps: c.reported.limitAmps, FallbackAmps: c.reported.fallbackAmps, ExpiresAt: now + leaseHold,
-	})
-	c.granted = terms{limitAmps: c.reported.limitAmps, fallbackAmps: c.reported.fallbackAmps}
+	// A report that arrives after its lease was released must not bring it back:
+	// that current may have been given away, and renewals need no headroom (S5).
+	limitAmps := min(c.reported.limitAmps, max(r.ledger.GetExposure(index), c.reported.fallbackAmps))
+	r.ledger.Reset(index, ledger.Reservation{LimitAmps: limitAmps, FallbackAmps: c.reported.fallbackAmps, ExpiresAt: now + leaseHold})
+	c.granted = terms{limitAmps: limitAmps, fallbackAmps: c.reported.fallbackAmps}
 	c.stopAwaiting()
 	r.dirty.add(index)
 }

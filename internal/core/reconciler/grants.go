@@ -55,6 +55,11 @@ func (r *Reconciler) serve(now time.Duration, index int, headroomAmps int32) {
 	}
 
 	next := terms{limitAmps: r.chooseLimit(index, headroomAmps), anchor: c.granted.anchor}
+	if !isLive(now, c, next.anchor) && !r.mayExtendLease(index, next.limitAmps) {
+		// The charger would discard a repetition, and so could never answer on
+		// time again. It is offered what it holds without a lease.
+		next.limitAmps = r.roundToMinimum(index, r.ledger.GetFallbackExposure(index))
+	}
 	// S3: expiry and reboots never raise the limit.
 	next.fallbackAmps = r.roundToMinimum(index,
 		min(r.layout.Chargers[index].FallbackAmps, next.limitAmps, r.writer.usable[index].fallbackAmps))
@@ -124,6 +129,8 @@ func (r *Reconciler) mayExtendLease(index int, limitAmps int32) bool {
 }
 
 // isLive reports whether the charger could still accept a grant from this anchor.
+// The charger's clock tells first if the anchor arrived late or now has stalled.
 func isLive(now time.Duration, c *chargerState, a anchor) bool {
-	return a.bootID == c.newest.bootID && now-a.receivedAt < charger.GrantDuration
+	return a.bootID == c.newest.bootID && now-a.receivedAt < charger.GrantDuration &&
+		c.newest.clock-a.clock < charger.GrantDuration.Microseconds()
 }

@@ -1,0 +1,55 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// These are counterexamples from test/simulation. See journal/simulation.md.
+
+func TestLateFenceAnswerDoesNotReviveReleasedLease(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	late := f.devices["a"]
+	late.dropsDownlink = true
+	f.takeOver()
+	delayedStatus := late.HandleFence(f.now.Microseconds(), &chargerpb.Fence{Epoch: f.owner.GetEpoch()}).Status.CloneVT()
+	late.HandleDisconnect(f.now.Microseconds())
+	f.run(35 * time.Second)
+	f.requireLimits(6, 32)
+
+	require.EqualValues(t, 20, delayedStatus.LimitAmps)
+	f.owner.HandleStatus(f.now, late.index, late.route, delayedStatus)
+	require.EqualValues(t, 6, f.getReport("a").ExposureAmps)
+	late.dropsDownlink = false
+	f.perform(late, late.HandleConnect(f.now.Microseconds()))
+	f.run(5 * time.Second)
+	f.requireLimits(20, 20)
+}
+
+func TestChargerRecoversFromGrantsWhoseAnchorArrivedLate(t *testing.T) {
+	for _, demandAmps := range []int32{6, 32} {
+		f := newFixture(t, reconciler.DefaultConfig, 40, "a")
+		d := f.devices["a"]
+		f.setDemand("a", demandAmps)
+		f.run(time.Second)
+		delayedStatus := d.HandleConnect(f.now.Microseconds()).Status.CloneVT()
+		d.HandleDisconnect(f.now.Microseconds())
+		f.run(28 * time.Second)
+
+		// The renewal from this anchor is lost, and has expired 2 s later.
+		d.dropsDownlink = true
+		f.owner.HandleStatus(f.now, d.index, d.route, delayedStatus)
+		f.run(3 * time.Second)
+		require.False(t, f.getReport("a").Responsive)
+		d.dropsDownlink = false
+		f.perform(d, d.HandleConnect(f.now.Microseconds()))
+		f.run(5 * time.Second)
+		require.True(t, f.getReport("a").Responsive)
+		f.requireLimits(demandAmps)
+	}
+}
