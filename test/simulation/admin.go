@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// maxDeviceCount bounds the spare and retired devices, which stay connected.
+const maxDeviceCount = 8
+
+// backup is a snapshot with the rules that it holds.
+type backup struct {
+	snapshot *wire.Snapshot
+	rules    []*wire.Rule
+}
+
+// changeRule puts or deletes a rule. Each id has a fixed scope and effect, so a
+// put replaces the value of an earlier one.
+func (w *world) changeRule() {
+	rule := w.drawRule()
+	if len(w.site.rules) > 0 && w.drawBool(0.3) {
+		rule = &wire.Rule{Id: drawOne(w.scheduler, w.site.rules...).Id}
+	}
+	operation := &wire.RuleOperation{Id: rule.Id}
+	if rule.Scope != nil {
+		operation.Rule = rule.CloneVT()
+	}
+	w.logf(label("admin"), "sets rule %s to %v", rule.Id, operation.Rule)
+	rule.Version = w.store.commitWrite(&wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}}})
+	if rule.Version == 0 {
+		return
+	}
+	w.site.rules = slices.DeleteFunc(slices.Clone(w.site.rules), func(other *wire.Rule) bool { return other.Id == rule.Id })
+	if rule.Scope != nil {
+		w.site.rules = append(w.site.rules, rule)
+	}
+	w.oracle.updateCaps(rule.Version)
+}
+
+func (w *world) drawRule() *wire.Rule {
+	depotID, chargerID := drawOne(w.scheduler, w.site.depots...).Id, drawOne(w.scheduler, w.site.slots...).id
+	circuitID, amps := drawOne(w.scheduler, circuitIDs[:]...), w.random.Int32N(40)
+	switch w.random.IntN(6) {
+	case 0:
+		return &wire.Rule{Id: "cap." + depotID, Tier: "utility", Scope: &wire.Scope{Depot: depotID}, MaxAmps: &amps}
+	case 1:
+		return &wire.Rule{Id: "cap." + depotID + "." + circuitID, Tier: "safety", Scope: &wire.Scope{Depot: depotID, Circuit: circuitID}, MaxAmps: &amps}
+	case 2:
+		return &wire.Rule{Id: "cap." + chargerID, Tier: "operator", Scope: &wire.Scope{Charger: chargerID}, MaxAmps: &amps}
+	case 3:
+		return &wire.Rule{Id: "floor." + chargerID, Tier: "operator", Scope: &wire.Scope{Charger: chargerID}, FloorAmps: &amps}
+	default:
+		return &wire.Rule{Id: "priority." + chargerID, Tier: "operator", Scope: &wire.Scope{Charger: chargerID}, Priority: new(w.random.Int32N(3))}
+	}
+}
+
+// editTopology saves the result of edit, unless the store refuses it.
+func (w *world) editTopology(edit func(depots []*wire.Depot, isDeleted *[maxDepotCount]bool)) {
+	depots, isDeleted := make([]*wire.Depot, len(w.site.depots)), w.site.isDeleted
+	for index, depot := range w.site.depots {
+		depots[index] = depot.CloneVT()
+	}
+	edit(depots, &isDeleted)
+	w.backup = nil
+	w.putTopology(depots, isDeleted)
+}
+
+// changeCharger adds, removes, moves, rephases or reconfigures a charger.
+func (w *world) changeCharger() {
+	if len(w.site.slots) < maxSlotCount && w.drawBool(0.1) {
+		w.addSlot()
+	}
+	w.editTopology(func(depots []*wire.Depot, _ *[maxDepotCount]bool) {
+		drawn := w.drawCharger(drawOne(w.scheduler, w.site.slots...).id)
+		depot, config := findCharger(depots, drawn.Id)
+		change := w.random.IntN(6)
+		if config != nil && change < 2 {
+			depot.Chargers = slices.DeleteFunc(depot.Chargers, func(other *wire.Charger) bool { return other == config })
+		}
+		switch {
+		case config == nil || change == 1:
+			destination := drawOne(w.scheduler, depots...)
+			destination.Chargers = append(destination.Chargers, drawn)
+		case change == 2:
+			config.Circuit = drawn.Circuit
+		case change == 3:
+			config.PhaseMask = drawn.PhaseMask
+		case change > 3:
+			config.MaxAmps, config.FallbackAmps = drawn.MaxAmps, drawn.FallbackAmps
+		}
+	})
+}
+
+// changeCircuit changes a rating or a parent, or deletes or recreates a depot.
+func (w *world) changeCircuit() {
+	w.editTopology(func(depots []*wire.Depot, isDeleted *[maxDepotCount]bool) {
+		index := w.random.IntN(len(depots))
+		switch circuits := depots[index].Circuits; {
+		case isDeleted[index] || w.drawBool(0.1):
+			isDeleted[index] = !isDeleted[index]
+		case w.drawBool(0.25):
+			circuits[2].Parent = drawOne(w.scheduler, circuitIDs[:2]...)
+		default:
+			drawOne(w.scheduler, circuits...).RatingAmps = w.drawRating()
+		}
+	})
+}
+
+// replaceDevice connects another device under an id in use, and may retire the
+// bound one, which stays connected.
+func (w *world) replaceDevice() {
+	if len(w.devices) >= maxDeviceCount {
+		return
+	}
+	w.backup = nil
+	target := drawOne(w.scheduler, w.site.slots...)
+	w.addDevice(target)
+	if w.drawBool(0.6) {
+		w.logf(label("admin"), "retires the device of %s", target.id)
+		w.store.commitWrite(&wire.Write{Change: &wire.Write_RetireChargerId{RetireChargerId: target.id}})
+	}
+}
+
+// isolateCharger resets the devices of a draining charger to 0 A and attests it.
+func (w *world) isolateCharger() {
+	index := slices.IndexFunc(w.site.slots, func(s *slot) bool { return s.isDraining })
+	if index < 0 {
+		return
+	}
+	target := w.site.slots[index]
+	w.logf(label("admin"), "isolates %s", target.id)
+	for _, d := range w.devices {
+		if d.slot == target {
+			d.stored.FallbackAmps = 0
+			d.boot(0)
+		}
+	}
+	w.store.commitWrite(&wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: target.id}})
+}
+
+// takeOrRestoreBackup restores only a backup that describes the present wiring and
+// devices. No protocol can account for what the store has never heard of.
+func (w *world) takeOrRestoreBackup() {
+	if w.backup != nil {
+		w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
+		w.store.restoreBackup(w.backup.snapshot)
+		w.site.rules = w.backup.rules
+		w.oracle.observeRestore(w.store.state.GetRevision())
+		w.backup = drawOne(w.scheduler, w.backup, nil)
+		return
+	}
+	if !slices.ContainsFunc(w.site.slots, func(s *slot) bool { return s.isDraining || s.record != nil && s.boundKey == "" }) {
+		w.logf(label("admin"), "takes a backup")
+		w.backup = &backup{w.store.takeSnapshot(), w.site.rules}
+	}
+}

@@ -1,0 +1,343 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// controller is one process around reconcilers. It follows the contracts of
+// session.proto and relay.proto, as package controller does on real streams.
+type controller struct {
+	*world
+	process
+	node        int
+	name        string
+	incarnation uint64
+	clock       clock
+	isDraining  bool
+	owned       []*ownedDepot
+	relays      []*relay
+
+	session *session // nil between streams
+	// revision is that of the last applied update.
+	revision uint64
+	// confirmationStarts is indexed by confirmation number - 1.
+	confirmationStarts []time.Duration
+	confirmedCount     int
+	needsConfirmation  bool
+	lastProgressAt     time.Duration
+}
+
+// ownedDepot is one epoch of a depot.
+type ownedDepot struct {
+	claim      *wire.Claim
+	reconciler *reconciler.Reconciler
+	hasEnded   bool
+	needsStep  bool
+}
+
+type attachment struct {
+	connectionID routing.ConnectionID
+	depot        *ownedDepot
+	chargerIndex int
+}
+
+func (w *world) startController(index int) {
+	c := &controller{
+		world:       w,
+		node:        firstControllerNode + index,
+		name:        fmt.Sprintf("controller-%d", index),
+		incarnation: w.random.Uint64(),
+		clock:       w.newClock(),
+	}
+	w.controllers[index] = c
+	w.logf(c, "starts with drift %d ppm", c.clock.driftPPM)
+	w.schedulePeriodic(w.tickPeriod, &c.process, c.handleTick)
+}
+
+func (c *controller) String() string {
+	return c.name
+}
+
+func (c *controller) readClock() time.Duration {
+	return c.clock.getReading(c.now)
+}
+
+func (c *controller) stop() {
+	c.isStopped = true
+	for _, r := range c.relays {
+		c.sendOrdered(&r.toGateway, func() { r.gateway.router.CloseStream(r.stream) })
+	}
+}
+
+// handleTick serves all timers. Serving them late is never unsafe, and it makes
+// a schedule cheap.
+func (c *controller) handleTick() {
+	if c.session != nil && c.readClock()-c.lastProgressAt > c.streamTimeout {
+		c.logf(c, "abandons its session")
+		c.session = nil
+	}
+	if c.session == nil && c.canConnect(c.node, storeNode) {
+		c.openSession()
+	}
+	c.requestConfirmation()
+	for _, r := range c.relays {
+		c.sendDownlink(r, emptyDownlink)
+	}
+	for _, depot := range c.owned {
+		depot.needsStep = depot.needsStep || depot.reconciler.GetDeadline() <= c.readClock()
+	}
+	c.stepDepots()
+}
+
+var emptyDownlink = &wire.RelayDownlink{}
+
+func (c *controller) openSession() {
+	c.logf(c, "opens a session from revision %d", c.revision)
+	c.session, c.lastProgressAt = c.store.newSession(c), c.readClock()
+	c.confirmedCount = len(c.confirmationStarts)
+	c.sendRequest(&wire.SessionRequest{Open: &wire.SessionOpen{Name: c.name, Incarnation: c.incarnation, Address: c.name, Revision: c.revision}})
+}
+
+func (c *controller) sendRequest(request *wire.SessionRequest) {
+	if s := c.session; s != nil {
+		request.Drain = c.isDraining
+		c.sendOrdered(&s.toStore, func() { c.store.handleRequest(s, request) })
+	}
+}
+
+func (c *controller) requestConfirmation() {
+	c.needsConfirmation = false
+	c.confirmationStarts = append(c.confirmationStarts, c.readClock())
+	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts))})
+}
+
+func (c *controller) handleSessionEnd(s *session) {
+	if c.session == s {
+		c.logf(c, "loses its session")
+		c.session = nil
+	}
+}
+
+func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
+	if c.session != s {
+		return
+	}
+	for _, depot := range c.owned {
+		isListed := func(change *wire.DepotUpdate) bool { return change.DepotId == depot.claim.DepotId }
+		if update.Complete && !slices.ContainsFunc(update.Depots, isListed) {
+			c.endEpoch(depot)
+		}
+	}
+	for _, change := range update.Depots {
+		c.applyChange(change, update.Complete)
+	}
+	c.revision = max(c.revision, update.Revision)
+	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
+		c.confirmedCount, c.lastProgressAt = number, c.readClock()
+		for _, depot := range c.owned {
+			depot.needsStep = depot.reconciler.HandleConfirmation(c.confirmationStarts[number-1]) || depot.needsStep
+		}
+	}
+	c.stepDepots()
+}
+
+func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
+	if c.isTracing() {
+		c.logf(c, "applies %s", formatChange(change))
+	}
+	depot := c.findDepot(change.DepotId)
+	if depot != nil && !change.Revoked && depot.claim.Epoch == change.Epoch {
+		if isNewStream {
+			depot.reconciler.HandleStreamReset()
+		}
+		depot.reconciler.HandleUpdate(change)
+		depot.needsStep = true
+		return
+	}
+	if change.Revoked {
+		if depot != nil {
+			c.endEpoch(depot)
+		}
+		return
+	}
+	if depot != nil {
+		c.removeDepot(depot)
+	}
+	started := reconciler.New(c.reconcilerConfig, c.readClock(), change)
+	claim := &wire.Claim{DepotId: change.DepotId, Epoch: change.Epoch, ChargerIds: started.ListChargerIDs()}
+	c.owned = append(c.owned, &ownedDepot{claim: claim, reconciler: started, needsStep: true})
+	c.broadcastClaim(claim)
+}
+
+func (c *controller) findDepot(id string) *ownedDepot {
+	for _, depot := range c.owned {
+		if depot.claim.DepotId == id {
+			return depot
+		}
+	}
+	return nil
+}
+
+func (c *controller) endEpoch(depot *ownedDepot) {
+	c.removeDepot(depot)
+	c.broadcastClaim(&wire.Claim{DepotId: depot.claim.DepotId, Epoch: depot.claim.Epoch, Released: true})
+}
+
+// removeDepot replaces owned, which the caller may be iterating over.
+func (c *controller) removeDepot(depot *ownedDepot) {
+	depot.hasEnded = true
+	c.owned = slices.DeleteFunc(slices.Clone(c.owned), func(other *ownedDepot) bool { return other == depot })
+}
+
+func (c *controller) stepDepots() {
+	for _, depot := range c.owned {
+		if !depot.needsStep {
+			continue
+		}
+		depot.needsStep = false
+		output := depot.reconciler.Step(c.readClock())
+		for _, delivery := range output.Deliveries {
+			c.deliver(c.allRelays[delivery.Route.StreamID], delivery.Route.ConnectionID, delivery.Lane, delivery.Frame)
+		}
+		if output.Write != nil {
+			if c.isTracing() {
+				c.logf(c, "sends %s", formatWrite(output.Write))
+			}
+			c.sendRequest(&wire.SessionRequest{Writes: []*wire.DepotWrite{output.Write}})
+		}
+		c.needsConfirmation = c.needsConfirmation || output.NeedsConfirmation
+		c.oracle.pollEnforcement(c, depot)
+	}
+	if c.needsConfirmation && c.confirmedCount == len(c.confirmationStarts) {
+		c.requestConfirmation()
+	}
+}
+
+func formatChange(change *wire.DepotUpdate) string {
+	text := fmt.Sprintf("%s epoch %d revision %d", change.DepotId, change.Epoch, change.Revision)
+	switch {
+	case change.Revoked:
+		return text + " revoked"
+	case change.Assignment != nil:
+		return text + " assigned with" + formatRecords(change.Assignment.Records)
+	case change.CommittedWriteNumber != 0:
+		return text + fmt.Sprintf(", write %d committed", change.CommittedWriteNumber)
+	}
+	return text
+}
+
+func formatWrite(write *wire.DepotWrite) string {
+	return fmt.Sprintf("write %d of %s epoch %d:%s", write.Number, write.DepotId, write.Epoch, formatRecords(write.Records))
+}
+
+func formatRecords(records []*wire.ChargerRecord) (text string) {
+	for _, r := range records {
+		text += fmt.Sprintf(" [%d: target %d, ceilings %d/%d, responsive %t %s]",
+			r.Index, r.TargetAmps, r.LimitCeilingAmps, r.FallbackCeilingAmps, r.Responsive, r.DeviceId)
+	}
+	return text
+}
+
+func (c *controller) addRelay(r *relay) {
+	c.relays = append(c.relays, r)
+	message := &wire.RelayDownlink{}
+	for _, depot := range c.owned {
+		message.Claims = append(message.Claims, depot.claim)
+	}
+	c.sendDownlink(r, message)
+}
+
+func (c *controller) removeRelay(r *relay) {
+	c.relays = slices.DeleteFunc(c.relays, func(other *relay) bool { return other == r })
+	for len(r.attachments) > 0 {
+		c.detach(r, r.attachments[0].connectionID)
+	}
+	c.stepDepots()
+}
+
+func (c *controller) broadcastClaim(claim *wire.Claim) {
+	for _, r := range c.relays {
+		c.sendDownlink(r, &wire.RelayDownlink{Claims: []*wire.Claim{claim}})
+	}
+}
+
+func (c *controller) deliver(r *relay, connectionID routing.ConnectionID, lane wire.Lane, frame *chargerpb.Downlink) {
+	d := r.gateway.connections[connectionID-1].device
+	if c.isTracing() && frame.Close == nil {
+		c.logf(c, "sends %s to %v", formatFrame(frame), d)
+	}
+	if frame.Grant != nil {
+		c.oracle.observeGrant(d, frame.Grant)
+	}
+	c.sendDownlink(r, &wire.RelayDownlink{Deliveries: []*wire.Delivery{{ConnectionId: connectionID, Lane: lane, Frame: frame}}})
+}
+
+func (c *controller) sendDownlink(r *relay, message *wire.RelayDownlink) {
+	c.sendOrdered(&r.toGateway, func() { r.gateway.handleDownlink(r, message) })
+}
+
+func (c *controller) handleUplink(r *relay, message *wire.RelayUplink) {
+	for _, request := range message.Attachments {
+		c.attach(r, request)
+	}
+	for _, relayed := range message.Statuses {
+		if target, isAttached := r.findAttachment(relayed.ConnectionId); isAttached {
+			if c.isTracing() {
+				c.logf(c, "receives %s from %v", formatStatus(relayed.Status), r.gateway.connections[relayed.ConnectionId-1].device)
+			}
+			target.depot.reconciler.HandleStatus(c.readClock(), target.chargerIndex, r.getRoute(relayed.ConnectionId), relayed.Status)
+			target.depot.needsStep = true
+		}
+	}
+	for _, connectionID := range message.DetachedConnectionIds {
+		c.detach(r, connectionID)
+	}
+	c.stepDepots()
+}
+
+func (c *controller) attach(r *relay, request *wire.Attachment) {
+	r.removeAttachment(request.ConnectionId)
+	depot := c.findDepot(request.DepotId)
+	if depot == nil || depot.claim.Epoch != request.Epoch {
+		return
+	}
+	index, err := depot.reconciler.Attach(request.ChargerId, request.DeviceId)
+	if err != nil {
+		c.deliver(r, request.ConnectionId, wire.Lane_LANE_ROUTINE, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
+		return
+	}
+	r.attachments = append(r.attachments, attachment{request.ConnectionId, depot, index})
+	depot.needsStep = true
+}
+
+func (c *controller) detach(r *relay, connectionID routing.ConnectionID) {
+	if target, isAttached := r.findAttachment(connectionID); isAttached {
+		target.depot.reconciler.HandleDetach(target.chargerIndex, r.getRoute(connectionID))
+		target.depot.needsStep = true
+	}
+	r.removeAttachment(connectionID)
+}
+
+func (r *relay) findAttachment(connectionID routing.ConnectionID) (target attachment, isAttached bool) {
+	for _, target := range r.attachments {
+		if target.connectionID == connectionID {
+			return target, !target.depot.hasEnded
+		}
+	}
+	return attachment{}, false
+}
+
+func (r *relay) removeAttachment(connectionID routing.ConnectionID) {
+	r.attachments = slices.DeleteFunc(r.attachments, func(a attachment) bool { return a.connectionID == connectionID })
+}
+
+func (r *relay) getRoute(connectionID routing.ConnectionID) reconciler.Route {
+	return reconciler.Route{StreamID: r.id, ConnectionID: connectionID}
+}

@@ -1,0 +1,242 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// maxTimerDelay stands in for charger.NoDeadline.
+	maxTimerDelay     = time.Minute
+	maxReconnectDelay = 500 * time.Millisecond
+	refusedRetryDelay = 4 * time.Second
+)
+
+// device is a physical charger with its vehicle. Several may claim one id.
+type device struct {
+	*world
+	slot   *slot
+	key    string
+	stored charger.Persistent
+	demand charger.Demand
+
+	logic      *charger.Charger
+	clock      clock
+	applyDelay time.Duration
+	timerAt    time.Duration
+	// The vehicle may follow the current command at once, and a superseded one
+	// for one more apply delay.
+	commandAmps        int32
+	supersededCommands []command
+
+	connection       *connection // nil while disconnected
+	reconnectAt      time.Duration
+	uplink, downlink impairment
+
+	observation observation
+}
+
+type command struct {
+	amps  int32
+	until time.Duration
+}
+
+// connection is a charger's connection to one gateway process.
+type connection struct {
+	device      *device
+	gateway     *gateway
+	id          routing.ConnectionID
+	lastFrameAt time.Duration
+}
+
+func (w *world) addDevice(s *slot) {
+	d := &device{world: w, slot: s, key: fmt.Sprintf("%s/%d", s.id, len(w.devices))}
+	w.devices = append(w.devices, d)
+	d.demand = w.drawDemand()
+	d.boot(0)
+}
+
+func (d *device) String() string {
+	return d.key
+}
+
+func (d *device) readClock() int64 {
+	return d.clock.getReading(d.now).Microseconds()
+}
+
+// boot loses all volatile state. Frames that are in flight still arrive.
+func (d *device) boot(downtime time.Duration) {
+	d.closeConnection(downtime)
+	d.clock, d.logic = d.newClock(), charger.Boot(d.stored)
+	d.applyDelay = drawOne(d.scheduler, 0, d.drawDuration(0, d.maxApplyDelay)).Truncate(time.Microsecond)
+	d.logic.SetApplyDelay(d.applyDelay)
+	d.logf(d, "boots with %+v, drift %d ppm, apply delay %v", d.stored, d.clock.driftPPM, d.applyDelay)
+	previousAmps := d.getDrawAmps()
+	d.performActions(d.logic.HandleDemand(d.readClock(), d.demand))
+	d.supersededCommands = nil
+	d.oracle.observeBoot(d, previousAmps)
+}
+
+// limitApplyDelay makes the vehicle follow within maxDelay, earlier commands too.
+func (d *device) limitApplyDelay(maxDelay time.Duration) {
+	d.applyDelay = min(d.applyDelay, maxDelay)
+	d.logic.SetApplyDelay(d.applyDelay)
+	for index := range d.supersededCommands {
+		d.supersededCommands[index].until = min(d.supersededCommands[index].until, d.getFollowTime())
+	}
+	d.performActions(d.logic.Advance(d.readClock()))
+}
+
+// getFollowTime returns the true time by which the vehicle follows a new command.
+func (d *device) getFollowTime() time.Duration {
+	return d.getTime(d.readClock() + d.applyDelay.Microseconds())
+}
+
+// getDrawAmps returns the highest current that the vehicle may draw now.
+func (d *device) getDrawAmps() int32 {
+	amps := d.commandAmps
+	for _, superseded := range d.supersededCommands {
+		if superseded.until > d.now {
+			amps = max(amps, superseded.amps)
+		}
+	}
+	return amps
+}
+
+func (d *device) performActions(actions charger.Actions) {
+	if actions.Persist != nil {
+		d.stored = *actions.Persist
+	}
+	if actions.CommandAmps != d.commandAmps {
+		d.supersededCommands = slices.DeleteFunc(d.supersededCommands, func(c command) bool { return c.until <= d.now })
+		d.supersededCommands = append(d.supersededCommands, command{d.commandAmps, d.getFollowTime()})
+		d.commandAmps = actions.CommandAmps
+		if d.isTracing() {
+			d.logf(d, "commands %d A", d.commandAmps)
+		}
+	}
+	d.oracle.observeLimit(d, d.logic.GetLimit())
+	if actions.Status != nil {
+		d.sendStatus(actions.Status.CloneVT())
+	}
+
+	deadline := d.getTime(min(actions.Deadline, d.readClock()+maxTimerDelay.Microseconds()))
+	if d.connection == nil {
+		deadline = min(deadline, d.reconnectAt)
+	} else {
+		deadline = min(deadline, d.connection.lastFrameAt+charger.SilenceTimeout)
+	}
+	if deadline < d.timerAt || d.timerAt <= d.now {
+		d.timerAt = deadline
+		d.schedule(deadline, nil, d.handleTimer)
+	}
+}
+
+// getTime returns the true time at which the clock shows readingMicros.
+func (d *device) getTime(readingMicros int64) time.Duration {
+	return d.clock.getTime(time.Duration(readingMicros) * time.Microsecond)
+}
+
+func (d *device) handleTimer() {
+	switch {
+	case d.timerAt > d.now:
+	case d.connection == nil && d.reconnectAt <= d.now:
+		d.connect()
+	case d.connection != nil && d.connection.lastFrameAt+charger.SilenceTimeout <= d.now:
+		d.disconnect(0)
+	default:
+		d.performActions(d.logic.Advance(d.readClock()))
+	}
+}
+
+func (d *device) connect() {
+	g := drawOne(d.scheduler, d.gateways[:]...)
+	if g.isStopped || g.pausedUntil > d.now {
+		d.disconnect(maxReconnectDelay)
+		return
+	}
+	d.connection = g.accept(d)
+	d.performActions(d.logic.HandleConnect(d.readClock()))
+}
+
+func (d *device) disconnect(downtime time.Duration) {
+	d.closeConnection(downtime)
+	d.performActions(d.logic.HandleDisconnect(d.readClock()))
+}
+
+func (d *device) closeConnection(downtime time.Duration) {
+	d.reconnectAt = d.now + downtime + d.drawLogDuration(time.Millisecond, maxReconnectDelay)
+	if c := d.connection; c != nil {
+		d.logf(d, "disconnects from %v", c.gateway)
+		d.connection = nil
+		// The gateway may learn of it late or never.
+		d.sendUnordered(d.uplink, &c.gateway.process, func() { c.gateway.handleDisconnect(c) })
+	}
+}
+
+func (d *device) sendStatus(status *chargerpb.Status) {
+	c := d.connection
+	willArrive := d.sendUnordered(d.uplink, &c.gateway.process, func() { c.gateway.handleStatus(c, status) })
+	if d.isTracing() {
+		d.logf(d, "sends %s, lost: %t", formatStatus(status), !willArrive)
+	}
+	d.oracle.observeStatus(d, status, willArrive)
+}
+
+// transmit carries a frame from the gateway. Loss and delay spare heartbeats and
+// closes, so that a connection can stay open without carrying grants.
+func (c *connection) transmit(frame *chargerpb.Downlink) {
+	d := c.device
+	c.lastFrameAt = d.now
+	switch {
+	case frame.Close != nil:
+		c.notifyClose(frame.Close)
+	case frame.Heartbeat == nil && d.connection == c:
+		d.sendUnordered(d.downlink, nil, func() { d.handleFrame(frame) })
+	}
+}
+
+func (c *connection) notifyClose(message *chargerpb.Close) {
+	d := c.device
+	d.sendUnordered(impairment{}, nil, func() {
+		if d.connection != c {
+			return
+		}
+		d.logf(d, "connection closed: %s", message.Reason)
+		if message.Refused {
+			d.disconnect(refusedRetryDelay)
+		} else {
+			d.disconnect(0)
+		}
+	})
+}
+
+func (d *device) handleFrame(frame *chargerpb.Downlink) {
+	if d.isTracing() {
+		d.logf(d, "receives %s at clock %.6f", formatFrame(frame), float64(d.readClock())/million)
+	}
+	if frame.Grant != nil {
+		d.performActions(d.logic.HandleGrant(d.readClock(), frame.Grant))
+	} else {
+		d.performActions(d.logic.HandleFence(d.readClock(), frame.Fence))
+	}
+}
+
+func formatStatus(s *chargerpb.Status) string {
+	return fmt.Sprintf("Status(%d.%d v%d, %d/%d A, boot %d, clock %.6f, demand %d-%d A, %d Wh)", s.Epoch, s.Sequence, s.RuleVersion,
+		s.LimitAmps, s.FallbackAmps, s.BootId, float64(s.Clock)/million, s.DemandMinAmps, s.DemandMaxAmps, s.SessionEnergyWh)
+}
+
+func formatFrame(frame *chargerpb.Downlink) string {
+	g := frame.Grant
+	if g == nil {
+		return fmt.Sprintf("Fence(%d)", frame.Fence.Epoch)
+	}
+	return fmt.Sprintf("Grant(%d.%d v%d, %d/%d A, boot %d, expires %.6f)",
+		g.Epoch, g.Sequence, g.RuleVersion, g.LimitAmps, g.FallbackAmps, g.BootId, float64(g.ExpiresAt)/million)
+}

@@ -1,0 +1,228 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// action is a fault or a change of the load. until is when a fault ends.
+type action struct {
+	name string
+	// weight is the relative frequency in a schedule that enables the action.
+	weight  int
+	perform func(w *world, until time.Duration)
+}
+
+var actions = []action{
+	{"change demand", 6, (*world).changeDemand},
+	{"change rule", 6, newAdminAction((*world).changeRule)},
+	{"change charger", 2, newAdminAction((*world).changeCharger)},
+	{"change circuit", 2, newAdminAction((*world).changeCircuit)},
+	{"replace device", 1, newAdminAction((*world).replaceDevice)},
+	{"isolate charger", 1, newAdminAction((*world).isolateCharger)},
+	{"take or restore backup", 2, newAdminAction((*world).takeOrRestoreBackup)},
+	{"impair charger link", 5, (*world).impairLink},
+	{"reboot charger", 2, (*world).rebootDevice},
+	{"disconnect charger", 2, (*world).disconnectDevice},
+	{"restart gateway", 1, (*world).restartGateway},
+	{"pause gateway", 1, (*world).pauseGateway},
+	{"restart controller", 2, (*world).restartController},
+	{"pause controller", 2, (*world).pauseController},
+	{"freeze controller clock", 1, (*world).freezeControllerClock},
+	{"depose controller", 2, (*world).deposeController},
+	{"stall stream", 2, (*world).stallPath},
+	{"partition nodes", 3, (*world).partitionNodes},
+	{"change store leader", 2, (*world).changeStoreLeader},
+	{"lose store majority", 1, (*world).loseStoreMajority},
+	{"lose or delay depot writes", 2, (*world).impairDepotWrites},
+}
+
+// newAdminAction returns an action that needs the store.
+func newAdminAction(perform func(*world)) func(*world, time.Duration) {
+	return func(w *world, _ time.Duration) {
+		if w.store.isAvailable() {
+			perform(w)
+		}
+	}
+}
+
+// injectFaults runs the schedule up to end, by which all faults have ended. Each
+// schedule enables only some actions, so that rare combinations of them are not
+// masked by the others. Actions come in bursts, to hit the windows of races.
+func (w *world) injectFaults(end time.Duration) {
+	var enabled []*action
+	enableProbability := drawOne(w.scheduler, 0.25, 0.5, 0.9)
+	for index := range actions {
+		if isLoad := index < 2; isLoad || w.drawBool(enableProbability) {
+			for range actions[index].weight {
+				enabled = append(enabled, &actions[index])
+			}
+		}
+	}
+	maxGap := drawOne(w.scheduler, 4*time.Second, 10*time.Second, 30*time.Second)
+	for w.oracle.violation == nil {
+		w.runUntil(min(w.now+w.drawLogDuration(w.maxNodeLatency, maxGap), end))
+		if w.now == end {
+			return
+		}
+		next := drawOne(w.scheduler, enabled...)
+		until := min(w.now+w.drawFaultDuration(), end)
+		w.logf(label("schedule"), "%s (until %.6f)", next.name, until.Seconds())
+		w.statistics.ActionCounts[next.name]++
+		next.perform(w, until)
+		w.oracle.checkSafety()
+	}
+}
+
+// drawFaultDuration often exceeds a lease, and often ends near the end of one.
+func (w *world) drawFaultDuration() time.Duration {
+	return drawOne(w.scheduler,
+		w.drawLogDuration(time.Millisecond, 3*time.Second),
+		w.drawLogDuration(100*time.Millisecond, 15*time.Second),
+		w.drawDuration(15*time.Second, 70*time.Second))
+}
+
+func (w *world) drawDevice() *device {
+	return drawOne(w.scheduler, w.devices...)
+}
+
+func (w *world) drawController() *controller {
+	return drawOne(w.scheduler, w.controllers[:]...)
+}
+
+func (w *world) changeDemand(time.Duration) {
+	d := w.drawDevice()
+	d.demand = w.drawDemand()
+	w.logf(d, "demands %+v", d.demand)
+	d.performActions(d.logic.HandleDemand(d.readClock(), d.demand))
+}
+
+func (w *world) drawImpairment(until time.Duration) impairment {
+	return impairment{
+		until:                until,
+		lossProbability:      drawOne(w.scheduler, 0, 0, 0.3, 1),
+		duplicateProbability: drawOne(w.scheduler, 0, 0.3),
+		delayProbability:     drawOne(w.scheduler, 0, 0.3, 1),
+	}
+}
+
+func (w *world) impairLink(until time.Duration) {
+	d := w.drawDevice()
+	directions := 1 + w.random.IntN(3)
+	if directions&1 != 0 {
+		d.uplink = w.drawImpairment(until)
+	}
+	if directions&2 != 0 {
+		d.downlink = w.drawImpairment(until)
+	}
+	w.logf(d, "has uplink %+v, downlink %+v", d.uplink, d.downlink)
+}
+
+func (w *world) rebootDevice(until time.Duration) {
+	w.drawDevice().boot(drawOne(w.scheduler, 0, until-w.now))
+}
+
+func (w *world) disconnectDevice(until time.Duration) {
+	w.drawDevice().disconnect(drawOne(w.scheduler, 0, until-w.now))
+}
+
+func (w *world) restartGateway(until time.Duration) {
+	if index := w.random.IntN(gatewayCount); !w.gateways[index].isStopped {
+		w.logf(w.gateways[index], "stops")
+		w.gateways[index].stop()
+		w.schedule(until, nil, func() { w.startGateway(index) })
+	}
+}
+
+func (w *world) pauseGateway(until time.Duration) {
+	g := drawOne(w.scheduler, w.gateways[:]...)
+	w.logf(g, "pauses")
+	g.pause(until)
+}
+
+// restartController kills a controller at once, or after it has begun to drain.
+func (w *world) restartController(until time.Duration) {
+	c := w.drawController()
+	if c.isStopped || c.isDraining {
+		return
+	}
+	c.isDraining = true
+	w.schedule(drawOne(w.scheduler, w.now, w.drawDuration(w.now, until)), nil, func() {
+		w.logf(c, "stops")
+		c.stop()
+		w.schedule(drawOne(w.scheduler, w.now, until), nil, func() { w.startController(c.getIndex()) })
+	})
+}
+
+// pauseController is a SIGSTOP, or a suspended machine whose clock stops too.
+func (w *world) pauseController(until time.Duration) {
+	c, freezesClock := w.drawController(), w.drawBool(0.5)
+	w.logf(c, "pauses, clock frozen: %t", freezesClock)
+	c.pause(until)
+	if freezesClock {
+		c.clock.freeze(w.now, until)
+	}
+}
+
+func (w *world) freezeControllerClock(until time.Duration) {
+	c := w.drawController()
+	w.logf(c, "runs with a frozen clock")
+	c.clock.freeze(w.now, until)
+}
+
+// deposeController expires a running controller. It may be cut off from the store
+// together with a gateway, so that it keeps its chargers and never learns of it.
+func (w *world) deposeController(until time.Duration) {
+	c := w.drawController()
+	if w.drawBool(0.7) {
+		w.blockSide(1<<c.node|1<<(firstGatewayNode+w.random.IntN(gatewayCount)), until, true)
+	}
+	if w.store.isAvailable() {
+		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
+	}
+}
+
+func (w *world) stallPath(until time.Duration) {
+	sender, receiver := w.drawController().node, drawOne(w.scheduler, storeNode, firstGatewayNode+w.random.IntN(gatewayCount))
+	if w.drawBool(0.5) {
+		sender, receiver = receiver, sender
+	}
+	w.logf(label("network"), "blocks the path from node %d to node %d", sender, receiver)
+	w.blockPath(sender, receiver, until)
+}
+
+func (w *world) partitionNodes(until time.Duration) {
+	w.blockSide(w.random.IntN(1<<nodeCount), until, w.drawBool(0.7))
+}
+
+// blockSide blocks the paths from the nodes in the bit set side to the others.
+func (w *world) blockSide(side int, until time.Duration, isTwoWay bool) {
+	w.logf(label("network"), "blocks nodes %05b (the store is the last bit), both ways: %t", side, isTwoWay)
+	for inside := range nodeCount {
+		for outside := range nodeCount {
+			if side&(1<<inside) == 0 || side&(1<<outside) != 0 {
+				continue
+			}
+			w.blockPath(inside, outside, until)
+			if isTwoWay {
+				w.blockPath(outside, inside, until)
+			}
+		}
+	}
+}
+
+// changeStoreLeader elects a node that has loaded its state from a snapshot.
+func (w *world) changeStoreLeader(time.Duration) {
+	w.store.loadSnapshot(w.store.takeSnapshot())
+}
+
+func (w *world) loseStoreMajority(until time.Duration) {
+	w.store.pause(until)
+	w.store.changeLeader()
+}
+
+func (w *world) impairDepotWrites(until time.Duration) {
+	w.store.writeFault = w.drawImpairment(until)
+	w.logf(w.store, "treats depot writes with %+v", w.store.writeFault)
+}

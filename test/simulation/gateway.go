@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// gateway is one process around a routing.Router. Unlike package gateway, it
+// keeps a stream to controllers that have left the directory, so that deposed
+// owners go on receiving Status messages.
+type gateway struct {
+	*world
+	process
+	node      int
+	startedAt time.Duration
+	router    *routing.Router
+	// connections is indexed by connection id - 1, and keeps closed ones.
+	connections []*connection
+	relays      [controllerCount]*relay
+	directory   *wire.Directory
+}
+
+// relay is the stream between a gateway process and a controller process.
+type relay struct {
+	id                      uint64
+	gateway                 *gateway
+	controller              *controller
+	stream                  *routing.Stream
+	toController, toGateway pipe
+	// attachments belongs to the controller.
+	attachments []attachment
+}
+
+func (w *world) startGateway(index int) {
+	g := &gateway{world: w, node: firstGatewayNode + index, startedAt: w.now, router: routing.New()}
+	w.gateways[index] = g
+	w.schedulePeriodic(routing.SweepInterval, &g.process, g.handleTick)
+}
+
+func (g *gateway) String() string {
+	return fmt.Sprintf("gateway-%d", g.node-firstGatewayNode)
+}
+
+func (g *gateway) stop() {
+	g.isStopped = true
+	for _, c := range g.connections {
+		c.notifyClose(&chargerpb.Close{Reason: "reset"})
+	}
+	for _, r := range g.relays {
+		if r != nil {
+			g.closeRelay(r)
+		}
+	}
+}
+
+func (g *gateway) handleTick() {
+	isDirectoryFresh := g.canConnect(g.node, storeNode)
+	if directory := g.store.directory; isDirectoryFresh && directory != g.directory {
+		g.directory = directory
+		g.router.SetDirectory(directory)
+	}
+	g.router.Tick(g.now-g.startedAt, isDirectoryFresh)
+	for index, c := range g.controllers {
+		if r := g.relays[index]; r != nil && r.stream.IsClosed() {
+			g.closeRelay(r)
+			g.relays[index] = nil
+		}
+		if g.relays[index] == nil && !c.isStopped && g.canConnect(g.node, c.node) {
+			g.relays[index] = g.openRelay(c)
+		}
+	}
+	g.flush()
+}
+
+func (g *gateway) openRelay(c *controller) *relay {
+	r := &relay{
+		id:           uint64(len(g.allRelays)),
+		gateway:      g,
+		controller:   c,
+		stream:       g.router.OpenStream(),
+		toController: pipe{sender: g.node, receiver: c.node, process: &c.process},
+		toGateway:    pipe{sender: c.node, receiver: g.node, process: &g.process},
+	}
+	g.allRelays = append(g.allRelays, r)
+	g.logf(g, "opens a stream to %v", c)
+	g.sendOrdered(&r.toController, func() { c.addRelay(r) })
+	return r
+}
+
+func (g *gateway) closeRelay(r *relay) {
+	g.logf(g, "closes the stream to %v", r.controller)
+	g.sendOrdered(&r.toController, func() { r.controller.removeRelay(r) })
+}
+
+func (g *gateway) accept(d *device) *connection {
+	g.logf(d, "connects to %v", g)
+	c := &connection{device: d, gateway: g, id: g.router.Connect(d.slot.id, []byte(d.key)), lastFrameAt: g.now}
+	g.connections = append(g.connections, c)
+	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: d.slot.id}})
+	g.flush()
+	return c
+}
+
+func (g *gateway) handleStatus(c *connection, status *chargerpb.Status) {
+	g.router.HandleFrame(c.id, &chargerpb.Uplink{Status: status})
+	g.flush()
+}
+
+func (g *gateway) handleDisconnect(c *connection) {
+	g.router.Disconnect(c.id, routing.ReasonDisconnected)
+	g.flush()
+}
+
+func (g *gateway) handleDownlink(r *relay, message *wire.RelayDownlink) {
+	g.router.HandleDownlink(r.stream, message)
+	g.flush()
+}
+
+// flush sends the router's output. It sometimes leaves it for the next event, as
+// a busy gateway would, so that frames and Status messages get superseded.
+func (g *gateway) flush() {
+	if !g.isHealed && g.drawBool(g.deferralProbability) {
+		return
+	}
+	for id, frame, found := g.router.PopFrame(); found; id, frame, found = g.router.PopFrame() {
+		g.connections[id-1].transmit(frame)
+	}
+	for _, r := range g.relays {
+		for r != nil && r.stream.HasUplink() {
+			message := g.router.PopUplink(r.stream)
+			g.sendOrdered(&r.toController, func() { r.controller.handleUplink(r, message) })
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// maxLease is the lease of P5. It is not the product's constant, so that a change
+// of that constant fails here. The excess covers the rounding of clocks.
+const maxLease = 30*time.Second + 10*time.Microsecond
+
+// Property names what a schedule has violated.
+type Property string
+
+// The promises, and the invariants from which they follow.
+const (
+	PropertyCaps        Property = "P1"
+	PropertyOrder       Property = "P3"
+	PropertyConvergence Property = "P4"
+	PropertyLease       Property = "P5"
+	// PropertyCeilings is that the store counts each device where it is wired,
+	// at no less than its exposure (S7, S12, S13).
+	PropertyCeilings Property = "ceilings"
+	// PropertyNoPanic is that no code panics.
+	PropertyNoPanic Property = "panic"
+)
+
+// Violation is the first failed check of a schedule.
+type Violation struct {
+	Seed     uint64
+	Time     time.Duration
+	Property Property
+	Message  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("seed %d violates %s at %.6f s: %s", v.Seed, v.Property, v.Time.Seconds(), v.Message)
+}
+
+// oracle judges a schedule by what the devices command, store and are sent. It
+// takes no exposure from a reconciler.
+type oracle struct {
+	*world
+	caps            []*capacity
+	lastConfirmedAt time.Duration
+	violation       *Violation
+}
+
+// observation is the oracle's knowledge of one device.
+type observation struct {
+	// placement is where the device is wired. It follows the slot's only at 0 A.
+	placement    placement
+	exposureAmps int32
+	// grants holds every grant that was sent and that the device might still put
+	// in force, whether or not the network has lost it.
+	grants []*chargerpb.Grant
+	// reportedEpoch and reportedSequence are from the boot's newest Status.
+	reportedEpoch, reportedSequence uint64
+	// lastStatusAt is when the latest Status that was not lost was sent.
+	lastStatusAt time.Duration
+	ruleVersion  uint64
+}
+
+func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
+	if o.violation == nil {
+		o.violation = &Violation{Seed: o.options.Seed, Time: o.now, Property: property, Message: fmt.Sprintf(format, arguments...)}
+		o.logf(label("oracle"), "%s is violated", property)
+	}
+}
+
+func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
+	o.statistics.GrantCount++
+	d.observation.grants = append(d.observation.grants, grant)
+}
+
+func (o *oracle) observeStatus(d *device, status *chargerpb.Status, willArrive bool) {
+	d.observation.reportedEpoch, d.observation.reportedSequence = status.Epoch, status.Sequence
+	if willArrive {
+		d.observation.lastStatusAt = o.now
+	}
+}
+
+func (o *oracle) observeBoot(d *device, previousAmps int32) {
+	d.observation.reportedEpoch, d.observation.reportedSequence = 0, 0
+	if d.commandAmps > previousAmps {
+		o.reportViolation(PropertyLease, "a reboot raised %v from %d A to %d A", d, previousAmps, d.commandAmps)
+	}
+}
+
+// observeLimit checks P3, across reboots too.
+func (o *oracle) observeLimit(d *device, limit charger.Limit) {
+	if limit.RuleVersion != 0 && limit.RuleVersion < d.observation.ruleVersion {
+		o.reportViolation(PropertyOrder, "%v applied rule version %d after %d", d, limit.RuleVersion, d.observation.ruleVersion)
+	}
+	d.observation.ruleVersion = max(d.observation.ruleVersion, limit.RuleVersion)
+}
+
+func (o *oracle) observeConfirmation() {
+	o.lastConfirmedAt = o.now
+}
+
+// checkSafety runs after every event.
+func (o *oracle) checkSafety() {
+	var sums [maxDepotCount][circuitCount][topology.PhaseCount]int32
+	for _, d := range o.devices {
+		o.updateExposure(d)
+		o.checkLease(d)
+		if !o.options.PromisesOnly {
+			o.checkCeilings(d)
+		}
+		wiring := d.observation.placement
+		for circuit := range circuitCount {
+			for phase := range topology.PhaseCount {
+				sums[wiring.depotIndex][circuit][phase] += d.observation.exposureAmps * int32(wiring.circuitMask>>circuit&(wiring.phaseMask>>phase)&1)
+			}
+		}
+	}
+	for _, c := range o.caps {
+		var exposureAmps int32
+		if c.slot != nil {
+			exposureAmps = o.getSlotExposure(c.slot)
+		} else {
+			exposureAmps = slices.Max(sums[c.depotIndex][c.circuitIndex][:])
+		}
+		if exposureAmps > c.enforcedAmps {
+			o.reportViolation(PropertyCaps, "exposure of %d A exceeds %d A, the enforced value of %s:%s",
+				exposureAmps, c.enforcedAmps, c.name, o.formatExposures())
+		}
+	}
+}
+
+// updateExposure computes the most that the device can draw now or later if no
+// further grant is sent: its present draw, its stored fallback, or a grant.
+func (o *oracle) updateExposure(d *device) {
+	seen := &d.observation
+	seen.exposureAmps = max(d.getDrawAmps(), d.stored.FallbackAmps)
+	if len(seen.grants) > 0 {
+		clock := d.readClock()
+		seen.grants = slices.DeleteFunc(seen.grants, func(g *chargerpb.Grant) bool {
+			isSuperseded := g.Epoch < seen.reportedEpoch || g.Epoch == seen.reportedEpoch && g.Sequence <= seen.reportedSequence
+			return isSuperseded || g.BootId != d.stored.BootID || g.ExpiresAt <= clock
+		})
+		for _, grant := range seen.grants {
+			seen.exposureAmps = max(seen.exposureAmps, grant.LimitAmps, grant.FallbackAmps)
+		}
+	}
+	if seen.exposureAmps == 0 || seen.placement == (placement{}) {
+		seen.placement = d.slot.placement
+	}
+}
+
+// checkLease checks P5 for a cut-off charger and for a store without a majority.
+func (o *oracle) checkLease(d *device) {
+	lastContactAt := min(d.observation.lastStatusAt, o.lastConfirmedAt)
+	if o.now-lastContactAt > maxLease && d.getDrawAmps() > d.stored.FallbackAmps {
+		o.reportViolation(PropertyLease, "%v draws %d A, above its fallback of %d A; its last Status left at %v and the last confirmation at %v",
+			d, d.getDrawAmps(), d.stored.FallbackAmps, d.observation.lastStatusAt, o.lastConfirmedAt)
+	}
+}
+
+func (o *oracle) checkCeilings(d *device) {
+	exposureAmps, record := d.observation.exposureAmps, d.slot.record
+	switch {
+	case exposureAmps == 0:
+	case d.observation.placement != d.slot.placement:
+		o.reportViolation(PropertyCeilings, "%v has an exposure of %d A at %+v, but the store counts it at %+v",
+			d, exposureAmps, d.observation.placement, d.slot.placement)
+	case d.slot.boundKey != d.key && d.slot.boundKey != "":
+		o.reportViolation(PropertyCeilings, "%v has an exposure of %d A, but the id is bound to %q", d, exposureAmps, d.slot.boundKey)
+	case exposureAmps > record.GetLimitCeilingAmps() || d.stored.FallbackAmps > record.GetFallbackCeilingAmps():
+		o.reportViolation(PropertyCeilings, "%v has an exposure of %d/%d A, above its stored ceilings of %d/%d A",
+			d, exposureAmps, d.stored.FallbackAmps, record.GetLimitCeilingAmps(), record.GetFallbackCeilingAmps())
+	}
+}
+
+func (o *oracle) getSlotExposure(s *slot) (amps int32) {
+	for _, d := range o.devices {
+		if d.slot == s {
+			amps += d.observation.exposureAmps
+		}
+	}
+	return amps
+}
+
+func (o *oracle) formatExposures() (text string) {
+	for _, d := range o.devices {
+		text += fmt.Sprintf(" [%v draws %d A, exposure %d A]", d, d.getDrawAmps(), d.observation.exposureAmps)
+	}
+	return text
+}

@@ -1,0 +1,134 @@
+// Package simulation runs the store's state machine, reconcilers, gateway routers
+// and the reference charger on a seeded clock and network, under faults. An oracle
+// checks safety after every event, and convergence once the faults have ended.
+//
+// A schedule is a function of its seed alone. docs/simulator.md has the commands.
+package simulation
+
+import (
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+)
+
+// Options select a schedule.
+type Options struct {
+	Seed uint64
+	// Trace, if not nil, receives a line for each event. It does not affect the schedule.
+	Trace io.Writer
+	// PromisesOnly omits PropertyCeilings, which fails earlier and more often than
+	// a promise but is not one itself.
+	PromisesOnly bool
+}
+
+// Statistics show what schedules have exercised.
+type Statistics struct {
+	EventCount       int
+	GrantCount       int
+	EnforcedCapCount int
+	SimulatedTime    time.Duration
+	ActionCounts     map[string]int
+}
+
+// settings differ between schedules and never affect safety.
+type settings struct {
+	reconcilerConfig reconciler.Config
+	// tickPeriod is the period of confirmations and the resolution of the
+	// controllers' timers.
+	tickPeriod          time.Duration
+	streamTimeout       time.Duration
+	maxApplyDelay       time.Duration
+	deferralProbability float64
+}
+
+// world is the state of one schedule.
+type world struct {
+	network
+	settings
+	options    Options
+	statistics Statistics
+	oracle     *oracle
+	isHealed   bool
+
+	site        site
+	backup      *backup
+	store       *store
+	controllers [controllerCount]*controller
+	gateways    [gatewayCount]*gateway
+	devices     []*device
+	// allRelays is indexed by relay id, and keeps closed ones.
+	allRelays []*relay
+}
+
+// Run executes one schedule, and returns its first violation or nil.
+func Run(options Options) (statistics Statistics, violation *Violation) {
+	w := newWorld(options)
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.oracle.reportViolation(PropertyNoPanic, "%v\n%s", cause, debug.Stack())
+		}
+		w.statistics.SimulatedTime = w.now
+		statistics, violation = w.statistics, w.oracle.violation
+	}()
+	w.startStore()
+	for index := range controllerCount {
+		w.startController(index)
+	}
+	for index := range gatewayCount {
+		w.startGateway(index)
+	}
+	w.createSite()
+	w.runUntil(w.drawDuration(0, 4*time.Second))
+	w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
+	w.heal()
+	w.checkConvergence()
+	return statistics, violation
+}
+
+func newWorld(options Options) *world {
+	s := &scheduler{random: rand.New(rand.NewPCG(options.Seed, 0)), trace: options.Trace}
+	w := &world{
+		options:    options,
+		statistics: Statistics{ActionCounts: map[string]int{}},
+		network: network{
+			scheduler:         s,
+			maxNodeLatency:    s.drawLogDuration(time.Millisecond, 200*time.Millisecond),
+			maxChargerLatency: s.drawLogDuration(time.Millisecond, 600*time.Millisecond),
+		},
+		settings: settings{
+			reconcilerConfig:    reconciler.DefaultConfig,
+			tickPeriod:          time.Millisecond * drawOne[time.Duration](s, 100, 300, 500, 500, 1000, 1000, 1000, 1000),
+			streamTimeout:       drawOne(s, 3*time.Second, 10*time.Second),
+			maxApplyDelay:       drawOne(s, 0, 200*time.Millisecond, 3*time.Second),
+			deferralProbability: drawOne(s, 0, 0, 0.5),
+		},
+	}
+	if s.drawBool(0.5) {
+		w.reconcilerConfig.CeilingSlackAmps = drawOne[int32](s, 0, 4, 32)
+		w.reconcilerConfig.WriteBehindDelay = drawOne(s, 0, 100*time.Millisecond, 2*time.Second)
+	}
+	w.oracle = &oracle{world: w}
+	w.logf(label("schedule"), "seed %d, latencies up to %v and %v, %+v", options.Seed, w.maxNodeLatency, w.maxChargerLatency, w.settings)
+	return w
+}
+
+// heal makes the chargers fast enough to count as responsive.
+func (w *world) heal() {
+	w.logf(label("schedule"), "all faults have ended")
+	w.isHealed = true
+	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)
+	w.maxChargerLatency = min(w.maxChargerLatency, 200*time.Millisecond)
+	for _, d := range w.devices {
+		d.limitApplyDelay(200 * time.Millisecond)
+	}
+}
+
+func (w *world) runUntil(deadline time.Duration) {
+	for w.oracle.violation == nil && w.runNextEvent(deadline) {
+		w.statistics.EventCount++
+		w.oracle.checkSafety()
+	}
+}

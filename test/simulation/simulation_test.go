@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first schedule")
+	scheduleCount = flag.Uint64("schedules", 2000, "number of schedules, with consecutive seeds")
+	printsTrace   = flag.Bool("trace-events", false, "print the whole trace of a violation, instead of its last lines")
+	promisesOnly  = flag.Bool("promises-only", false, "check the promises, but not the invariants behind them")
+)
+
+const traceTailLineCount = 60
+
+func TestMain(m *testing.M) {
+	// The live heap is a few megabytes, so by default the collector would run
+	// almost continuously and double the cost of a schedule.
+	debug.SetGCPercent(2000)
+	m.Run()
+}
+
+// summary is the result of a range of seeds.
+type summary struct {
+	Statistics
+	scheduleCount int
+	// violation is that of the lowest seed.
+	violation *Violation
+}
+
+func (s *summary) add(statistics Statistics, violation *Violation) {
+	s.scheduleCount++
+	s.EventCount += statistics.EventCount
+	s.GrantCount += statistics.GrantCount
+	s.EnforcedCapCount += statistics.EnforcedCapCount
+	s.SimulatedTime += statistics.SimulatedTime
+	for name, count := range statistics.ActionCounts {
+		s.ActionCounts[name] += count
+	}
+	if violation != nil && (s.violation == nil || violation.Seed < s.violation.Seed) {
+		s.violation = violation
+	}
+}
+
+// runSchedules uses all CPUs, and starts no further schedule after a violation.
+func runSchedules(firstSeed, count uint64) summary {
+	result := summary{Statistics: Statistics{ActionCounts: map[string]int{}}}
+	var mutex sync.Mutex
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
+				statistics, violation := Run(Options{Seed: firstSeed + offset, PromisesOnly: *promisesOnly})
+				if violation != nil {
+					startedCount.Store(count)
+				}
+				mutex.Lock()
+				result.add(statistics, violation)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return result
+}
+
+func recordTrace(seed uint64) (string, Statistics) {
+	var trace strings.Builder
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, PromisesOnly: *promisesOnly})
+	return trace.String(), statistics
+}
+
+func failWithTrace(t *testing.T, violation *Violation) {
+	trace, _ := recordTrace(violation.Seed)
+	lines := strings.SplitAfter(trace, "\n")
+	if !*printsTrace {
+		lines = lines[max(len(lines)-traceTailLineCount, 0):]
+	}
+	_, err := os.Stdout.WriteString(strings.Join(lines, ""))
+	require.NoError(t, err)
+	t.Fatalf("%v\nreplay: go test ./test/simulation -run TestSchedules -first-seed %d -schedules 1 -trace-events", violation, violation.Seed)
+}
+
+func TestSchedules(t *testing.T) {
+	result := runSchedules(*firstSeed, *scheduleCount)
+	if result.violation != nil {
+		failWithTrace(t, result.violation)
+	}
+	t.Logf("%d schedules, %.0f simulated hours, %d events, %d grants, %d lowered caps enforced, actions: %v", result.scheduleCount,
+		result.SimulatedTime.Hours(), result.EventCount, result.GrantCount, result.EnforcedCapCount, result.ActionCounts)
+}
+
+func TestSchedulesExerciseEveryAction(t *testing.T) {
+	result := runSchedules(1, 100)
+	for _, action := range actions {
+		require.Positive(t, result.ActionCounts[action.name], action.name)
+	}
+	require.Positive(t, result.GrantCount)
+	require.Positive(t, result.EnforcedCapCount)
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	previousTrace := ""
+	for seed := range uint64(100) {
+		expectedTrace, expectedStatistics := recordTrace(seed)
+		actualTrace, _ := recordTrace(seed)
+		require.Equal(t, expectedTrace, actualTrace, "seed %d", seed)
+		require.NotEqual(t, previousTrace, actualTrace)
+		untracedStatistics, _ := Run(Options{Seed: seed})
+		require.Equal(t, expectedStatistics, untracedStatistics, "seed %d", seed)
+		previousTrace = actualTrace
+	}
+}

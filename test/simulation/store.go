@@ -1,0 +1,226 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+const (
+	adminTokenID    = "admin"
+	startUnixMicros = 1_800_000_000_000_000
+)
+
+// store is the state machine behind a linearizable log. Consensus is reduced to
+// its effects: delays, outages, and proposals that are lost or commit late.
+type store struct {
+	*world
+	process
+	state     *state.State
+	directory *wire.Directory
+	// sessions holds each controller's stream once it has had its complete update.
+	sessions    [controllerCount]*session
+	lastHeardAt [controllerCount]time.Duration
+	log         pipe
+	// writeFault applies to the controllers' depot writes.
+	writeFault impairment
+}
+
+// session is one stream between a controller process and the store.
+type session struct {
+	controller            *controller
+	toStore, toController pipe
+}
+
+func (w *world) startStore() {
+	s := &store{world: w, state: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}})}
+	s.log = pipe{process: &s.process}
+	w.store = s
+	w.schedulePeriodic(w.tickPeriod, &s.process, s.expireControllers)
+}
+
+func (s *store) String() string {
+	return "store"
+}
+
+func (s *store) readWallClock() int64 {
+	return startUnixMicros + s.now.Microseconds()
+}
+
+func (s *store) isAvailable() bool {
+	return s.pausedUntil <= s.now
+}
+
+func (s *store) newSession(c *controller) *session {
+	return &session{
+		controller:   c,
+		toStore:      pipe{sender: c.node, receiver: storeNode, process: &s.process},
+		toController: pipe{sender: storeNode, receiver: c.node, process: &c.process},
+	}
+}
+
+func (c *controller) getID() state.ControllerID {
+	return state.ControllerID{Name: c.name, Incarnation: c.incarnation}
+}
+
+func (c *controller) getIndex() int {
+	return c.node - firstControllerNode
+}
+
+// handleRequest also proposes the writes of streams that have been replaced.
+func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
+	c := stream.controller
+	if request.Open != nil {
+		s.sendOrdered(&s.log, func() { s.registerController(stream, request.Open) })
+	}
+	if s.sessions[c.getIndex()] == stream {
+		s.lastHeardAt[c.getIndex()] = s.now
+	}
+	for _, write := range request.Writes {
+		s.proposeDepotWrite(c, write)
+	}
+	if number := request.ConfirmationNumber; number != 0 {
+		s.sendOrdered(&s.log, func() { s.confirm(stream, number) })
+	}
+	if request.Drain {
+		s.sendOrdered(&s.log, func() { s.commitCommand(wire.ControllerCommand_ACTION_DRAIN, c.getID()) })
+	}
+}
+
+func (s *store) registerController(stream *session, open *wire.SessionOpen) {
+	index := stream.controller.getIndex()
+	s.closeSession(index)
+	s.commitCommand(wire.ControllerCommand_ACTION_REGISTER, stream.controller.getID())
+	s.sessions[index], s.lastHeardAt[index] = stream, s.now
+	s.sendUpdate(stream, s.state.BuildCompleteUpdate(open))
+}
+
+func (s *store) confirm(stream *session, number uint64) {
+	if s.sessions[stream.controller.getIndex()] == stream {
+		s.oracle.observeConfirmation()
+		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number})
+	}
+}
+
+func (s *store) sendUpdate(stream *session, update *wire.SessionUpdate) {
+	s.sendOrdered(&stream.toController, func() { stream.controller.handleUpdate(stream, update) })
+}
+
+func (s *store) closeSession(index int) {
+	if stream := s.sessions[index]; stream != nil {
+		s.sessions[index] = nil
+		s.sendOrdered(&stream.toController, func() { stream.controller.handleSessionEnd(stream) })
+	}
+}
+
+// changeLeader ends all streams and restarts the controllers' timeouts.
+func (s *store) changeLeader() {
+	for index := range s.sessions {
+		s.closeSession(index)
+		s.lastHeardAt[index] = max(s.now, s.pausedUntil)
+	}
+}
+
+func (s *store) expireControllers() {
+	timeout := 3*s.tickPeriod + 4*s.maxNodeLatency
+	for _, entry := range s.directory.Controllers {
+		index := slices.IndexFunc(s.controllers[:], func(c *controller) bool { return c.name == entry.Name })
+		if s.now-s.lastHeardAt[index] > timeout {
+			s.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, state.ControllerID{Name: entry.Name, Incarnation: entry.Incarnation})
+		}
+	}
+}
+
+func (s *store) commitCommand(action wire.ControllerCommand_Action, id state.ControllerID) {
+	s.logf(s, "commits %v of %s", action, id.Name)
+	s.commit(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{
+		{Action: action, Name: id.Name, Incarnation: id.Incarnation, Address: id.Name},
+	}})
+}
+
+func (s *store) proposeDepotWrite(writer *controller, write *wire.DepotWrite) {
+	commit := func() {
+		effects := s.commit(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
+		isAccepted := effects.GetSessionUpdate(writer.getID()) != nil
+		if s.isTracing() {
+			s.logf(s, "commits write %d of %s epoch %d, accepted: %t", write.Number, write.DepotId, write.Epoch, isAccepted)
+		}
+		if isAccepted && !effects.DirectoryChanged {
+			s.site.recordDepotWrite(write)
+		}
+	}
+	if s.writeFault.until > s.now {
+		s.sendUnordered(s.writeFault, &s.process, commit)
+	} else {
+		s.sendOrdered(&s.log, commit)
+	}
+}
+
+// commitWrite applies an administrator's write. It returns the version, or 0 if
+// the write was refused.
+func (s *store) commitWrite(write *wire.Write) uint64 {
+	write.TokenId = adminTokenID
+	prepared, refusal := state.PrepareWrite(write)
+	if refusal == nil {
+		result := s.commit(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
+		if refusal = result.Refusal; refusal == nil {
+			s.logf(s, "saves it as version %d", result.Version)
+			return result.Version
+		}
+	}
+	s.logf(s, "refuses it: %s %s", refusal.Field, refusal.Message)
+	return 0
+}
+
+func (s *store) commit(entry *wire.Entry) *state.Effects {
+	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()
+	effects, err := s.state.Apply(entry)
+	checkError(err)
+	for index, stream := range s.sessions {
+		if stream == nil {
+			continue
+		}
+		if id := stream.controller.getID(); !s.state.IsRegistered(id) {
+			s.closeSession(index)
+		} else if update := effects.GetSessionUpdate(id); update != nil {
+			s.sendUpdate(stream, update)
+		}
+	}
+	if effects.DirectoryChanged {
+		s.publishState()
+	}
+	return effects
+}
+
+func (s *store) publishState() {
+	s.directory = s.state.BuildDirectory(false)
+	s.site.recordSnapshot(s.takeSnapshot())
+}
+
+func (s *store) takeSnapshot() *wire.Snapshot {
+	return s.state.TakeSnapshot().Encode()
+}
+
+// loadSnapshot replaces the state with a copy of snapshot.
+func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
+	restored, err := state.Restore(snapshot.CloneVT())
+	checkError(err)
+	s.state = restored
+	s.changeLeader()
+}
+
+// restoreBackup loses every entry after the backup.
+func (s *store) restoreBackup(backup *wire.Snapshot) {
+	s.loadSnapshot(backup)
+	checkError(s.state.StartGeneration(s.readWallClock()))
+	s.publishState()
+}
+
+func checkError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
