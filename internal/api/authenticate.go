@@ -3,13 +3,11 @@ package api
 import (
 	"context"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/wire"
@@ -71,9 +69,4 @@ func (a *authenticator) waitForToken(ctx context.Context, id string) *directory 
 		return a.directory.get()
 	}
 	return a.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[id] != nil })
-}
-
-func canSeeDepot(caller *wire.Token, depot *wire.DepotEntry) bool {
-	scope := rules.Scope{Labels: caller.Labels}
-	return len(caller.DepotIds)+len(caller.Labels) == 0 || slices.Contains(caller.DepotIds, depot.Id) || scope.MatchesLabels(depot.Labels)
 }

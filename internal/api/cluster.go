@@ -39,7 +39,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 
 	depotCounts := map[string]int{}
 	for _, depot := range d.depots {
-		if canSeeDepot(caller, depot) {
+		if caller.CanAccessDepot(depot.Id, depot.Labels) {
 			depotCounts[depot.Owner]++
 			status.DepotCount++
 		}

@@ -47,7 +47,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, _ *struct{}
 	}
 	depots := make([]client.DepotSummary, 0, len(d.depots))
 	for id, entry := range d.depots {
-		if !canSeeDepot(caller, entry) {
+		if !caller.CanAccessDepot(entry.Id, entry.Labels) {
 			continue
 		}
 		summary, exists := reported[id]
@@ -92,7 +92,7 @@ func classifyDepot(summary *wire.DepotSummary) client.Condition {
 }
 
 func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.DepotStatus], error) {
-	if entry := s.directory.get().depots[input.ID]; entry == nil || !canSeeDepot(caller, entry) {
+	if entry := s.directory.get().depots[input.ID]; entry == nil || !caller.CanAccessDepot(entry.Id, entry.Labels) {
 		// The directory may lag behind the depot's creation, so the store decides.
 		if _, err := s.getDepot(ctx, caller, input); err != nil {
 			return nil, err

@@ -135,7 +135,7 @@ func validateToken(created *wire.Token) error {
 		return err
 	case !slices.Contains(token.Roles, created.Role):
 		return invalid.Errorf("role", created.Role, "must be one of %v", token.Roles)
-	case isAdmin(created) && isLimited(created):
+	case isAdmin(created) && created.IsLimited():
 		return invalid.Errorf("role", created.Role, "cannot be limited to depots or labels")
 	case len(created.SecretSha256) != sha256.Size:
 		return invalid.Errorf("secret_sha256", "", "must have %d bytes", sha256.Size)

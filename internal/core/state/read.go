@@ -191,5 +191,5 @@ func (s *State) readAudit(caller *wire.Token, filter *wire.AuditFilter) *wire.Re
 
 // canSeeAuditEntry shows a limited token the changes of its rules only.
 func (s *State) canSeeAuditEntry(caller *wire.Token, entry *auditEntry) bool {
-	return !isLimited(caller) || entry.rule != nil && s.canSeeRule(caller, entry.rule)
+	return !caller.IsLimited() || entry.rule != nil && s.canSeeRule(caller, entry.rule)
 }

@@ -14,10 +14,6 @@ func isAdmin(caller *wire.Token) bool {
 	return caller.Role == token.RoleAdmin
 }
 
-func isLimited(caller *wire.Token) bool {
-	return len(caller.DepotIds) > 0 || len(caller.Labels) > 0
-}
-
 func (s *State) authenticate(tokenID string) (*wire.Token, *wire.Refusal) {
 	caller := s.tokens[tokenID]
 	if caller == nil {
@@ -27,8 +23,7 @@ func (s *State) authenticate(tokenID string) (*wire.Token, *wire.Refusal) {
 }
 
 func (s *State) canAccessDepot(caller *wire.Token, depotID string) bool {
-	return !isLimited(caller) || slices.Contains(caller.DepotIds, depotID) ||
-		hasLabels(s.getConfig(depotID).GetLabels(), caller.Labels)
+	return caller.CanAccessDepot(depotID, s.getConfig(depotID).GetLabels())
 }
 
 // coversScope reports whether the token's limits include every depot that scope
@@ -36,7 +31,7 @@ func (s *State) canAccessDepot(caller *wire.Token, depotID string) bool {
 // added later join it.
 func (s *State) coversScope(caller *wire.Token, scope *wire.Scope) bool {
 	switch {
-	case !isLimited(caller):
+	case !caller.IsLimited():
 		return true
 	case scope.Charger != "":
 		isAccessible := func(depot *depot) bool { return depot != nil && s.canAccessDepot(caller, depot.id) }
