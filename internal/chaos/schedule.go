@@ -16,6 +16,9 @@ const (
 	// healthyInterval precedes and follows each fault. P4 is checked in the part
 	// after settleTime.
 	healthyInterval = settleTime + 1500*time.Millisecond
+	// finalInterval gives the verifier the 5 healthy seconds that it needs to
+	// judge the final limits.
+	finalInterval   = 2 * time.Second
 	recoveryTimeout = time.Minute
 	faultTimeout    = 5 * time.Minute
 )
@@ -70,7 +73,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 			break
 		}
 	}
-	return nil
+	return load.Sleep(ctx, finalInterval)
 }
 
 func (i *injection) runFault(ctx context.Context) (hasRecovered bool, err error) {

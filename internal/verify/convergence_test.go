@@ -187,6 +187,9 @@ func TestLatencyPerDepot(t *testing.T) {
 		s.setLimit(id, 10)
 	}
 	s.cutNorth(12, 100*time.Millisecond)
+	s.recordWrite("DELETE", "/v1/rules/cap", "")
+	s.setLimit("a", 10)
+	s.setLimit("b", 10)
 
 	perDepot := s.finish(Options{LatencyPerDepot: true}).ConvergenceMs
 	assert.Equal(t, 2, perDepot.Count)

@@ -235,10 +235,11 @@ func (w *write) parseOperations(ruleID string, request *historypb.Request, f *fl
 	return nil
 }
 
-// isSafetyWrite reports whether the write puts a rule of the safety tier.
+// isSafetyWrite reports whether the write puts or deletes a rule of the safety tier.
 func (w *write) isSafetyWrite() bool {
 	for i := range w.operations {
-		if w.operations[i].isSafetyRule() {
+		o := &w.operations[i]
+		if o.isSafetyRule() || o.rule == nil && o.position > 0 && o.history.saved[o.position-1].isSafetyRule() {
 			return true
 		}
 	}

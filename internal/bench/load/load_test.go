@@ -24,7 +24,11 @@ import (
 
 func startServer(t *testing.T, handler http.HandlerFunc) string {
 	t.Helper()
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			handler(w, r)
+		}
+	}))
 	t.Cleanup(server.Close)
 	return server.URL
 }

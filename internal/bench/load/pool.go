@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -26,8 +27,9 @@ func openPool(ctx context.Context, endpoints []endpoint, connectionCount int, ha
 	p := &pool{queue: make(chan *Request, maxQueuedRequests), handleReply: handleReply}
 	for index := range connectionCount {
 		connection := &connection{endpoints: endpoints, endpointIndex: index}
-		// The first request dials again and reports the error.
-		_ = connection.open(ctx)
+		// A server closes a new connection that stays silent. After a failure,
+		// the first timed request dials again and reports the error.
+		connection.send(ctx, &Request{Method: http.MethodGet, Path: "/healthz"})
 		p.workers.Go(func() { p.runWorker(ctx, connection) })
 	}
 	return p
