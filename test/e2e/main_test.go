@@ -1,0 +1,48 @@
+// Package e2e tests the ampgrant binary: each test starts its own cluster of real
+// processes and uses only the public interfaces.
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"testing"
+
+	// The test cache must be invalidated by every package of the binary.
+	_ "github.com/veltra-depots/ampgrant/internal/cli"
+)
+
+// binary is the path of ampgrant, which TestMain builds.
+var binary string
+
+func TestMain(m *testing.M) {
+	os.Exit(buildAndRun(m))
+}
+
+func buildAndRun(m *testing.M) (exitCode int) {
+	directory, err := os.MkdirTemp("", "ampgrant-e2e-")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(directory)
+	binary = filepath.Join(directory, "ampgrant")
+	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", isRaceEnabled()), "-o", binary, "../../cmd/ampgrant")
+	if output, err := build.CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "build ampgrant: %v\n%s", err, output)
+		return 1
+	}
+	return m.Run()
+}
+
+func isRaceEnabled() bool {
+	info, _ := debug.ReadBuildInfo()
+	for _, setting := range info.Settings {
+		if setting.Key == "-race" {
+			return setting.Value == "true"
+		}
+	}
+	return false
+}
