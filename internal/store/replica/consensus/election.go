@@ -56,7 +56,6 @@ func (n *Node) ReportDisconnect(name string) {
 
 func (n *Node) tickElection() {
 	e := &n.election
-	n.queueSnapshotIfDue()
 	if n.role == raft.StateLeader {
 		n.tickLeader()
 		return

@@ -137,6 +137,7 @@ func (n *Node) Tick() {
 	if n.raft == nil {
 		return
 	}
+	n.queueSnapshotIfDue()
 	n.tickElection()
 	n.advance()
 	n.reconcileMembers()
@@ -290,10 +291,11 @@ func (n *Node) send(message *raftpb.Message) {
 	if name == "" {
 		return
 	}
-	if message.GetType() == raftpb.MsgApp {
+	if message.GetType() == raftpb.MsgApp && !n.log.hasUncommittedConfiguration() {
 		// Raft announces each new commit index with an empty append, which would
 		// double the traffic. The next append or heartbeat carries it anyway.
 		// Empty appends also detect loss, so one passes per heartbeat interval.
+		// The commit of a configuration is urgent: it ends a rejoin.
 		peer := n.peers.getOrAdd(name)
 		if len(message.GetEntries()) == 0 && n.now < peer.nextEmptyAppendTime {
 			return

@@ -54,7 +54,7 @@ func (n *Node) startRecovery(mark *replicapb.Mark) {
 	case mark == nil || mark.GetClusterId() != n.clusterID:
 		n.config.Logger.Warningf("no high-water mark shows that the data directory is current; waiting for a leader or for all voters")
 	case n.isCovering(mark):
-		n.writer.mark = mark
+		n.writer.mark = n.buildMark()
 		n.startRaft()
 		return
 	default:

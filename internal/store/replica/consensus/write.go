@@ -58,8 +58,7 @@ func (n *Node) TakeWrite() *Write {
 	if !n.HasWrite() {
 		return nil
 	}
-	w, last := &n.writer, n.log.getLast()
-	write := &Write{}
+	w, write := &n.writer, &Write{}
 	if w.isIdentityDirty {
 		write.Identity = &replicapb.Identity{ClusterId: n.clusterID, Name: n.config.Name, RaftId: n.raftID}
 	}
@@ -68,33 +67,37 @@ func (n *Node) TakeWrite() *Write {
 		w.firstDirtyIndex = write.SnapshotIndex + 1
 	}
 	if w.firstDirtyIndex != 0 {
-		write.Entries = n.log.getEntries(w.firstDirtyIndex, last.GetIndex())
+		write.Entries = n.log.getEntries(w.firstDirtyIndex, n.log.getLast().GetIndex())
 	}
 	if n.log.snapshot != nil {
 		write.HardState = n.log.hardState
 	}
 	if n.recovery.floor == nil {
-		n.addMarks(write, last)
+		n.addMarks(write)
 	}
 	*w = writerState{activeResponses: w.responses, isActive: true, startTime: n.now, averageLatency: w.averageLatency, mark: write.Mark}
 	return write
 }
 
-func (n *Node) addMarks(write *Write, last *replicapb.EntryID) {
-	write.Mark = &replicapb.Mark{
+func (n *Node) buildMark() *replicapb.Mark {
+	return &replicapb.Mark{
 		ClusterId: n.clusterID,
 		RaftId:    n.raftID,
 		Term:      n.log.hardState.GetTerm(),
 		Vote:      n.log.hardState.GetVote(),
-		Last:      last,
+		Last:      n.log.getLast(),
 	}
+}
+
+func (n *Node) addMarks(write *Write) {
+	write.Mark = n.buildMark()
 	if n.writer.mark == nil || n.log.contains(n.writer.mark.GetLast()) {
 		return
 	}
 	// The write overwrites the marked entry, so a kill before the new mark would
 	// make a current disk look old.
 	write.MarkBefore = n.writer.mark.CloneVT()
-	write.MarkBefore.Replacement = last
+	write.MarkBefore.Replacement = write.Mark.GetLast()
 	if write.SnapshotIndex == 0 {
 		first := write.Entries[0]
 		write.MarkBefore.Replacement = &replicapb.EntryID{Term: first.GetTerm(), Index: first.GetIndex()}
