@@ -23,6 +23,8 @@ type controllerLiveness struct {
 	// isHeard is false until a request arrives in this term, and again after a
 	// broken stream or a timeout.
 	isHeard bool
+	// isOverdue is set while the controller is spared for lack of a successor.
+	isOverdue bool
 }
 
 func (c *controllerLiveness) isLive(now time.Time) bool {
@@ -104,9 +106,16 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 	}
 	var expired []state.ControllerID
 	for id, controller := range l.controllers {
-		if hasSuccessor && !now.Before(controller.deadline) {
+		if now.Before(controller.deadline) && (hasSuccessor || !controller.isOverdue) {
+			continue
+		}
+		if hasSuccessor {
 			expired = append(expired, id)
 			*controller = controllerLiveness{deadline: now.Add(l.timeout)}
+		} else {
+			// When a stall of all streams ends, the first controller to be heard must
+			// not take the depots of the others.
+			*controller = controllerLiveness{deadline: now.Add(reconnectTimeout), isOverdue: true}
 		}
 	}
 	return expired

@@ -87,16 +87,16 @@ func (s *State) releaseSlots(source *depot, movable map[string]record) (rebuild 
 func (s *State) fillSlots(rebuild depotRebuild, movable map[string]record) {
 	target := rebuild.depot
 	capacity := len(target.config.GetChargers()) + len(rebuild.drainingSlots)
-	slots, records := make([]slot, 0, capacity), make([]record, 0, capacity)
+	target.slots, target.records = make([]slot, 0, capacity), make([]record, 0, capacity)
 	for _, charger := range target.config.GetChargers() {
 		if s.countingDepots[charger.Id] == nil {
 			s.countingDepots[charger.Id] = target
-			slots = append(slots, slot{charger: charger, circuitPath: target.circuitPaths[charger.Circuit]})
-			records = append(records, movable[charger.Id])
+			target.slots = append(target.slots, slot{charger: charger, circuitPath: target.circuitPaths[charger.Circuit]})
+			target.records = append(target.records, movable[charger.Id])
 		}
 	}
-	target.slots = append(slots, rebuild.drainingSlots...)
-	target.records = append(records, rebuild.drainingRecords...)
+	target.slots = append(target.slots, rebuild.drainingSlots...)
+	target.records = append(target.records, rebuild.drainingRecords...)
 	target.isRecordsShared = false
 }
 

@@ -1,0 +1,257 @@
+package store_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/internal/store"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+const (
+	testTimeout  = 30 * time.Second
+	pollInterval = 10 * time.Millisecond
+)
+
+// cluster runs store members in the test's process.
+type cluster struct {
+	t         testing.TB
+	authority *pkitest.Authority
+	members   map[string]*member
+	api       *storeclient.Client
+}
+
+// member is reached through a proxy, whose address survives its restarts.
+type member struct {
+	name, dataDirectory, runtimeDirectory string
+	proxy                                 net.Listener
+	stop                                  func()
+
+	mutex   sync.Mutex
+	backend string
+	// thawed is open while the proxy forwards nothing, as for a paused process.
+	thawed chan struct{}
+}
+
+// newCluster has the depots north and south.
+func newCluster(t testing.TB, memberCount int) *cluster {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
+	c := &cluster{t: t, authority: pkitest.New(t), members: map[string]*member{}}
+	for number := range memberCount {
+		c.addMember(fmt.Sprintf("store-%d", number+1))
+	}
+	genesis := store.Genesis{ClusterID: "test", Members: c.getAddresses(), Tokens: []*wire.Token{
+		{Id: "admin", Role: "admin", SecretSha256: make([]byte, sha256.Size)},
+	}}
+	for _, member := range c.members {
+		require.NoError(t, store.Bootstrap(member.dataDirectory, member.name, genesis))
+		c.startMember(member)
+	}
+	c.api = c.newClient(pki.RoleAPI, "api-1")
+	c.saveWrite(newTopologyWrite(newDepot("north"), newDepot("south")))
+	return c
+}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+func (c *cluster) addMember(name string) *member {
+	added := &member{
+		name: name, dataDirectory: c.t.TempDir(), runtimeDirectory: c.t.TempDir(),
+		proxy: listenOnLoopback(c.t), thawed: make(chan struct{}),
+	}
+	close(added.thawed)
+	c.members[name] = added
+	ctx, cancel := context.WithCancel(context.Background())
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() {
+		for connection, err := added.proxy.Accept(); err == nil; connection, err = added.proxy.Accept() {
+			goroutines.Go(func() { added.forwardConnection(ctx, connection) })
+		}
+	})
+	c.t.Cleanup(func() {
+		cancel()
+		added.proxy.Close()
+		goroutines.Wait()
+	})
+	return added
+}
+
+func (m *member) forwardConnection(ctx context.Context, client net.Conn) {
+	defer client.Close()
+	m.mutex.Lock()
+	address := m.backend
+	m.mutex.Unlock()
+	backend, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer backend.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var copies sync.WaitGroup
+	for source, destination := range map[net.Conn]net.Conn{client: backend, backend: client} {
+		copies.Go(func() {
+			defer cancel()
+			_, _ = io.Copy(&freezableWriter{ctx, m, destination}, source)
+		})
+	}
+	<-ctx.Done()
+	client.Close()
+	backend.Close()
+	copies.Wait()
+}
+
+type freezableWriter struct {
+	ctx    context.Context
+	member *member
+	output io.Writer
+}
+
+func (w *freezableWriter) Write(data []byte) (int, error) {
+	w.member.mutex.Lock()
+	thawed := w.member.thawed
+	w.member.mutex.Unlock()
+	select {
+	case <-thawed:
+		return w.output.Write(data)
+	case <-w.ctx.Done():
+		return 0, w.ctx.Err()
+	}
+}
+
+// freezeProxy stalls all connections to the member without closing them.
+func (m *member) freezeProxy() (thaw func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	thawed := make(chan struct{})
+	m.thawed = thawed
+	return func() { close(thawed) }
+}
+
+func (m *member) setBackend(address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.backend = address
+}
+
+func (c *cluster) getAddresses() map[string]string {
+	addresses := map[string]string{}
+	for name, member := range c.members {
+		addresses[name] = member.proxy.Addr().String()
+	}
+	return addresses
+}
+
+func (c *cluster) startMember(started *member) {
+	config := store.Config{
+		Node: nodetest.New(c.t, c.authority, pki.RoleStore, started.name), Listener: listenOnLoopback(c.t),
+		DataDirectory: started.dataDirectory, RuntimeDirectory: started.runtimeDirectory, Peers: c.getAddresses(),
+		ControllerTimeout: time.Second,
+	}
+	started.setBackend(config.Listener.Addr().String())
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- store.Run(ctx, config) }()
+	started.stop = sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(c.t, <-done)
+		started.setBackend("")
+	})
+	c.t.Cleanup(started.stop)
+}
+
+func (c *cluster) newClient(role pki.Role, name string) *storeclient.Client {
+	// One address is enough: the client learns the others.
+	client, err := storeclient.New(nodetest.New(c.t, c.authority, role, name), []string{c.getAddresses()["store-1"]})
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c *cluster) waitUntil(condition func() bool, description string) {
+	c.t.Helper()
+	require.Eventually(c.t, condition, testTimeout, pollInterval, description)
+}
+
+// findLeader waits until all members are reachable voters, and one is the leader.
+func (c *cluster) findLeader() (leader *member) {
+	c.waitUntil(func() bool {
+		members, _ := c.api.ListMembers(c.t.Context())
+		leader = nil
+		for _, listed := range members {
+			if !listed.Reachable || listed.UnavailableReason != "" {
+				return false
+			}
+			if listed.Leader {
+				leader = c.members[listed.Name]
+			}
+		}
+		return leader != nil
+	}, "a healthy cluster")
+	return leader
+}
+
+// saveWrite retries with an idempotency key, since a busy host may cause elections.
+func (c *cluster) saveWrite(write *wire.Write) uint64 {
+	c.t.Helper()
+	write.IdempotencyKey = time.Now().String()
+	var result *wire.WriteResult
+	c.waitUntil(func() bool {
+		result, _ = c.api.Write(c.t.Context(), write)
+		return result != nil
+	}, "an answer to the write")
+	require.Nil(c.t, result.Refusal)
+	return result.Version
+}
+
+func (c *cluster) readVersions() map[string]uint64 {
+	c.t.Helper()
+	var result *wire.ReadResult
+	c.waitUntil(func() bool {
+		result, _ = c.api.Read(c.t.Context(), &wire.Read{TokenId: "admin", Query: &wire.Read_Rules{Rules: &wire.RuleFilter{Limit: 10_000}}})
+		return result != nil
+	}, "an answer to the read")
+	require.False(c.t, result.Truncated)
+	versions := map[string]uint64{}
+	for _, rule := range result.Rules {
+		versions[rule.Id] = rule.Version
+	}
+	return versions
+}
+
+func newDepot(id string) *wire.Depot {
+	return &wire.Depot{
+		Id: id, TimeZone: "Asia/Kolkata", Circuits: []*wire.Circuit{{Id: "root", RatingAmps: 100}},
+		Chargers: []*wire.Charger{{Id: id + "-1", Circuit: "root", MaxAmps: 32, MinAmps: 6, PhaseMask: 7}},
+	}
+}
+
+func newTopologyWrite(depots ...*wire.Depot) *wire.Write {
+	return &wire.Write{TokenId: "admin", Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: depots}}}
+}
+
+// newCreateWrite is refused if it is applied a second time.
+func newCreateWrite(id, tier string) *wire.Write {
+	return &wire.Write{TokenId: "admin", Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{{
+		Id: id, IfVersion: new(uint64(0)), Rule: &wire.Rule{Tier: tier, Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(50))},
+	}}}}}
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+var controllerA, controllerB = state.ControllerID{Name: "a"}, state.ControllerID{Name: "b"}
+
+type livenessTest struct {
+	*livenessTable
+	now time.Time
+}
+
+func newLivenessTest() *livenessTest {
+	now := time.Unix(1, 0)
+	test := &livenessTest{newLivenessTable(DefaultControllerTimeout, now), now}
+	test.setRegistered([]*wire.ControllerEntry{{Name: "a"}, {Name: "b"}}, now)
+	return test
+}
+
+// runFor returns the controllers that expire while those in heard send requests.
+func (l *livenessTest) runFor(duration time.Duration, heard ...state.ControllerID) (expired []state.ControllerID) {
+	for range duration / timerInterval {
+		l.now = l.now.Add(timerInterval)
+		for _, id := range heard {
+			l.recordRequest(id, l.now)
+		}
+		expired = append(expired, l.takeExpired(l.now)...)
+	}
+	return expired
+}
+
+func TestSilentControllerExpiresOnce(t *testing.T) {
+	test := newLivenessTest()
+	assert.Empty(t, test.runFor(DefaultControllerTimeout-timerInterval, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(10*timerInterval, controllerA))
+}
+
+func TestBrokenStreamShortensTheTimeout(t *testing.T) {
+	test := newLivenessTest()
+	test.recordBrokenStream(controllerB, test.now)
+	assert.Empty(t, test.runFor(reconnectTimeout-timerInterval, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(timerInterval, controllerA))
+}
+
+func TestNoControllerExpiresWithoutASuccessor(t *testing.T) {
+	test := newLivenessTest()
+	test.runFor(time.Second, controllerA, controllerB)
+	assert.Empty(t, test.runFor(time.Minute))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(reconnectTimeout, controllerA))
+}
+
+func TestReturningControllerGivesTheOthersTimeToReturn(t *testing.T) {
+	test := newLivenessTest()
+	test.runFor(time.Minute)
+	assert.Empty(t, test.runFor(reconnectTimeout-timerInterval, controllerA))
+	assert.Empty(t, test.runFor(time.Second, controllerA, controllerB))
+}
+
+func TestPausedLeaderExpiresNoController(t *testing.T) {
+	test := newLivenessTest()
+	test.runFor(time.Second, controllerA, controllerB)
+	test.now = test.now.Add(time.Minute)
+	assert.Empty(t, test.runFor(DefaultControllerTimeout/2, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(DefaultControllerTimeout, controllerA))
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// stalledLog accepts proposals and commits none by itself.
+type stalledLog struct {
+	entries [][]byte
+	err     error
+}
+
+func (l *stalledLog) Propose(data []byte) error {
+	if l.err == nil {
+		l.entries = append(l.entries, data)
+	}
+	return l.err
+}
+
+func (l *stalledLog) ReadIndex(context.Context) error { return l.err }
+
+func newTestProposer() (*proposer, *stalledLog) {
+	log := &stalledLog{}
+	return newProposer(log, newMetrics(prometheus.NewRegistry(), newMachine())), log
+}
+
+func newSizedProposal(sizeBytes int) *proposal {
+	return &proposal{entry: &wire.Entry{Writes: []*wire.ClientWrite{{KeyHash: make([]byte, sizeBytes)}}}}
+}
+
+func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
+	proposer, log := newTestProposer()
+	var routine []*proposal
+	for {
+		next := newSizedProposal(routineWindowBytes / 2)
+		if err := proposer.submitProposal(next, laneRoutine); err != nil {
+			require.ErrorIs(t, err, replica.ErrOverloaded)
+			break
+		}
+		routine = append(routine, next)
+	}
+	safety, control := newSizedProposal(100), newSizedProposal(100)
+	require.NoError(t, proposer.submitProposal(safety, laneSafety))
+	require.NoError(t, proposer.submitProposal(control, laneControl))
+
+	expected := append([]*proposal{routine[0], routine[1], safety, control}, routine[2:]...)
+	for index, proposal := range expected {
+		require.Same(t, proposal, proposer.takeProposal(binary.BigEndian.Uint64(log.entries[index])), "entry %d", index)
+	}
+	assert.Zero(t, proposer.backlogBytes)
+	assert.NoError(t, proposer.submitProposal(newSizedProposal(100), laneRoutine))
+}
+
+func TestLargeBatchDoesNotGetOtherWritesRefused(t *testing.T) {
+	proposer, log := newTestProposer()
+	require.NoError(t, proposer.submitProposal(newSizedProposal(2*maxPendingBytes[laneRoutine]), laneRoutine))
+	var failure error
+	queued := newSizedProposal(100)
+	queued.handleFailure = func(err error) { failure = err }
+	require.NoError(t, proposer.submitProposal(queued, laneRoutine))
+
+	log.err = replica.ErrNotLeader
+	proposer.takeProposal(binary.BigEndian.Uint64(log.entries[0]))
+
+	assert.ErrorIs(t, failure, replica.ErrNotLeader)
+	assert.Zero(t, proposer.backlogBytes)
+}
+
+func TestLeaderAppliesWhatFollowersDecode(t *testing.T) {
+	proposer, log := newTestProposer()
+	require.NoError(t, proposer.addTimeZone("Asia/Kolkata"))
+	submitted := newSizedProposal(100)
+	require.NoError(t, proposer.submitProposal(submitted, laneSafety))
+
+	decoded := &wire.Entry{}
+	require.NoError(t, decoded.UnmarshalVT(log.entries[0][proposalIDBytes:]))
+	assert.True(t, decoded.EqualVT(submitted.entry))
+	assert.EqualValues(t, 19_800, decoded.ZoneOffsets[0].UtcOffsetSeconds)
+}
+
+func TestOffsetsAreDueOnceEachMinute(t *testing.T) {
+	berlin, err := time.LoadLocation("Europe/Berlin")
+	require.NoError(t, err)
+	transition := time.Date(2027, 3, 28, 1, 0, 0, 0, time.UTC)
+	zones := newZoneOffsets()
+	zones.markProposed(transition.Add(-time.Minute))
+	zones.addZone("Europe/Berlin", berlin)
+	assert.True(t, zones.areDue(transition.Add(-time.Minute)), "a new zone")
+
+	zones.markProposed(transition.Add(-time.Minute))
+	assert.False(t, zones.areDue(transition.Add(-time.Microsecond)))
+	assert.True(t, zones.areDue(transition))
+	assert.EqualValues(t, 7200, zones.getOffsets(transition)[0].UtcOffsetSeconds)
+}
+
+func TestOutboxOverflowEndsTheStream(t *testing.T) {
+	ctx, cancel := context.WithCancelCause(t.Context())
+	outbox := newOutbox[int](10, cancel)
+	outbox.pushItems(100, 1)
+	var sent []int
+	err := outbox.sendItems(ctx, func(items []int) error {
+		sent = append(sent, items...)
+		for item := range 3 {
+			outbox.pushItems(5, 2+item)
+		}
+		return nil
+	})
+	assert.ErrorIs(t, err, errOutboxOverflow)
+	assert.Equal(t, []int{1}, sent)
+}
