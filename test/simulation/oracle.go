@@ -110,7 +110,7 @@ func (o *oracle) checkSafety() {
 	for _, d := range o.devices {
 		o.updateExposure(d)
 		o.checkLease(d)
-		if !o.options.PromisesOnly {
+		if !o.options.SkipsCeilings {
 			o.checkCeilings(d)
 		}
 		wiring := d.observation.placement

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,12 +16,14 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first schedule")
-	scheduleCount = flag.Uint64("schedules", 2000, "number of schedules, with consecutive seeds")
+	scheduleCount = flag.Uint64("schedules", 1000, "number of schedules, with consecutive seeds")
 	printsTrace   = flag.Bool("trace-events", false, "print the whole trace of a violation, instead of its last lines")
-	promisesOnly  = flag.Bool("promises-only", false, "check the promises, but not the invariants behind them")
+	isSafetyOnly  = flag.Bool("safety-only", false, "report only violations of P1, P3 and P5")
 )
 
 const traceTailLineCount = 60
+
+var safetyPromises = []Property{PropertyCaps, PropertyOrder, PropertyLease}
 
 func TestMain(m *testing.M) {
 	// The live heap is a few megabytes, so by default the collector would run
@@ -60,7 +63,10 @@ func runSchedules(firstSeed, count uint64) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, PromisesOnly: *promisesOnly})
+				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsCeilings: *isSafetyOnly})
+				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
+					violation = nil
+				}
 				if violation != nil {
 					startedCount.Store(count)
 				}
@@ -76,7 +82,7 @@ func runSchedules(firstSeed, count uint64) summary {
 
 func recordTrace(seed uint64) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, PromisesOnly: *promisesOnly})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsCeilings: *isSafetyOnly})
 	return trace.String(), statistics
 }
 

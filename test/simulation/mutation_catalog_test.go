@@ -1,0 +1,121 @@
+package simulation
+
+const (
+	chargerFile     = "pkg/charger/charger.go"
+	protocolFile    = "pkg/charger/protocol.go"
+	ledgerFile      = "internal/core/ledger/ledger.go"
+	chargersFile    = "internal/core/reconciler/chargers.go"
+	grantsFile      = "internal/core/reconciler/grants.go"
+	outboundFile    = "internal/core/reconciler/outbound.go"
+	recordsFile     = "internal/core/reconciler/records.go"
+	timersFile      = "internal/core/reconciler/timers.go"
+	controllersFile = "internal/core/state/controllers.go"
+	depotFile       = "internal/core/state/depot.go"
+	drainFile       = "internal/core/state/drain.go"
+	effectsFile     = "internal/core/state/effects.go"
+	generationFile  = "internal/core/state/generation.go"
+)
+
+// mutations are named after the rule that they remove and what happens instead.
+var mutations = []mutation{
+	{"S1 lease runs from receipt", []edit{
+		{chargerFile, " && inForceAt < grant.ExpiresAt", ""},
+		{chargerFile, " grant.ExpiresAt,", " now + GrantDuration.Microseconds(),"},
+	}},
+	{"S1 grant of another boot is accepted", []edit{
+		{chargerFile, "isLive := grant.BootId == c.persistent.BootID && ", "isLive := "},
+	}},
+	{"S1 no margin for the charger's drift", []edit{
+		{protocolFile, "LeaseDuration - DriftMargin", "LeaseDuration"},
+	}},
+	{"S1 no margin for the owner's drift", []edit{
+		{chargersFile, "charger.LeaseDuration + charger.DriftMargin", "charger.LeaseDuration"},
+	}},
+	{"S2 late grant is applied", []edit{
+		{chargerFile, "isNewer := ", "isNewer := true || "},
+	}},
+	{"S2 limit is reported before it is in force", []edit{
+		{chargerFile, "c.persistent.BootID, c.inForce)", "c.persistent.BootID, c.predictLimit(now+c.applyDelayMicros))"},
+	}},
+	{"S3 fallback exceeds the limit", []edit{
+		{grantsFile, "FallbackAmps, next.limitAmps, r.writer.usable[index].fallbackAmps)", "FallbackAmps)"},
+		{chargerFile, " && grant.FallbackAmps <= grant.LimitAmps", ""},
+	}},
+	{"S3 lowered fallback is not persisted", []edit{
+		{chargerFile, "c.persistent.FallbackAmps != c.inForce.FallbackAmps", "c.persistent.FallbackAmps < c.inForce.FallbackAmps"},
+	}},
+	{"S4 cut is counted when it is sent", []edit{
+		{outboundFile, "r.ledger.Reserve(", "r.ledger.Reset("},
+	}},
+	{"S4 disconnect releases the reservations", []edit{
+		{chargersFile, "c.isConnected = false", "c.isConnected = false; r.ledger.Reset(index, ledger.Reservation{})"},
+	}},
+	{"S4 expiry releases the fallback", []edit{
+		{ledgerFile, "reservation.LimitAmps = reservation.FallbackAmps", "*reservation = Reservation{}"},
+	}},
+	{"S5 increase needs no headroom", []edit{
+		{grantsFile, ", exposureAmps+headroomAmps)", ")"},
+	}},
+	{"S5 only the innermost circuit is checked", []edit{
+		{grantsFile, "headroomAmps = min(headroomAmps, freeAmps)", "headroomAmps = freeAmps; break"},
+	}},
+	{"S6 unconfirmed anchor is used", []edit{
+		{chargersFile, "case c.newest.receivedAt < r.confirmedAt:", "case true:"},
+	}},
+	{"S6 expiry is judged by the current time", []edit{
+		{timersFile, "r.ledger.Expire(r.confirmedAt)", "r.ledger.Expire(now)"},
+	}},
+	{"S7 grant exceeds the stored ceiling", []edit{
+		{grantsFile, "min(targetAmps, r.writer.usable[index].limitAmps, ", "min(targetAmps, "},
+		{grantsFile, "min(r.targets[index], r.writer.usable[index].limitAmps)", "r.targets[index]"},
+	}},
+	{"S7 write with an unknown outcome is disregarded", []edit{
+		{recordsFile, "w.usable[index] = w.usable[index].intersect(current.ceilings)", ""},
+	}},
+	{"S7 store accepts a lower write number", []edit{
+		{depotFile, " || write.Number <= d.writeNumber", ""},
+	}},
+	{"S7 restore trusts the ceilings of the backup", []edit{
+		{generationFile, "max(record.limitCeilingAmps, slot.charger.MaxAmps)", "record.limitCeilingAmps"},
+	}},
+	{"S8 ceilings are not inherited", []edit{
+		{chargersFile, "LimitAmps: record.LimitCeilingAmps, FallbackAmps: record.FallbackCeilingAmps, ", ""},
+	}},
+	{"S8 report from before the fence is accepted", []edit{
+		{chargersFile, "case !c.isFenced && status.Epoch == r.epoch:", "case !c.isFenced:"},
+	}},
+	{"S9 new owner starts from an older revision", []edit{
+		{depotFile, "owner, s.revision, s.revision, 0", "owner, s.revision, max(depot.epoch, 1), 0"},
+	}},
+	{"S9 former owner sees later rule changes", []edit{
+		{depotFile, "type depot struct {", "type depot struct { formerOwner *controller; formerEpoch uint64"},
+		{depotFile, "\t\ts.revokeDepot(depot)", "depot.formerOwner, depot.formerEpoch = depot.owner, depot.epoch"},
+		{effectsFile, "depot.latestRuleUpdate = depot.newUpdate()", `depot.latestRuleUpdate = depot.newUpdate()
+			s.effects.addDepotUpdate(depot.formerOwner, &wire.DepotUpdate{DepotId: depot.id, Epoch: depot.formerEpoch, Revision: s.revision})`},
+	}},
+	{"S10 restarted controller keeps its epochs", []edit{
+		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.controllers[id.Name] != nil:
+			s.controllers[id.Name].id = id
+		case isRegistration && registered == nil:`},
+	}},
+	{"S10 restore reuses epochs", []edit{
+		{generationFile, "s.revision = uint64(unixMicros)", "s.revision++"},
+	}},
+	{"S11 fence is answered before accepted grants are in force", []edit{
+		{chargerFile, "c.pending[len(c.pending)-1] = newest", `c.pending[len(c.pending)-1] = newest
+			c.inForce.Epoch, c.inForce.Sequence, c.reporter.isDue = newest.limit.Epoch, newest.limit.Sequence, true`},
+	}},
+	{"S11 fallback is commanded only at expiry", []edit{
+		{chargerFile, "c.predictLimit(now + c.applyDelayMicros).ActiveAmps}", `c.predictLimit(now + c.applyDelayMicros).ActiveAmps}
+			if len(c.pending) == 0 { actions.CommandAmps = c.inForce.ActiveAmps }`},
+	}},
+	{"S12 any device may use a charger id", []edit{
+		{chargersFile, "case !isSameDevice(binding.deviceID):", "case false:"},
+	}},
+	{"S13 charger moves without a drain", []edit{
+		{drainFile, "if !stays && !record.isDrained() {", "if !stays && false {"},
+	}},
+	{"S13 drain ends before it is acknowledged", []edit{
+		{depotFile, "r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0", "r.targetAmps == 0"},
+	}},
+}

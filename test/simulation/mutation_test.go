@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Running the mutations compiles this package once for each, which takes minutes,
+// so it is off by default. Turn it on after a change of the protocol or of the
+// simulation. See journal/simulation.md.
+var runsMutations = flag.Bool("mutations", false, "check that each mutation causes a violation")
+
+const (
+	moduleRoot = "../.."
+	// maxMutationSchedules is the number of schedules that a mutation may survive.
+	maxMutationSchedules = 1_000_000
+)
+
+var violationPattern = regexp.MustCompile(`seed \d+ violates P[135] .*`)
+
+// mutation removes one safety rule, or one clause of it, from the source.
+type mutation struct {
+	name  string
+	edits []edit
+}
+
+// edit replaces the only occurrence of original in the file at path.
+type edit struct {
+	path, original, replacement string
+}
+
+// writeOverlay returns the path of a file for "go test -overlay". The source tree
+// is not modified.
+func (m *mutation) writeOverlay(t *testing.T) string {
+	directory := t.TempDir()
+	mutatedPaths := map[string]string{}
+	for index, edit := range m.edits {
+		sourcePath, err := filepath.Abs(filepath.Join(moduleRoot, edit.path))
+		require.NoError(t, err)
+		inputPath, isMutated := mutatedPaths[sourcePath]
+		if !isMutated {
+			inputPath = sourcePath
+		}
+		source, err := os.ReadFile(inputPath)
+		require.NoError(t, err)
+		require.Equal(t, 1, strings.Count(string(source), edit.original),
+			"occurrences of %q in %s; adapt the mutation to the changed code", edit.original, edit.path)
+		mutatedPaths[sourcePath] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		require.NoError(t, os.WriteFile(mutatedPaths[sourcePath], []byte(strings.Replace(string(source), edit.original, edit.replacement, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": mutatedPaths})
+	require.NoError(t, err)
+	overlayPath := filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
+	coveredRules := map[string]bool{}
+	for _, m := range mutations {
+		coveredRules[strings.Fields(m.name)[0]] = true
+		m.writeOverlay(t)
+	}
+	for number := 1; number <= 13; number++ {
+		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
+	}
+}
+
+// TestMutationsAreCaught accepts only a violation of a safety promise. A panic, a
+// stall or a failed invariant would not show that the rule is needed.
+func TestMutationsAreCaught(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("pass -mutations to run it")
+	}
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-timeout=0", ".",
+				"-run", "^TestSchedules$", "-safety-only", "-schedules", fmt.Sprint(maxMutationSchedules)).CombinedOutput()
+			require.Error(t, err, "the mutation survived %d schedules", maxMutationSchedules)
+			require.Regexp(t, violationPattern, string(output))
+			t.Logf("%.140s", violationPattern.Find(output))
+		})
+	}
+}
