@@ -163,6 +163,22 @@ func TestOnlyTheBoundDevicesConnectionIsFenced(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+func TestAControllerDrainsWhileNoGatewayReachesIt(t *testing.T) {
+	t.Parallel()
+	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")}, nil)
+	requestsDrainAfter := func(elapsed time.Duration, isConfirmed bool) bool {
+		c.startTime = c.startTime.Add(-elapsed)
+		if isConfirmed {
+			c.session.confirmedAt = c.readClock()
+		}
+		return c.session.takeRequest(true).Drain
+	}
+	require.False(t, requestsDrainAfter(time.Minute, false), "the store has not listed the controller")
+	require.True(t, requestsDrainAfter(2*isolationTimeout, true))
+	c.addRelay().applyBatch(&wire.RelayUplink{})
+	require.False(t, requestsDrainAfter(0, true))
+}
+
 func TestEachMethodIsLimitedToItsRole(t *testing.T) {
 	t.Parallel()
 	_, dial := startController(t)

@@ -82,6 +82,7 @@ func (r *relay) close() {
 func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	// S1: leases are counted from a reading taken after the anchors arrived.
 	now := r.controller.readClock()
+	r.controller.session.gatewayContactAt.Store(int64(now))
 	for _, request := range batch.Attachments {
 		r.attach(request)
 	}

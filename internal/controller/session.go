@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,9 @@ const (
 	// streamTimeout is the time without a confirmation after which a stream is replaced.
 	streamTimeout = 3 * time.Second
 	reopenDelay   = 20 * time.Millisecond
+	// isolationTimeout is the time without a message from any gateway after
+	// which the controller hands its depots over, until one arrives.
+	isolationTimeout = 3 * time.Second
 )
 
 var errStreamStalled = errors.New("the store confirmed nothing within the stream timeout")
@@ -36,6 +40,8 @@ type session struct {
 	wakeSender  chan struct{}
 	// revision is that of the last applied update. Only the receiver writes it.
 	revision uint64
+	// gatewayContactAt is the clock reading from which isolationTimeout runs.
+	gatewayContactAt atomic.Int64
 
 	mutex  sync.Mutex
 	writes map[string]*wire.DepotWrite // The latest unsent write of each depot.
@@ -129,7 +135,7 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 	if !confirms && len(s.writes) == 0 {
 		return nil
 	}
-	request := &wire.SessionRequest{Drain: s.isDraining, Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
+	request := &wire.SessionRequest{Drain: s.isDraining || s.detectIsolationLocked(), Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
 	for _, write := range s.writes {
 		request.Writes = append(request.Writes, write)
 	}
@@ -141,6 +147,16 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 		s.confirmations = append(s.confirmations, confirmation{s.lastConfirmationNumber, s.controller.readClock()})
 	}
 	return request
+}
+
+// detectIsolationLocked restarts the timeout while the store confirms nothing,
+// because gateways disconnect from a controller that the store has expired.
+func (s *session) detectIsolationLocked() bool {
+	now := s.controller.readClock()
+	if now-s.confirmedAt > readinessTimeout {
+		s.gatewayContactAt.Store(int64(now))
+	}
+	return now-time.Duration(s.gatewayContactAt.Load()) > isolationTimeout
 }
 
 func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *time.Timer) error {

@@ -15,7 +15,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
 
-const reopenDelay = 50 * time.Millisecond
+const (
+	reopenDelay = 50 * time.Millisecond
+	// keepalivePeriod lets a controller tell an idle gateway from a lost one.
+	keepalivePeriod = time.Second
+)
 
 var errStreamTimeout = fmt.Errorf("no message for %v", routing.StreamTimeout)
 
@@ -133,6 +137,8 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 // sendUplinks batches without a timer: each message carries whatever has
 // changed since the previous one. While Send blocks, changes merge in the router.
 func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transport rpc.Controller_RelayClient) {
+	keepalive := time.NewTicker(keepalivePeriod)
+	defer keepalive.Stop()
 	for {
 		g.mutex.Lock()
 		message := g.router.PopUplink(stream.routed)
@@ -148,6 +154,10 @@ func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transpor
 		case <-ctx.Done():
 			return
 		case <-stream.uplinkSignal:
+		case <-keepalive.C:
+			if transport.Send(&wire.RelayUplink{}) != nil {
+				return
+			}
 		}
 	}
 }

@@ -38,9 +38,9 @@ type session struct {
 	attached               chan struct{}
 	requestedConfirmation  atomic.Uint64
 	hasConfirmationRequest chan struct{}
-	// isDrainProposed belongs to the receiver, and sentRevision to the sender.
-	isDrainProposed bool
-	sentRevision    uint64
+	// proposedAction belongs to the receiver, and sentRevision to the sender.
+	proposedAction wire.ControllerCommand_Action
+	sentRevision   uint64
 }
 
 func (s *server) Session(stream rpc.Store_SessionServer) error {
@@ -149,9 +149,14 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 			return err
 		}
 	}
-	if request.Drain && !s.isDrainProposed {
-		s.isDrainProposed = true
-		return s.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_DRAIN, s.id))
+	// The first request proposes too, since a drain may date from an earlier session.
+	action := wire.ControllerCommand_ACTION_RESUME
+	if request.Drain {
+		action = wire.ControllerCommand_ACTION_DRAIN
+	}
+	if action != s.proposedAction {
+		s.proposedAction = action
+		return s.submitProposal(newControllerProposal(action, s.id))
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ const (
 	ControllerCommand_ACTION_REGISTER ControllerCommand_Action = 1
 	ControllerCommand_ACTION_DRAIN    ControllerCommand_Action = 2
 	ControllerCommand_ACTION_EXPIRE   ControllerCommand_Action = 3
+	// Ends a drain.
+	ControllerCommand_ACTION_RESUME ControllerCommand_Action = 4
 )
 
 // Enum value maps for ControllerCommand_Action.
@@ -40,12 +42,14 @@ var (
 		1: "ACTION_REGISTER",
 		2: "ACTION_DRAIN",
 		3: "ACTION_EXPIRE",
+		4: "ACTION_RESUME",
 	}
 	ControllerCommand_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
 		"ACTION_REGISTER":    1,
 		"ACTION_DRAIN":       2,
 		"ACTION_EXPIRE":      3,
+		"ACTION_RESUME":      4,
 	}
 )
 
@@ -396,17 +400,18 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x126\n" +
 	"\x17oldest_pending_sequence\x18\x04 \x01(\x04R\x15oldestPendingSequence\x12\x19\n" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
-	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\x83\x02\n" +
+	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\x96\x02\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"Z\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"m\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x02\x12\x11\n" +
-	"\rACTION_EXPIRE\x10\x03B1Z/github.com/veltra-depots/ampgrant/internal/wireb\x06proto3"
+	"\rACTION_EXPIRE\x10\x03\x12\x11\n" +
+	"\rACTION_RESUME\x10\x04B1Z/github.com/veltra-depots/ampgrant/internal/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_entry_proto_rawDescOnce sync.Once

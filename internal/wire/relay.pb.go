@@ -75,7 +75,8 @@ func (Lane) EnumDescriptor() ([]byte, []int) {
 }
 
 // RelayUplink goes from the gateway to the controller, which processes the
-// fields in order. The end of the stream detaches all its connections.
+// fields in order. The end of the stream detaches all its connections. An empty
+// one is sent every second.
 type RelayUplink struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Attachments           []*Attachment          `protobuf:"bytes,1,rep,name=attachments,proto3" json:"attachments,omitempty"`

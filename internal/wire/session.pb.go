@@ -34,7 +34,7 @@ type SessionRequest struct {
 	// If not 0, asks for a confirmation. Increases within an incarnation.
 	ConfirmationNumber uint64        `protobuf:"varint,2,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
 	Writes             []*DepotWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Asks the store to move all depots to other controllers, if there are any.
+	// While set, the store moves all depots to other controllers, if there are any.
 	Drain         bool `protobuf:"varint,4,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

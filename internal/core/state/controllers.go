@@ -58,11 +58,14 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	id := ControllerID{command.Name, command.Incarnation}
 	registered := s.findController(id)
 	isRegistration := command.Action == wire.ControllerCommand_ACTION_REGISTER
+	isResumption := command.Action == wire.ControllerCommand_ACTION_RESUME
 	switch {
 	case isRegistration && registered == nil:
 		s.controllers[id.Name] = &controller{id: id, address: command.Address}
 	case command.Action == wire.ControllerCommand_ACTION_DRAIN && registered != nil && !registered.isDraining:
 		registered.isDraining = true
+	case isResumption && registered != nil && registered.isDraining:
+		registered.isDraining = false
 	case command.Action == wire.ControllerCommand_ACTION_EXPIRE && registered != nil:
 		delete(s.controllers, id.Name)
 	default:
@@ -72,7 +75,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	s.effects.DirectoryChanged = true
 	plan := s.newAssignmentPlan()
 	plan.assignUnowned()
-	if isRegistration {
+	if isRegistration || isResumption {
 		plan.balanceLoads()
 	}
 	for _, depot := range s.sortedDepots {

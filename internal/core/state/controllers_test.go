@@ -62,6 +62,17 @@ func TestDrainWaitsForAnotherController(t *testing.T) {
 	assert.Empty(t, a.depots)
 }
 
+func TestEndOfADrainReturnsAShareOfTheDepots(t *testing.T) {
+	h := newFleetHarness(t)
+	a := h.controllers["a"]
+	h.connectController("b", 1)
+	h.applyCommand(wire.ControllerCommand_ACTION_DRAIN, a.id)
+	assert.Empty(t, a.depots)
+
+	h.applyCommand(wire.ControllerCommand_ACTION_RESUME, a.id)
+	assert.Len(t, a.depots, 1)
+}
+
 func TestResumeKeepsEpochsAndNewIncarnationDoesNot(t *testing.T) {
 	h := newFleetHarness(t)
 	north, firstID := h.getDepot("north"), h.controllers["a"].id
