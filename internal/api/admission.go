@@ -15,7 +15,7 @@ const (
 	keepAliveConnectionCount = 15_000
 	// tokenBudgetBytes bounds the estimated memory of one token's requests.
 	tokenBudgetBytes = 256 << 20
-	// readCostBytes allows a token 1,024 reads at a time.
+	// readCostBytes allows a token 1,024 reads or waits at a time.
 	readCostBytes = 256 << 10
 )
 
@@ -44,6 +44,8 @@ func estimateCost(request *http.Request, maxBodyBytes int64) int64 {
 		return readCostBytes
 	case bodyBytes > smallBodyBytes:
 		return bodyBytes
+	case request.URL.RawQuery != "" && request.URL.Query().Has("wait"):
+		return readCostBytes
 	}
 	return 0
 }
@@ -55,7 +57,7 @@ func (a *admission) reserve(tokenID string, costBytes int64) *problem {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.reservedBytes[tokenID]+costBytes > tokenBudgetBytes {
-		return newFieldProblem(http.StatusTooManyRequests, "token", tokenID, "has too many reads or large writes in progress")
+		return newFieldProblem(http.StatusTooManyRequests, "token", tokenID, "has too many reads, waits or large writes in progress")
 	}
 	a.reservedBytes[tokenID] += costBytes
 	return nil

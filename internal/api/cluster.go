@@ -26,7 +26,9 @@ func (s *server) registerClusterOperations(r *router) {
 		access: accessAdmin, bodyType: reflect.TypeFor[client.StoreMember](),
 	}, s.addMember)
 	register(r, operation{id: "remove-member", route: "DELETE /v1/cluster/members/{id}", summary: "Remove a store node", access: accessAdmin}, s.removeMember)
-	register(r, operation{id: "download-backup", route: "GET /v1/cluster/backup", summary: "Download a backup", access: accessAdmin}, s.downloadBackup)
+	register(r, operation{
+		id: "download-backup", route: "GET /v1/cluster/backup", summary: "Download a backup", access: accessAdmin, returnsFile: true,
+	}, s.downloadBackup)
 }
 
 func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.ClusterStatus], error) {
@@ -101,10 +103,12 @@ func (s *server) removeMember(ctx context.Context, caller *wire.Token, input *id
 	return nil, s.store.RemoveMember(ctx, input.ID)
 }
 
+const fileContentType = "application/octet-stream"
+
 type backupOutput struct {
 	ContentType   string `header:"Content-Type"`
 	ContentLength int    `header:"Content-Length"`
-	Body          []byte `contentType:"application/octet-stream"`
+	Body          []byte
 }
 
 // downloadBackup buffers the file, so that a failure is an error response and a
@@ -115,5 +119,5 @@ func (s *server) downloadBackup(ctx context.Context, caller *wire.Token, _ *stru
 		return nil, err
 	}
 	s.node.Logger.Info("sending a backup", "token_id", caller.Id, "size_bytes", file.Len())
-	return &backupOutput{ContentType: "application/octet-stream", ContentLength: file.Len(), Body: file.Bytes()}, nil
+	return &backupOutput{ContentType: fileContentType, ContentLength: file.Len(), Body: file.Bytes()}, nil
 }

@@ -18,9 +18,10 @@ import (
 
 // Limits on request bodies.
 const (
-	smallBodyBytes  = 64 << 10
-	largeBodyBytes  = 32 << 20
-	bodyReadTimeout = 30 * time.Second
+	smallBodyBytes   = 64 << 10
+	largeBodyBytes   = 32 << 20
+	smallBodyTimeout = 5 * time.Second
+	largeBodyTimeout = 30 * time.Second
 )
 
 // access is the least role that may attempt an operation. It refuses a request
@@ -47,6 +48,8 @@ type operation struct {
 	maxBodyBytes int64
 	// canWait adds the 202 response to the OpenAPI document.
 	canWait bool
+	// returnsFile documents the response as fileContentType.
+	returnsFile bool
 }
 
 type router struct {
@@ -78,10 +81,13 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 		Path:             path,
 		Summary:          op.summary,
 		MaxBodyBytes:     op.maxBodyBytes,
-		BodyReadTimeout:  bodyReadTimeout,
+		BodyReadTimeout:  smallBodyTimeout,
 		SkipValidateBody: true,
 		Responses:        map[string]*huma.Response{},
 		Middlewares:      huma.Middlewares{r.newMiddleware(op)},
+	}
+	if op.maxBodyBytes > smallBodyBytes {
+		definition.BodyReadTimeout = largeBodyTimeout
 	}
 	if op.bodyType != nil {
 		definition.RequestBody = new(huma.RequestBody)
@@ -93,9 +99,18 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 		}
 		return result, nil
 	})
+	r.completeDocumentation(op, &definition)
+}
+
+// completeDocumentation adds what huma cannot derive from a handler's types. The
+// OpenAPI document shares the request body and the responses with definition.
+func (r *router) completeDocumentation(op operation, definition *huma.Operation) {
 	if op.bodyType != nil {
 		schema := r.api.OpenAPI().Components.Schemas.Schema(op.bodyType, true, "")
 		definition.RequestBody.Content = map[string]*huma.MediaType{"application/json": {Schema: schema}}
+	}
+	if op.returnsFile {
+		definition.Responses["200"].Content = map[string]*huma.MediaType{fileContentType: {}}
 	}
 	if op.canWait {
 		accepted := *definition.Responses["200"]

@@ -91,7 +91,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 		Handler:           s.newHandler(),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       bodyReadTimeout,
+		ReadTimeout:       largeBodyTimeout,
 		WriteTimeout:      responseTimeout,
 		IdleTimeout:       idleTimeout,
 		ConnState:         s.admission.trackConnection,

@@ -69,6 +69,7 @@ func TestStalledBodiesExhaustOnlyTheirOwnToken(t *testing.T) {
 		connections = append(connections, connection)
 	}
 	assert.Equal(t, http.StatusTooManyRequests, f.send("operator", "GET /v1/rules", "").status)
+	assert.Equal(t, http.StatusTooManyRequests, f.send("operator", "PUT /v1/rules/cut?wait=enforced", "{}").status)
 	assert.Equal(t, http.StatusOK, f.send("viewer", "GET /v1/rules", "").status)
 	assert.Equal(t, http.StatusOK, f.send("safety", "PUT /v1/rules/cut", northCapJSON).status)
 
@@ -83,6 +84,15 @@ func TestRefusalDoesNotWaitForTheBody(t *testing.T) {
 	line, err := bufio.NewReader(connection).ReadString('\n')
 	require.NoError(t, err)
 	assert.Contains(t, line, "403")
+}
+
+func TestStalledBodyTimesOut(t *testing.T) {
+	f := newFixture(t)
+	connection := f.openStalledRequest("safety", "PUT /v1/rules/cut", "100")
+	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	line, err := bufio.NewReader(connection).ReadString('\n')
+	require.NoError(t, err)
+	assert.Contains(t, line, "408")
 }
 
 func TestOversizedChunkedBodyAndHeaderAreRefused(t *testing.T) {

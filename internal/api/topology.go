@@ -98,7 +98,9 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, parame
 		return nil, err
 	}
 	change, summary := diffTopology(current.Depots, fleet)
-	summary.Version, summary.DryRun = current.TopologyRevision, parameters.DryRun
+	if summary.DryRun = parameters.DryRun; !summary.DryRun {
+		summary.Version = current.TopologyRevision
+	}
 	// Without a difference there is no write, so a retry succeeds whatever its If-Match.
 	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
 		change.IfRevision = cmp.Or(ifRevision, &current.TopologyRevision)

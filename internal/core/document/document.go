@@ -33,6 +33,8 @@ const (
 	MaxNesting = 16
 	// maxAliasedValues is how many values YAML aliases may add to a document.
 	maxAliasedValues = 1_000_000
+	// maxPooledBytes keeps the trees of large documents out of jsonReaders.
+	maxPooledBytes = 4 << 10
 )
 
 // Parse decodes a YAML or JSON file into the struct that target points to and
@@ -48,7 +50,7 @@ func Parse(data []byte, target any, validate func() error) error {
 	// JSON is not quite a subset of YAML: surrogate pair escapes differ.
 	read := readYAML
 	if jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
-		read = readJSON
+		read = new(jsonReader).readDocument
 	}
 	root, err := read(text)
 	if err != nil {
@@ -66,7 +68,11 @@ func Parse(data []byte, target any, validate func() error) error {
 
 // DecodeJSON decodes JSON, and only JSON, into the struct that target points to.
 func DecodeJSON(data []byte, target any) error {
-	root, err := readJSON(data)
+	reader := jsonReaders.Get().(*jsonReader)
+	if len(data) <= maxPooledBytes {
+		defer jsonReaders.Put(reader)
+	}
+	root, err := reader.readDocument(data)
 	if err != nil {
 		return err
 	}

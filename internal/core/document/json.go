@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -13,34 +14,41 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/core/invalid"
 )
 
-// minBytesPerNode bounds the memory that a large JSON document needs. Real
-// documents have over 6 bytes for each key or value.
-const minBytesPerNode = 4
+// These bound the memory of a JSON document's tree.
+const (
+	minNodeLimit = 10_000
+	// minBytesPerNode is below what a list of short, distinct ids needs.
+	minBytesPerNode = 4
+)
 
-var tokenDecoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+// jsonReaders lets a document of the size of one rule reuse all of its tree.
+var jsonReaders = sync.Pool{New: func() any { return new(jsonReader) }}
 
 // jsonReader builds the tree that the YAML parser would build.
 type jsonReader struct {
-	tokens         *jsontext.Decoder
+	tokens         jsontext.Decoder
 	text           []byte
 	remainingNodes int
 	// line is the line that contains text[lineOffset].
 	line       int
 	lineOffset int64
+	// spareNodes are the first nodes of the tree.
+	spareNodes     [32]yaml.Node
+	usedSpareCount int
 }
 
-func readJSON(text []byte) (*yaml.Node, error) {
-	tokens := tokenDecoders.Get().(*jsontext.Decoder)
-	defer tokenDecoders.Put(tokens)
+// readDocument returns a tree that is valid until the next call.
+func (r *jsonReader) readDocument(text []byte) (*yaml.Node, error) {
 	// The decoder reports duplicates itself, with their path.
-	tokens.Reset(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
-	reader := jsonReader{tokens: tokens, text: text, line: 1, remainingNodes: 10_000 + len(text)/minBytesPerNode}
-	root, err := reader.readNode(0)
+	r.tokens.Reset(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
+	r.text, r.line, r.lineOffset = text, 1, 0
+	r.remainingNodes, r.usedSpareCount = minNodeLimit+len(text)/minBytesPerNode, 0
+	root, err := r.readNode(0)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := tokens.ReadToken(); !errors.Is(err, io.EOF) {
-		return nil, &invalid.Error{Line: reader.line, Message: "syntax error: data follows the JSON value"}
+	if _, err := r.tokens.ReadToken(); !errors.Is(err, io.EOF) {
+		return nil, &invalid.Error{Line: r.line, Message: "syntax error: data follows the JSON value"}
 	}
 	return root, nil
 }
@@ -50,7 +58,8 @@ func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
 	if err != nil {
 		return nil, r.convertError(err)
 	}
-	node := &yaml.Node{Kind: yaml.ScalarNode, Line: r.advanceLine(r.tokens.InputOffset())}
+	node := r.newNode()
+	node.Kind, node.Line = yaml.ScalarNode, r.advanceLine(r.tokens.InputOffset())
 	if r.remainingNodes--; r.remainingNodes < 0 {
 		return nil, newError(node, "the document has too many values for its size")
 	}
@@ -70,11 +79,21 @@ func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
 	return node, nil
 }
 
+func (r *jsonReader) newNode() *yaml.Node {
+	if r.usedSpareCount == len(r.spareNodes) {
+		return new(yaml.Node)
+	}
+	node := &r.spareNodes[r.usedSpareCount]
+	r.usedSpareCount++
+	*node = yaml.Node{Content: node.Content[:0]}
+	return node
+}
+
 func (r *jsonReader) readChildren(parent *yaml.Node, closer jsontext.Kind, depth int) error {
 	if depth > MaxNesting {
 		return newError(parent, "values are nested more than %d deep", MaxNesting)
 	}
-	parent.Content = make([]*yaml.Node, 0, 8)
+	parent.Content = slices.Grow(parent.Content, 8)
 	for r.tokens.PeekKind() != closer {
 		child, err := r.readNode(depth)
 		if err != nil {

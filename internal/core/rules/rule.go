@@ -16,7 +16,7 @@ const (
 // Rule has a scope, one or more effects and an optional schedule. A nil effect
 // is unset; 0 A is a value.
 type Rule struct {
-	Tier  Tier  `json:"tier"`
+	Tier  Tier  `json:"tier" enum:"safety,utility,operator"`
 	Scope Scope `json:"scope"`
 
 	// MaxAmps caps the sum in the scope; for fleet and label scopes, in each depot.

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	maxPendingRoutineWrites = 16_384
+	// maxPendingRoutineWrites is about half of an api node's connections, so that
+	// routine writes are refused before they hold them all.
+	maxPendingRoutineWrites = 8_192
 	maxPendingSafetyWrites  = 65_536
 	maxPendingBytes         = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
