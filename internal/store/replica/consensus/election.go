@@ -14,6 +14,8 @@ const (
 	maxElectionBackoffExponent = 4
 	// slowDiskRatio is how much faster a peer's disk must be to take over.
 	slowDiskRatio = 4
+	// slowDiskTimeouts is how long, in election timeouts, a disk may be slow.
+	slowDiskTimeouts = 4
 )
 
 // electionState replaces Raft's election timer, which draws from a global random
@@ -22,6 +24,8 @@ type electionState struct {
 	leaderContactTime time.Duration
 	campaignTime      time.Duration
 	nextHeartbeatTime time.Duration
+	// fastDiskTime is when the write latency was last under two ticks.
+	fastDiskTime time.Duration
 	// leaderlessTermCount counts the terms since a leader was last heard.
 	leaderlessTermCount int
 	isTransferring      bool
@@ -56,6 +60,9 @@ func (n *Node) ReportDisconnect(name string) {
 
 func (n *Node) tickElection() {
 	e := &n.election
+	if n.role != raft.StateLeader || n.getWriteLatency() < 2*n.config.GetTickInterval() {
+		e.fastDiskTime = n.now
+	}
 	if n.role == raft.StateLeader {
 		n.tickLeader()
 		return
@@ -85,7 +92,9 @@ func (n *Node) tickLeader() {
 		return
 	}
 	latency := n.getWriteLatency()
-	if !e.isDraining && latency < n.config.ElectionTimeout/2 {
+	isDiskStuck := latency >= n.config.ElectionTimeout/2
+	isDiskSlow := n.now-e.fastDiskTime >= slowDiskTimeouts*n.config.ElectionTimeout
+	if !e.isDraining && !isDiskStuck && !isDiskSlow {
 		return
 	}
 	if successor := n.findSuccessor(); successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {

@@ -104,6 +104,7 @@ func (n *Node) adoptNewID() bool {
 		n.config.Logger.Warningf("rejoining as a learner under Raft ID %x", n.recovery.incarnation)
 		n.clusterID, n.raftID = p.clusterID, n.recovery.incarnation
 		n.recovery = recoveryState{incarnation: n.recovery.incarnation}
+		n.peers.list = slices.DeleteFunc(n.peers.list, func(other *peer) bool { return other.clusterID != n.clusterID })
 		n.writer.isIdentityDirty = true
 		n.startRaft()
 		return true

@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestFailoverTimes(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject func(*scenario)
+		limit  time.Duration
+	}{
+		"silence":       {func(s *scenario) { s.kill(s.leader) }, electionTimeout + 2*heartbeatInterval},
+		"broken stream": {func(s *scenario) { s.killAndDisconnect(s.leader) }, 2 * heartbeatInterval},
+		"drain":         {func(s *scenario) { s.leader.process.Drain() }, heartbeatInterval},
+		"stuck disk":    {func(s *scenario) { s.leader.maxWriteLatency = time.Hour; s.propose(s.leader) }, electionTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 3)
+			test.inject(s)
+			assert.LessOrEqual(t, s.measureFailover(), test.limit)
+		})
+	}
+}
+
+func TestSlowDiskGivesUpLeadershipUnlessAllAreSlow(t *testing.T) {
+	s := newScenario(t, 3)
+	writeFor := func(duration time.Duration) {
+		for deadline := s.now + duration; s.now < deadline; {
+			s.write()
+		}
+	}
+	for _, m := range s.machines {
+		m.maxWriteLatency = 2 * heartbeatInterval
+	}
+	writeFor(8 * electionTimeout)
+	assert.Same(t, s.leader, s.findLeader())
+	s.followers[1].maxWriteLatency = stepInterval
+	writeFor(8 * electionTimeout)
+	assert.Same(t, s.followers[1], s.findLeader())
+}
+
+func TestFalseDisconnectCausesNoElection(t *testing.T) {
+	s := newScenario(t, 3)
+	expected := s.leader.process.leadership
+	s.partition(s.followers[:1])
+	s.followers[0].process.ReportDisconnect(s.leader.name)
+	s.runFor(4 * electionTimeout)
+	s.healNetwork()
+	s.write()
+	s.waitUntilHealthy()
+	assert.Equal(t, expected, s.leader.process.leadership)
+}
+
+func TestElectionSucceedsWhenAllDisksAreSlow(t *testing.T) {
+	s := newScenario(t, 3)
+	for _, m := range s.machines {
+		m.maxWriteLatency = 4 * electionTimeout
+	}
+	s.kill(s.leader)
+	s.write()
+}

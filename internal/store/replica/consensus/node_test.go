@@ -1,0 +1,30 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestInvalidMembershipChangesAreRefused(t *testing.T) {
+	s := newScenario(t, 3)
+	leader, follower := s.leader.process, s.followers[0]
+	assert.ErrorIs(t, follower.process.AddMember("D", "D:7000"), ErrNotLeader)
+	assert.ErrorContains(t, leader.AddMember("", "D:7000"), `member name ""`)
+	assert.ErrorContains(t, leader.AddMember("D", "D"), `address "D"`)
+	assert.ErrorIs(t, leader.AddMember("D", follower.getAddress()), ErrInvalidChange)
+	assert.ErrorIs(t, leader.AddMember(follower.name, "D:7000"), ErrInvalidChange)
+
+	s.kill(follower)
+	s.runFor(4 * electionTimeout)
+	assert.ErrorContains(t, leader.RemoveMember(s.followers[1].name), "not a majority")
+	assert.Len(t, leader.GetStatus().Members, 3)
+}
+
+func TestProposalsPastTheLimitAreRefused(t *testing.T) {
+	s := newScenario(t, 3)
+	s.leader.process.writer.isActive = true
+	require.NoError(t, s.leader.process.Propose(make([]byte, maxUnappliedBytes)))
+	assert.ErrorIs(t, s.leader.process.Propose([]byte("x")), ErrOverloaded)
+}
