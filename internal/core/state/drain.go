@@ -75,8 +75,8 @@ func (s *State) releaseSlots(source *depot, movable map[string]record) (rebuild 
 			record = record.retireDevice()
 		}
 		movable[chargerID] = record
-		delete(s.countingDepots, chargerID)
-		if destination := s.configuredDepots[chargerID]; destination != nil && destination != source {
+		s.chargers.setCountingDepot(chargerID, nil)
+		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil && destination != source {
 			destinations = append(destinations, destination)
 		}
 	}
@@ -89,8 +89,8 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]record) {
 	capacity := len(target.config.GetChargers()) + len(rebuild.drainingSlots)
 	target.slots, target.records = make([]slot, 0, capacity), make([]record, 0, capacity)
 	for _, charger := range target.config.GetChargers() {
-		if s.countingDepots[charger.Id] == nil {
-			s.countingDepots[charger.Id] = target
+		if s.chargers.getCharger(charger.Id).countingDepot == nil {
+			s.chargers.setCountingDepot(charger.Id, target)
 			target.slots = append(target.slots, slot{charger: charger, circuitPath: target.circuitPaths[charger.Circuit]})
 			target.records = append(target.records, movable[charger.Id])
 		}
@@ -102,7 +102,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]record) {
 
 // findCharger returns the depot in which a charger counts and its slot's index.
 func (s *State) findCharger(chargerID string) (*depot, int, *wire.Refusal) {
-	depot := s.countingDepots[chargerID]
+	depot := s.chargers.getCharger(chargerID).countingDepot
 	if depot == nil {
 		return nil, 0, refuseUnknownCharger(chargerID)
 	}

@@ -48,7 +48,7 @@ func TestRandomHistories(t *testing.T) {
 		m.connectController("a", 1)
 		m.changeTopology(t)
 		t.Repeat(map[string]func(*rapid.T){
-			"topology": m.changeTopology, "rule": m.changeRule, "ceilings": m.changeCeilings, "controller": m.changeController,
+			"topology": m.changeTopology, "rules": m.changeRules, "ceilings": m.changeCeilings, "controller": m.changeController,
 			"time": m.changeTime, "retire or isolate": m.retireOrIsolate, "snapshot": m.restoreReplica, "": m.checkInvariants,
 		})
 	})
@@ -76,7 +76,18 @@ func (m *model) changeTopology(t *rapid.T) {
 	m.requireSaved(newTopologyWrite(deletedIDs, depots...))
 }
 
-func (m *model) changeRule(t *rapid.T) {
+func (m *model) changeRules(t *rapid.T) {
+	var operations []*wire.RuleOperation
+	for _, id := range rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"r0", "r1", "r2", "r3"}), 1, 3, rapid.ID).Draw(t, "ids") {
+		operations = append(operations, &wire.RuleOperation{Id: id, Rule: m.drawRule(t)})
+	}
+	write := newBatch("utility", operations...)
+	write.IdempotencyKey = drawFrom(t, "key", "", "", "key")
+	m.submitWrite(write)
+}
+
+// drawRule returns nil for a deletion.
+func (m *model) drawRule(t *rapid.T) *wire.Rule {
 	depotID := drawFrom(t, "depot", modelDepotIDs...)
 	rule := newRule("utility", drawFrom(t, "scope", fleetScope, &wire.Scope{Labels: map[string]string{"site": "east"}},
 		&wire.Scope{Depot: depotID}, &wire.Scope{Depot: depotID, Circuit: "left"}, &wire.Scope{Charger: drawFrom(t, "charger", modelChargerIDs...)}))
@@ -88,9 +99,7 @@ func (m *model) changeRule(t *rapid.T) {
 	case "delete":
 		rule = nil
 	}
-	write := newRuleWrite("utility", drawFrom(t, "id", "r0", "r1", "r2"), rule)
-	write.IdempotencyKey = drawFrom(t, "key", "", "", "key")
-	m.submitWrite(write)
+	return rule
 }
 
 func (m *model) changeCeilings(t *rapid.T) {

@@ -52,12 +52,13 @@ func getPageSize(limit uint32) int {
 }
 
 func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
-	rule := s.rules.getRule(id)
+	saved := s.rules.getRule(id)
+	rule := saved.rule
 	if rule == nil || !s.canSeeRule(caller, rule) {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
 	}
 	result := &wire.ReadResult{Rules: []*wire.Rule{rule}}
-	for _, depot := range s.appendActiveDepots(nil, rule) {
+	for _, depot := range s.appendActiveDepots(nil, saved) {
 		if s.canAccessDepot(caller, depot.id) {
 			result.ActiveDepotIds = append(result.ActiveDepotIds, depot.id)
 		}
@@ -107,8 +108,8 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 		return slices.Values(s.listDepotRules(s.depots[depotID])), nil
 	default:
 		return func(yield func(*wire.Rule) bool) {
-			s.rules.byID.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix()), func(id string, rule *wire.Rule) bool {
-				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(rule)
+			s.rules.byID.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix()), func(id string, saved savedRule) bool {
+				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(saved.rule)
 			})
 		}, nil
 	}

@@ -17,41 +17,54 @@ const (
 	SafetyWideRuleReserve = 1_000
 )
 
+// ruleEdit is a RuleOperation with its lookups done. One of the two may be absent.
+type ruleEdit struct {
+	oldRule, newRule savedRule
+}
+
 func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
-	oldRules := make([]*wire.Rule, len(operations))
+	edits := make([]ruleEdit, len(operations))
 	for index, operation := range operations {
-		oldRules[index] = s.rules.getRule(operation.Id)
-		if refusal := s.checkRuleOperation(token, operation, oldRules[index]); refusal != nil {
+		edits[index] = s.resolveOperation(operation)
+		if refusal := s.checkRuleOperation(token, operation, edits[index]); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return &wire.WriteResult{Refusal: refusal}
 		}
 	}
-	if refusal := s.checkRuleCounts(operations, oldRules); refusal != nil {
+	if refusal := s.checkRuleCounts(edits); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
-		return &wire.WriteResult{Previews: s.previewRuleBatch(operations, oldRules)}
+		return &wire.WriteResult{Previews: s.previewRuleBatch(edits)}
 	}
 	s.revision++
-	for index, operation := range operations {
-		oldRule, newRule := oldRules[index], operation.Rule
-		if newRule == nil {
-			s.recordAudit(write.TokenId, actionDeleteRule, operation.Id, oldRule)
+	for _, edit := range edits {
+		if oldRule, newRule := edit.oldRule.rule, edit.newRule.rule; newRule == nil {
+			s.recordAudit(write.TokenId, actionDeleteRule, oldRule.Id, oldRule)
 		} else {
 			newRule.Version = s.revision
 			s.recordRuleReplacement(write.TokenId, oldRule, newRule)
 		}
-		s.replaceRule(oldRule, newRule)
+		s.replaceRule(edit.oldRule, edit.newRule)
 	}
 	return &wire.WriteResult{Version: s.revision}
 }
 
-func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperation, oldRule *wire.Rule) *wire.Refusal {
+func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
+	oldRule := s.rules.getRule(operation.Id)
+	if oldRule.charger != nil && oldRule.charger.id == operation.Rule.GetScope().GetCharger() {
+		return ruleEdit{oldRule, savedRule{rule: operation.Rule, charger: oldRule.charger}}
+	}
+	return ruleEdit{oldRule, s.resolveRule(operation.Rule)}
+}
+
+func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperation, edit ruleEdit) *wire.Refusal {
+	oldRule := edit.oldRule.rule
 	if operation.Rule != nil {
 		if refusal := s.authorizeRule(token, operation.Rule); refusal != nil {
 			return refusal
 		}
-		if refusal := s.checkScopeTarget(operation.Rule.Scope); refusal != nil {
+		if refusal := s.checkScopeTarget(operation.Rule.Scope, edit.newRule.charger); refusal != nil {
 			return refusal
 		}
 	}
@@ -73,11 +86,11 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 	return nil
 }
 
-func (s *State) checkScopeTarget(scope *wire.Scope) *wire.Refusal {
+func (s *State) checkScopeTarget(scope *wire.Scope, charger *chargerEntry) *wire.Refusal {
 	const code = wire.Refusal_CODE_INVALID
 	switch {
 	case scope.Charger != "":
-		if s.configuredDepots[scope.Charger] == nil {
+		if charger == nil || charger.configuredDepot == nil {
 			return refuse(code, "scope.charger", scope.Charger, "no such charger")
 		}
 	case scope.Depot != "":
@@ -105,7 +118,7 @@ func formatLabels(labels map[string]string) string {
 }
 
 // checkRuleCounts never refuses a batch that does not raise a count.
-func (s *State) checkRuleCounts(operations []*wire.RuleOperation, oldRules []*wire.Rule) *wire.Refusal {
+func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
 	countIf := func(condition bool) int {
 		if condition {
 			return 1
@@ -114,39 +127,43 @@ func (s *State) checkRuleCounts(operations []*wire.RuleOperation, oldRules []*wi
 	}
 	addedCount, addedWideCount := 0, 0
 	maxCount, maxWideCount := MaxRuleCount+SafetyRuleReserve, MaxWideRuleCount+SafetyWideRuleReserve
-	for index, operation := range operations {
-		addedCount += countIf(operation.Rule != nil) - countIf(oldRules[index] != nil)
-		addedWideCount += countIf(isWide(operation.Rule)) - countIf(isWide(oldRules[index]))
-		if operation.Rule != nil && !operation.Rule.IsSafety() {
+	for _, edit := range edits {
+		oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
+		addedCount += countIf(newRule != nil) - countIf(oldRule != nil)
+		addedWideCount += countIf(isWide(newRule)) - countIf(isWide(oldRule))
+		if newRule != nil && !newRule.IsSafety() {
 			maxCount, maxWideCount = MaxRuleCount, MaxWideRuleCount
 		}
 	}
 	if count := s.rules.byID.Len() + addedCount; addedCount > 0 && count > maxCount {
 		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count, "exceeds the limit of %d rules", maxCount)
 	}
-	if count := len(s.rules.wide) + addedWideCount; addedWideCount > 0 && count > maxWideCount {
+	if count := len(s.rules.byDepot[wideKey]) + addedWideCount; addedWideCount > 0 && count > maxWideCount {
 		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count,
 			"exceeds the limit of %d rules with a fleet or label scope", maxWideCount)
 	}
 	return nil
 }
 
-// replaceRule saves newRule in place of oldRule, one of which may be nil, and
+// replaceRule saves newRule in place of oldRule, one of which may be absent, and
 // records the change for each depot in which either is active.
-func (s *State) replaceRule(oldRule, newRule *wire.Rule) {
+func (s *State) replaceRule(oldRule, newRule savedRule) {
 	var oldBuffer, newBuffer [1]*depot
 	newDepots := s.appendActiveDepots(newBuffer[:0], newRule)
 	for _, depot := range subtractDepots(s.appendActiveDepots(oldBuffer[:0], oldRule), newDepots) {
 		update := s.recordRuleChange(depot)
-		update.DeletedRuleIds = append(update.DeletedRuleIds, oldRule.Id)
+		update.DeletedRuleIds = append(update.DeletedRuleIds, oldRule.rule.Id)
 	}
 	for _, depot := range newDepots {
 		update := s.recordRuleChange(depot)
-		update.PutRules = append(update.PutRules, newRule)
+		update.PutRules = append(update.PutRules, newRule.rule)
 	}
 	s.rules.replaceRule(oldRule, newRule)
-	s.timers.removeRule(oldRule)
-	s.scheduleRule(newRule)
+	if oldRule.charger != nil {
+		s.chargers.pruneEntry(oldRule.charger)
+	}
+	s.timers.removeRule(oldRule.rule)
+	s.scheduleRule(newRule.rule)
 }
 
 // subtractDepots removes the depots of excluded, which is in id order, from depots.
@@ -159,7 +176,7 @@ func subtractDepots(depots, excluded []*depot) []*depot {
 	})
 }
 
-func (s *State) previewRuleBatch(operations []*wire.RuleOperation, oldRules []*wire.Rule) []*wire.DepotPreview {
+func (s *State) previewRuleBatch(edits []ruleEdit) []*wire.DepotPreview {
 	previews := map[string]*wire.DepotPreview{}
 	getPreview := func(depot *depot) *wire.DepotPreview {
 		if previews[depot.id] == nil {
@@ -167,15 +184,15 @@ func (s *State) previewRuleBatch(operations []*wire.RuleOperation, oldRules []*w
 		}
 		return previews[depot.id]
 	}
-	for index, operation := range operations {
-		newDepots := s.appendTargetDepots(nil, operation.Rule)
-		for _, depot := range subtractDepots(s.appendActiveDepots(nil, oldRules[index]), newDepots) {
+	for _, edit := range edits {
+		newDepots := s.appendTargetDepots(nil, edit.newRule)
+		for _, depot := range subtractDepots(s.appendActiveDepots(nil, edit.oldRule), newDepots) {
 			preview := getPreview(depot)
-			preview.DeletedRuleIds = append(preview.DeletedRuleIds, operation.Id)
+			preview.DeletedRuleIds = append(preview.DeletedRuleIds, edit.oldRule.rule.Id)
 		}
 		for _, depot := range newDepots {
 			preview := getPreview(depot)
-			preview.PutRules = append(preview.PutRules, operation.Rule)
+			preview.PutRules = append(preview.PutRules, edit.newRule.rule)
 		}
 	}
 	return getSortedValues(previews)

@@ -46,6 +46,19 @@ func TestBatchIsAtomicUnderOneVersion(t *testing.T) {
 	assert.Equal(t, []string{"second"}, h.getDepot("south").listRuleIDs())
 }
 
+func TestBatchMixesDeletionsAndReplacementsOnOneTarget(t *testing.T) {
+	for _, scope := range []*wire.Scope{northScope, fleetScope, {Charger: "n1"}} {
+		h := newFleetHarness(t)
+		h.requireSaved(newNumberedBatch("utility", "cap", 4, newRule("utility", scope)))
+		version := h.requireSaved(newBatch("utility", &wire.RuleOperation{Id: "cap-000000"},
+			&wire.RuleOperation{Id: "cap-000003", Rule: newRule("utility", scope)}, &wire.RuleOperation{Id: "cap-000002"}))
+
+		h.connectController("a", 2)
+		assert.Equal(t, []string{"cap-000001", "cap-000003"}, h.getDepot("north").listRuleIDs())
+		assert.Equal(t, version, h.getDepot("north").rules["cap-000003"].Version)
+	}
+}
+
 func TestIfMatch(t *testing.T) {
 	h := newFleetHarness(t)
 	newPut := func(version uint64) *wire.Write {

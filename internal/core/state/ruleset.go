@@ -10,39 +10,34 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
-// ruleMap holds rules by id.
-type ruleMap map[string]*wire.Rule
-
-// appendTo appends the rules in no particular order.
-func (m ruleMap) appendTo(list []*wire.Rule) []*wire.Rule {
-	for _, rule := range m {
-		list = append(list, rule)
-	}
-	return list
-}
-
 func sortRules(list []*wire.Rule) []*wire.Rule {
 	slices.SortFunc(list, func(a, b *wire.Rule) int { return strings.Compare(a.Id, b.Id) })
 	return list
 }
 
-// ruleSet holds the saved rules, which are immutable, and indexes them by the
-// target that their scope names, whether or not that target exists.
+// wideKey is the key in ruleSet.byDepot of the rules with a fleet or label scope.
+const wideKey = ""
+
+// savedRule is a rule with its position in the index of its scope's target. Its
+// zero value is an absent rule.
+type savedRule struct {
+	rule *wire.Rule
+	// charger is set for a charger scope, if the charger is known.
+	charger *chargerEntry
+	index   int
+}
+
+// ruleSet holds the saved rules, which are immutable. Each is also in the list of
+// the target that its scope names, whether or not that target exists.
 type ruleSet struct {
 	// byID is copy-on-write, so a snapshot captures it in constant time.
-	byID      *btree.Map[string, *wire.Rule]
-	wide      ruleMap
-	byDepot   map[string]ruleMap
-	byCharger map[string]ruleMap
+	byID *btree.Map[string, savedRule]
+	// byDepot has the lists other than those of chargerEntry, in no particular order.
+	byDepot map[string][]*wire.Rule
 }
 
 func newRuleSet() ruleSet {
-	return ruleSet{
-		byID:      new(btree.Map[string, *wire.Rule]),
-		wide:      ruleMap{},
-		byDepot:   map[string]ruleMap{},
-		byCharger: map[string]ruleMap{},
-	}
+	return ruleSet{byID: new(btree.Map[string, savedRule]), byDepot: map[string][]*wire.Rule{}}
 }
 
 // isWide reports whether the rule exists and has a fleet or label scope.
@@ -50,57 +45,71 @@ func isWide(rule *wire.Rule) bool {
 	return rule != nil && rule.Scope.Depot == "" && rule.Scope.Charger == ""
 }
 
-// getRule returns nil if there is no such rule.
-func (r *ruleSet) getRule(id string) *wire.Rule {
-	rule, _ := r.byID.Get(id)
-	return rule
+func (r *ruleSet) getRule(id string) savedRule {
+	saved, _ := r.byID.Get(id)
+	return saved
 }
 
-// replaceRule replaces oldRule with newRule. One of them may be nil.
-func (r *ruleSet) replaceRule(oldRule, newRule *wire.Rule) {
-	if newRule == nil {
-		r.byID.Delete(oldRule.Id)
-	} else {
-		r.byID.Set(newRule.Id, newRule)
-		r.indexRule(newRule)
+func (r *ruleSet) getTargetList(saved savedRule) []*wire.Rule {
+	if saved.charger != nil {
+		return saved.charger.rules
 	}
-	hasSameTarget := oldRule != nil && newRule != nil &&
-		oldRule.Scope.Depot == newRule.Scope.Depot && oldRule.Scope.Charger == newRule.Scope.Charger
-	if oldRule != nil && !hasSameTarget {
-		r.unindexRule(oldRule)
-	}
+	return r.byDepot[saved.rule.Scope.Depot]
 }
 
-// getTargetIndex returns the index and the key of a rule that is not wide.
-func (r *ruleSet) getTargetIndex(rule *wire.Rule) (map[string]ruleMap, string) {
-	if rule.Scope.Charger != "" {
-		return r.byCharger, rule.Scope.Charger
-	}
-	return r.byDepot, rule.Scope.Depot
-}
-
-func (r *ruleSet) indexRule(rule *wire.Rule) {
-	if isWide(rule) {
-		r.wide[rule.Id] = rule
-		return
-	}
-	index, key := r.getTargetIndex(rule)
-	if targeted := index[key]; targeted != nil {
-		targeted[rule.Id] = rule
-	} else {
-		index[key] = ruleMap{rule.Id: rule}
+func (r *ruleSet) setTargetList(saved savedRule, list []*wire.Rule) {
+	switch {
+	case saved.charger != nil:
+		saved.charger.rules = list
+	case len(list) == 0:
+		delete(r.byDepot, saved.rule.Scope.Depot)
+	default:
+		r.byDepot[saved.rule.Scope.Depot] = list
 	}
 }
 
-func (r *ruleSet) unindexRule(rule *wire.Rule) {
-	if isWide(rule) {
-		delete(r.wide, rule.Id)
-		return
+func (r *ruleSet) addRule(added savedRule) {
+	list := r.getTargetList(added)
+	added.index = len(list)
+	r.setTargetList(added, append(list, added.rule))
+	r.byID.Set(added.rule.Id, added)
+}
+
+// removeRule fills the gap in the target's list with that list's last rule.
+func (r *ruleSet) removeRule(id string) {
+	removed, _ := r.byID.Delete(id)
+	list := r.getTargetList(removed)
+	lastIndex := len(list) - 1
+	if removed.index != lastIndex {
+		list[removed.index] = list[lastIndex]
+		r.byID.Set(list[lastIndex].Id, savedRule{rule: list[lastIndex], charger: removed.charger, index: removed.index})
 	}
-	index, key := r.getTargetIndex(rule)
-	if delete(index[key], rule.Id); len(index[key]) == 0 {
-		delete(index, key)
+	list[lastIndex] = nil
+	r.setTargetList(removed, list[:lastIndex])
+}
+
+// replaceRule replaces oldRule with newRule. One of them may be absent.
+func (r *ruleSet) replaceRule(oldRule, newRule savedRule) {
+	if oldRule.rule != nil && newRule.rule != nil && oldRule.charger == newRule.charger &&
+		(newRule.charger != nil || oldRule.rule.Scope.Depot == newRule.rule.Scope.Depot) {
+		// A removal since oldRule was read may have changed its index.
+		if list := r.getTargetList(newRule); oldRule.index < len(list) && list[oldRule.index] == oldRule.rule {
+			list[oldRule.index], newRule.index = newRule.rule, oldRule.index
+			r.byID.Set(newRule.rule.Id, newRule)
+			return
+		}
 	}
+	if oldRule.rule != nil {
+		r.removeRule(oldRule.rule.Id)
+	}
+	if newRule.rule != nil {
+		r.addRule(newRule)
+	}
+}
+
+// resolveRule looks up the charger that rule names, if any. rule may be nil.
+func (s *State) resolveRule(rule *wire.Rule) savedRule {
+	return savedRule{rule: rule, charger: s.chargers.entries[rule.GetScope().GetCharger()]}
 }
 
 // hasLabels reports whether required is not empty and labels includes all of it.
@@ -120,16 +129,16 @@ func (d *depot) isInScope(scope *wire.Scope) bool {
 	}
 }
 
-// appendTargetDepots appends, in id order, the depots to which rule applies
-// whenever its schedule is active. A nil or dormant rule has none. A charger's
+// appendTargetDepots appends, in id order, the depots to which a rule applies
+// whenever its schedule is active. An absent or dormant rule has none. A charger's
 // rules stay with the depot in which it counts until it has drained.
-func (s *State) appendTargetDepots(depots []*depot, rule *wire.Rule) []*depot {
-	switch {
-	case rule == nil:
-	case rule.Scope.Charger != "":
-		if depot := s.countingDepots[rule.Scope.Charger]; depot != nil && depot.config != nil {
+func (s *State) appendTargetDepots(depots []*depot, saved savedRule) []*depot {
+	switch rule := saved.rule; {
+	case saved.charger != nil:
+		if depot := saved.charger.countingDepot; depot != nil && depot.config != nil {
 			depots = append(depots, depot)
 		}
+	case rule == nil || rule.Scope.Charger != "":
 	case rule.Scope.Depot != "":
 		if depot := s.depots[rule.Scope.Depot]; depot != nil && depot.isInScope(rule.Scope) {
 			depots = append(depots, depot)
@@ -144,10 +153,10 @@ func (s *State) appendTargetDepots(depots []*depot, rule *wire.Rule) []*depot {
 	return depots
 }
 
-// appendActiveDepots is appendTargetDepots for the depots in which rule is active now.
-func (s *State) appendActiveDepots(depots []*depot, rule *wire.Rule) []*depot {
-	return slices.DeleteFunc(s.appendTargetDepots(depots, rule), func(depot *depot) bool {
-		return !s.clock.isRuleActive(rule, depot)
+// appendActiveDepots is appendTargetDepots for the depots in which the rule is active now.
+func (s *State) appendActiveDepots(depots []*depot, saved savedRule) []*depot {
+	return slices.DeleteFunc(s.appendTargetDepots(depots, saved), func(depot *depot) bool {
+		return !s.clock.isRuleActive(saved.rule, depot)
 	})
 }
 
@@ -156,10 +165,10 @@ func (s *State) listDepotRules(depot *depot) []*wire.Rule {
 	if depot.config == nil {
 		return nil
 	}
-	list := s.rules.byDepot[depot.id].appendTo(s.rules.wide.appendTo(nil))
+	list := slices.Concat(s.rules.byDepot[depot.id], s.rules.byDepot[wideKey])
 	list = slices.DeleteFunc(list, func(rule *wire.Rule) bool { return !depot.isInScope(rule.Scope) })
 	for _, slot := range depot.slots {
-		list = s.rules.byCharger[slot.charger.Id].appendTo(list)
+		list = append(list, s.chargers.getCharger(slot.charger.Id).rules...)
 	}
 	return sortRules(list)
 }

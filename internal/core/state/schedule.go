@@ -137,7 +137,7 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 	next := int64(never)
 	switch {
 	case rule.Daily != nil:
-		for _, depot := range s.appendTargetDepots(nil, rule) {
+		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
 			next = min(next, s.clock.getNextWindowBoundary(rule, depot))
 		}
 	case !s.clock.hasRuleStarted(rule):
@@ -175,7 +175,7 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	}
 	activationRevision := s.revision + 1
 	for _, rule := range s.timers.listDueRules(dueMicros) {
-		for _, depot := range s.appendTargetDepots(nil, rule) {
+		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
 			isActive := s.clock.isRuleActive(rule, depot)
 			if isActive == previous.isRuleActive(rule, depot) {
 				continue
@@ -217,7 +217,7 @@ func (s *State) deleteEndedRules() {
 	for s.timers.ended.Len() > MaxEndedRuleCount {
 		oldest, _ := s.timers.ended.Min()
 		s.recordAudit("", actionExpireRule, oldest.rule.Id, oldest.rule)
-		s.replaceRule(oldest.rule, nil)
+		s.replaceRule(s.rules.getRule(oldest.rule.Id), savedRule{})
 	}
 }
 

@@ -19,7 +19,7 @@ type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
 	header                      *wire.Snapshot
 	depots                      []depot
-	rules                       *btree.Map[string, *wire.Rule]
+	rules                       *btree.Map[string, savedRule]
 	idempotencyRecords          boundedLog[idempotencyRecord]
 	routineAudit, criticalAudit boundedLog[auditEntry]
 }
@@ -61,7 +61,9 @@ func (s *State) TakeSnapshot() *Snapshot {
 // Encode may run concurrently with any method of the State.
 func (s *Snapshot) Encode() *wire.Snapshot {
 	encoded := s.header.CloneVT()
-	encoded.Rules = s.rules.Values()
+	for _, saved := range s.rules.Values() {
+		encoded.Rules = append(encoded.Rules, saved.rule)
+	}
 	for index := range s.depots {
 		encoded.Depots = append(encoded.Depots, s.depots[index].encode())
 	}
@@ -122,7 +124,10 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	}
 	s.sortedDepots = getSortedValues(s.depots)
 	for _, rule := range snapshot.Rules {
-		s.rules.replaceRule(nil, rule)
+		if rule.Scope.Charger != "" {
+			s.chargers.getOrAddEntry(rule.Scope.Charger)
+		}
+		s.rules.addRule(s.resolveRule(rule))
 		s.scheduleRule(rule)
 	}
 	s.restoreLogs(snapshot)
@@ -148,7 +153,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot.records = make([]record, len(depot.slots))
 	for index, slot := range depot.slots {
 		depot.records[index] = decodeRecord(stored.Records[index])
-		s.countingDepots[slot.charger.Id] = depot
+		s.chargers.setCountingDepot(slot.charger.Id, depot)
 	}
 }
 

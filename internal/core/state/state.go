@@ -31,11 +31,7 @@ type State struct {
 	depots map[string]*depot
 	// sortedDepots holds the values of depots in id order.
 	sortedDepots []*depot
-	// configuredDepots maps a charger id to the depot whose config lists it, and
-	// countingDepots to the depot that holds its record. They differ while the
-	// charger drains.
-	configuredDepots map[string]*depot
-	countingDepots   map[string]*depot
+	chargers     chargerTable
 
 	rules       ruleSet
 	timers      ruleTimers
@@ -52,16 +48,15 @@ type State struct {
 // New returns the state of a new cluster, which has tokens and nothing else.
 func New(tokens []*wire.Token) *State {
 	state := &State{
-		depots:           map[string]*depot{},
-		configuredDepots: map[string]*depot{},
-		countingDepots:   map[string]*depot{},
-		rules:            newRuleSet(),
-		timers:           newRuleTimers(),
-		controllers:      map[string]*controller{},
-		tokens:           map[string]*wire.Token{},
-		clients:          clientTable{clients: map[uint64]*client{}},
-		idempotency:      newIdempotencyTable(),
-		audit:            newAuditTrail(),
+		depots:      map[string]*depot{},
+		chargers:    chargerTable{entries: map[string]*chargerEntry{}},
+		rules:       newRuleSet(),
+		timers:      newRuleTimers(),
+		controllers: map[string]*controller{},
+		tokens:      map[string]*wire.Token{},
+		clients:     clientTable{clients: map[uint64]*client{}},
+		idempotency: newIdempotencyTable(),
+		audit:       newAuditTrail(),
 	}
 	for _, token := range tokens {
 		state.tokens[token.Id] = token
@@ -109,7 +104,7 @@ type Counts struct {
 func (s *State) GetCounts() Counts {
 	return Counts{
 		DepotCount:      len(s.depots),
-		ChargerCount:    len(s.configuredDepots),
+		ChargerCount:    s.chargers.configuredCount,
 		RuleCount:       s.rules.byID.Len(),
 		ControllerCount: len(s.controllers),
 	}

@@ -35,7 +35,7 @@ func (s *State) coversScope(caller *wire.Token, scope *wire.Scope) bool {
 		return true
 	case scope.Charger != "":
 		isAccessible := func(depot *depot) bool { return depot != nil && s.canAccessDepot(caller, depot.id) }
-		return isAccessible(s.configuredDepots[scope.Charger]) && isAccessible(s.countingDepots[scope.Charger])
+		return isAccessible(s.chargers.getCharger(scope.Charger).configuredDepot) && isAccessible(s.chargers.getCharger(scope.Charger).countingDepot)
 	case scope.Depot != "":
 		return s.canAccessDepot(caller, scope.Depot)
 	default:
@@ -58,7 +58,7 @@ func (s *State) authorizeRule(caller *wire.Token, rule *wire.Rule) *wire.Refusal
 // canSeeRule reports whether rule concerns any depot that the caller may access.
 func (s *State) canSeeRule(caller *wire.Token, rule *wire.Rule) bool {
 	return rule.Scope.Fleet || s.coversScope(caller, rule.Scope) ||
-		slices.ContainsFunc(s.appendTargetDepots(nil, rule), func(depot *depot) bool {
+		slices.ContainsFunc(s.appendTargetDepots(nil, s.resolveRule(rule)), func(depot *depot) bool {
 			return s.canAccessDepot(caller, depot.id)
 		})
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -23,7 +25,7 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	s.topologyRevision = s.revision
 	for _, edit := range edits {
 		for _, charger := range edit.oldConfig.GetChargers() {
-			delete(s.configuredDepots, charger.Id)
+			s.chargers.removeConfigured(charger.Id)
 		}
 	}
 	var changed []*depot
@@ -47,7 +49,7 @@ func (s *State) configureDepot(id string, config *wire.Depot) *depot {
 	depot := s.depots[id]
 	depot.setConfig(config)
 	for _, charger := range config.GetChargers() {
-		s.configuredDepots[charger.Id] = depot
+		s.chargers.addConfigured(charger.Id, depot)
 	}
 	return depot
 }
@@ -88,7 +90,7 @@ func (s *State) checkTopologyChange(change *wire.TopologyChange) ([]depotEdit, *
 // checkFleet checks the fleet's size, and the charger ids of the edited depots
 // against those of the others.
 func (s *State) checkFleet(edits []depotEdit) *wire.Refusal {
-	depotCount, chargerCount := len(s.depots), len(s.configuredDepots)
+	depotCount, chargerCount := len(s.depots), s.chargers.configuredCount
 	isEdited := make(map[string]bool, len(edits))
 	for _, edit := range edits {
 		isEdited[edit.id] = true
@@ -104,7 +106,7 @@ func (s *State) checkFleet(edits []depotEdit) *wire.Refusal {
 	}
 	for _, edit := range edits {
 		for _, charger := range edit.newConfig.GetChargers() {
-			if other := s.configuredDepots[charger.Id]; other != nil && !isEdited[other.id] {
+			if other := s.chargers.getCharger(charger.Id).configuredDepot; other != nil && !isEdited[other.id] {
 				return refuse(wire.Refusal_CODE_INVALID, "chargers.id", charger.Id,
 					"duplicate charger id in depot %s; it is already in depot %s", edit.id, other.id)
 			}
@@ -141,20 +143,18 @@ func (s *State) listRulesLosingTarget(edit depotEdit, keptChargerIDs map[string]
 	var losing []*wire.Rule
 	before, after := s.depots[edit.id], &depot{id: edit.id}
 	after.setConfig(edit.newConfig)
-	candidates := []ruleMap{s.rules.byDepot[edit.id]}
+	candidates := s.rules.byDepot[edit.id]
 	if edit.newConfig != nil { // A removed depot drains, so a wide rule loses nothing.
-		candidates = append(candidates, s.rules.wide)
+		candidates = slices.Concat(candidates, s.rules.byDepot[wideKey])
 	}
-	for _, rules := range candidates {
-		for _, rule := range rules {
-			if before.isInScope(rule.Scope) && !after.isInScope(rule.Scope) {
-				losing = append(losing, rule)
-			}
+	for _, rule := range candidates {
+		if before.isInScope(rule.Scope) && !after.isInScope(rule.Scope) {
+			losing = append(losing, rule)
 		}
 	}
 	for _, charger := range edit.oldConfig.Chargers {
 		if !keptChargerIDs[charger.Id] {
-			losing = s.rules.byCharger[charger.Id].appendTo(losing)
+			losing = append(losing, s.chargers.getCharger(charger.Id).rules...)
 		}
 	}
 	return sortRules(losing)
