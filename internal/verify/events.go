@@ -128,11 +128,13 @@ func (e *chargerEvents) findSeenState(g *grant) *state {
 	if index < 0 || e.states[index].bootID != g.bootID {
 		return nil
 	}
-	// Of several states within one microsecond, the Status may report the first.
-	for index > 0 && e.states[index-1].bootID == g.bootID && e.states[index-1].clock == g.seenClock {
-		index--
+	// A Status's clock strictly increases, so of several states with the same
+	// clock, the one at offset n is reported with at least that clock plus n.
+	first := index
+	for first > 0 && e.states[first-1].bootID == g.bootID && e.states[first-1].clock == e.states[index].clock {
+		first--
 	}
-	return &e.states[index]
+	return &e.states[first+int(min(int64(index-first), g.seenClock-e.states[first].clock))]
 }
 
 // findFirstGrantAbove returns the index of the first grant with a key above key.

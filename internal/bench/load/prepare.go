@@ -138,13 +138,14 @@ func (g *Generator) RebootCharger(ctx context.Context, id string, downtime time.
 	return g.callSimulator(ctx, g.simulatorIndexes[id], g.newRequest(http.MethodPost, "/v1/chargers/"+id+"/reboot", body, time.Now()), nil)
 }
 
-// WaitForConvergence returns once each depot of the generator's shard has been
-// seen with all its chargers connected and at their targets.
+// WaitForConvergence returns once each charger of the generator's shard has been
+// seen connected and at its target. Under load, that is never so for all at once.
 func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
 	for _, depot := range g.config.Workload.Fleet.Depots {
+		hasConverged := make(map[string]bool)
 		for g.sendsRulesOf(depot.ID) {
-			err := g.checkDepotConvergence(ctx, depot.ID)
+			err := g.checkDepotConvergence(ctx, depot.ID, hasConverged)
 			if err == nil {
 				break
 			}
@@ -156,15 +157,17 @@ func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duratio
 	return nil
 }
 
-func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string) error {
+// checkDepotConvergence adds chargers to hasConverged, and returns an error that
+// names one that is still missing.
+func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string, hasConverged map[string]bool) error {
 	var status client.DepotStatus
-	if err := g.query(ctx, "/v1/depots/"+depotID+"/status", &status); err != nil {
-		return err
-	}
+	err := g.query(ctx, "/v1/depots/"+depotID+"/status", &status)
 	for _, charger := range status.Chargers {
-		if !charger.Connected || charger.LimitAmps != charger.TargetAmps {
-			return fmt.Errorf("charger %s has limit %d A and target %d A, connected %t", charger.ID, charger.LimitAmps, charger.TargetAmps, charger.Connected)
+		if charger.Connected && charger.LimitAmps == charger.TargetAmps {
+			hasConverged[charger.ID] = true
+		} else if !hasConverged[charger.ID] {
+			err = fmt.Errorf("charger %s has limit %d A and target %d A, connected %t", charger.ID, charger.LimitAmps, charger.TargetAmps, charger.Connected)
 		}
 	}
-	return nil
+	return err
 }

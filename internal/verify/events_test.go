@@ -1,0 +1,18 @@
+package verify
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestSeenStateAmongStatesOfOneMicrosecond(t *testing.T) {
+	events := &chargerEvents{states: []state{
+		{bootID: 1, clock: 100, activeAmps: 8},
+		{bootID: 1, clock: 100, activeAmps: 7},
+		{bootID: 1, clock: 100, activeAmps: 6},
+	}}
+	for seenClock, expectedAmps := range map[int64]int32{100: 8, 101: 7, 102: 6, 5000: 6} {
+		assert.Equal(t, expectedAmps, events.findSeenState(&grant{bootID: 1, seenClock: seenClock}).activeAmps, seenClock)
+	}
+}
