@@ -49,6 +49,7 @@ type run struct {
 	network      *network
 	cluster      *localcluster.Cluster
 	generator    *load.Generator
+	sender       *load.Sender
 	faults       []*FaultRecord
 	expectations expectationLog
 

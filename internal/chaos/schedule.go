@@ -34,9 +34,9 @@ func (r *run) runLoadAndFaults(ctx context.Context) error {
 	loadContext, stopLoad := context.WithCancelCause(ctx)
 	var clients sync.WaitGroup
 	var loadErr error
-	sender := r.generator.Connect(ctx)
+	r.sender = r.generator.Connect(ctx)
 	// The peak workload has no faults of its own.
-	clients.Go(func() { loadErr = sender.Run(loadContext, sender.GetEarliestStart(), nil) })
+	clients.Go(func() { loadErr = r.sender.Run(loadContext, r.sender.GetEarliestStart(), nil) })
 	for index := range readerCount {
 		clients.Go(func() { r.readRules(ctx, loadContext, r.newRandom(-1-index)) })
 	}
@@ -121,6 +121,11 @@ func (i *injection) waitForRecovery(ctx context.Context) error {
 	}
 	if err := i.waitUntilWritable(ctx); err != nil {
 		return err
+	}
+	for i.sender.HasBacklog() {
+		if err := load.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return fmt.Errorf("writes still wait in the load generator: %w", err)
+		}
 	}
 	if err := i.cluster.WaitUntilConnected(ctx); err != nil {
 		return err

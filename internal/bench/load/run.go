@@ -165,6 +165,11 @@ func dispatchActions(ctx context.Context, actions <-chan action, handleFault fun
 	return nil
 }
 
+// HasBacklog reports whether writes are waiting for a connection.
+func (s *Sender) HasBacklog() bool {
+	return len(s.safetyPool.queue)+len(s.routinePool.queue) > 0
+}
+
 func (s *Sender) handleWriteReply(request *Request, reply *Reply) {
 	s.generator.recordRequest(request, reply)
 	s.generator.recorder.recordWrite(request, reply, !request.Scheduled.Before(s.start))

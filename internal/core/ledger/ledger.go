@@ -101,6 +101,18 @@ func (l *Ledger) Acknowledge(charger int, sequence uint64) {
 	l.updateExposure(charger)
 }
 
+// RecordLimit shrinks the reservation with this sequence to its fallback if the
+// charger reports that as its limit, which means that the lease has ended there.
+func (l *Ledger) RecordLimit(charger int, sequence uint64, limitAmps int32) {
+	reservations := l.accounts[charger].reservations
+	for index := range reservations {
+		if r := &reservations[index]; r.Sequence == sequence && limitAmps <= r.FallbackAmps && r.LimitAmps > r.FallbackAmps {
+			r.LimitAmps = r.FallbackAmps
+			l.updateExposure(charger)
+		}
+	}
+}
+
 // Expire shrinks the reservations that had expired at confirmedAt to their
 // fallbacks, and returns the chargers whose exposure that lowered.
 func (l *Ledger) Expire(confirmedAt time.Duration) (lowered []int) {

@@ -159,6 +159,9 @@ func (r *Reconciler) HandleStatus(now time.Duration, index int, route Route, sta
 		c.needsGrant = true
 	case c.isFenced && status.Epoch == r.epoch:
 		r.acceptAcknowledgement(now, index, status.Sequence)
+		// Without confirmations the ledger expires nothing. A grant below the
+		// expired limit would then pass for a cut, although it is an increase (S5).
+		r.ledger.RecordLimit(index, status.Sequence, status.LimitAmps)
 	}
 	if r.ledger.GetExposure(index) != previousAmps {
 		r.noteExposureChange(index)

@@ -92,14 +92,18 @@ func TestAnIncreaseWithinTheSlackNeedsNoWrite(t *testing.T) {
 	f.requireLimits(10, 24)
 }
 
-func TestWithoutConfirmationsLeasesRunOutAndNothingIsReleased(t *testing.T) {
+func TestWithoutConfirmationsLeasesRunOutAndOnlyAReportReleasesThem(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	silent := f.devices["a"]
+	silent.HandleDisconnect(f.now.Microseconds())
 	f.dropsConfirmations = true
 	f.run(30 * time.Second)
 	f.requireLimits(6, 6)
 	f.run(time.Minute)
 	require.Equal(t, int32(20), f.getReport("a").ExposureAmps, "a successor may have renewed the lease")
+	require.Equal(t, int32(6), f.getReport("b").ExposureAmps, "b reports its fallback under this owner's epoch")
 	f.dropsConfirmations = false
+	f.perform(silent, silent.HandleConnect(f.now.Microseconds()))
 	f.run(3 * time.Second)
 	f.requireLimits(20, 20)
 }
