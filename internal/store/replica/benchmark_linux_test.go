@@ -46,6 +46,18 @@ func (m *latencyMachine) Snapshot() func(io.Writer) error {
 
 func (m *latencyMachine) Restore(io.Reader) error { return nil }
 
+// warmUp fills the log past its first snapshot, which is the steady state.
+func (r *latencyRecorder) warmUp(b *testing.B, leader *Replica) {
+	const proposalBytes = 256 << 10
+	for range defaultSnapshotLogBytes / proposalBytes {
+		r.pending.Add(1)
+		require.NoError(b, leader.Propose(make([]byte, proposalBytes)))
+		r.pending.Wait()
+	}
+	time.Sleep(time.Second)
+	r.latencies = nil
+}
+
 // BenchmarkCommitLatency offers Poisson load to three replicas in this process,
 // over TLS and with fsync. Run it with -benchtime 70000x.
 func BenchmarkCommitLatency(b *testing.B) {
@@ -57,6 +69,7 @@ func BenchmarkCommitLatency(b *testing.B) {
 				config.StateMachine, config.OnLeadership = machine, func(l Leadership) { machine.isLeader = l.IsLeader }
 			})
 			leader, _ := c.waitForLeader()
+			recorder.warmUp(b, leader.replica)
 			startCPU, startTime := getCPUTime(b), time.Since(recorder.start)
 			scheduled := startTime
 			for b.Loop() {

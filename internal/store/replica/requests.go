@@ -75,14 +75,13 @@ func (r *Replica) AddMember(ctx context.Context, name, address string) error {
 // RemoveMember removes a member. Only the leader accepts it; asked to remove
 // itself, it transfers leadership and returns ErrNotLeader, so retry at the new leader.
 func (r *Replica) RemoveMember(ctx context.Context, name string) error {
-	isFirstAttempt := true
+	wasMember := false
 	return r.changeMembers(ctx, func() error {
-		wasMember := r.core.IsMember(name)
+		wasMember = wasMember || r.core.IsMember(name)
 		err := r.core.RemoveMember(name)
-		if err == nil && isFirstAttempt && !wasMember {
+		if err == nil && !wasMember {
 			return fmt.Errorf("%w: there is no member %q", ErrInvalidChange, name)
 		}
-		isFirstAttempt = false
 		return err
 	})
 }

@@ -71,11 +71,8 @@ func (n *Node) RemoveMember(name string) error {
 		return nil
 	}
 	remaining := removeMember(n.applier.configuration, name)
-	isLive := func(member *replicapb.Member) bool {
-		return member.GetName() == n.config.Name || isLiveVoter(member, n.getRecentBeacon(member.GetName()))
-	}
-	if !hasQuorum(remaining, isLive) {
-		return fmt.Errorf("%w: without %s, the healthy voters are not a majority", ErrInvalidChange, name)
+	if err := n.checkRemoval(name, remaining); err != nil {
+		return err
 	}
 	if name != n.config.Name {
 		n.proposeMembers(remaining)
@@ -83,6 +80,30 @@ func (n *Node) RemoveMember(name string) error {
 		n.transferLeadership(successor)
 	}
 	return ErrChangePending
+}
+
+// checkRemoval keeps a removal from leaving the cluster one failure away from
+// having no quorum for good.
+func (n *Node) checkRemoval(name string, remaining []*replicapb.Member) error {
+	if findMember(n.applier.configuration, name).GetVoterId() == raft.None {
+		return nil
+	}
+	for _, member := range remaining {
+		if member.GetVoterId() != raft.None {
+			continue
+		}
+		if n.getRecentBeacon(member.GetName()) != nil {
+			return ErrChangePending
+		}
+		return fmt.Errorf("%w: member %s has no vote yet; start it or remove it before removing %s", ErrInvalidChange, member.GetName(), name)
+	}
+	isLive := func(member *replicapb.Member) bool {
+		return member.GetName() == n.config.Name || isLiveVoter(member, n.getRecentBeacon(member.GetName()))
+	}
+	if !hasQuorum(remaining, isLive) {
+		return fmt.Errorf("%w: without %s, the healthy voters are not a majority", ErrInvalidChange, name)
+	}
+	return nil
 }
 
 // IsMember reports whether the committed configuration has the named member.

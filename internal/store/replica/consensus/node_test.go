@@ -22,6 +22,22 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	assert.Len(t, leader.GetStatus().Members, 3)
 }
 
+func TestVoterIsNotRemovedBeforeItsReplacementVotes(t *testing.T) {
+	s := newScenario(t, 3)
+	added := &machine{name: "D", maxWriteLatency: stepInterval}
+	s.machines = append(s.machines, added)
+	leader, removed := s.leader.process, s.followers[0].name
+	s.waitUntil("D is a member", func() bool { return leader.AddMember(added.name, added.getAddress()) == nil })
+	assert.ErrorContains(t, leader.RemoveMember(removed), "member D has no vote yet")
+
+	s.start(added)
+	s.waitUntil("the voter is removed", func() bool {
+		require.GreaterOrEqual(t, len(buildConfState(s.checker.configuration).Voters), 3)
+		return leader.RemoveMember(removed) == nil
+	})
+	s.waitUntilHealthy()
+}
+
 func TestProposalsPastTheLimitAreRefused(t *testing.T) {
 	s := newScenario(t, 3)
 	s.leader.process.writer.isActive = true

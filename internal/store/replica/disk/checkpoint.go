@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
+
+// walHeaderBytes is well above the size of the records in a new WAL.
+const walHeaderBytes = 4096
 
 // SaveSnapshot stores the output of serialize under header and returns its size.
 func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize func(io.Writer) error) (sizeBytes int, err error) {
@@ -25,7 +30,8 @@ func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize fun
 	if err != nil {
 		return 0, err
 	}
-	return sizeBytes, d.addCheckpoint(header.GetLast(), temporaryPath)
+	// The next WAL will probably grow as large as the active one.
+	return sizeBytes, d.addCheckpoint(header.GetLast(), temporaryPath, d.activeBytes.Load())
 }
 
 // ReceiveSnapshot stores a file from another node's OpenSnapshotFile, which must
@@ -44,7 +50,7 @@ func (d *Directory) ReceiveSnapshot(index uint64, copyFile func(io.Writer) error
 	if err != nil {
 		return err
 	}
-	return d.addCheckpoint(header.GetLast(), temporaryPath)
+	return d.addCheckpoint(header.GetLast(), temporaryPath, 0)
 }
 
 // OpenSnapshotFile opens the whole file of the snapshot at index.
@@ -90,7 +96,7 @@ func (d *Directory) findObsoleteCheckpoint(appliedIndex uint64) (uint64, *wal.WA
 }
 
 // addCheckpoint consumes the snapshot file at temporaryPath.
-func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string) error {
+func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string, expectedWALBytes int64) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	index := last.GetIndex()
@@ -111,7 +117,29 @@ func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string)
 		return fmt.Errorf("create %s: %w", d.getWALPath(index), err)
 	}
 	d.checkpoints[index] = log
-	return log.SaveSnapshot(getWALStart(last))
+	if err := log.SaveSnapshot(getWALStart(last)); err != nil {
+		return err
+	}
+	return d.prefillWAL(index, expectedWALBytes)
+}
+
+// prefillWAL overwrites the start of a new WAL's unused space, which reads as
+// zeros already, with zeros. The library only reserves that space, and each fsync
+// into reserved blocks also has to write file system metadata, which takes as
+// long again (journal/store-choice.md).
+func (d *Directory) prefillWAL(index uint64, sizeBytes int64) error {
+	file, err := os.OpenFile(d.getFirstSegmentPath(index), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, syncIntervalBytes)
+	endOffset := min(sizeBytes, wal.SegmentSizeBytes-syncIntervalBytes)
+	for offset := int64(walHeaderBytes); offset < endOffset && err == nil; offset += syncIntervalBytes {
+		if _, err = file.WriteAt(zeros, offset); err == nil {
+			err = fileutil.Fdatasync(file)
+		}
+	}
+	return errors.Join(err, file.Close())
 }
 
 // removeAtomically renames first, so that a crash cannot leave half a checkpoint
@@ -130,6 +158,10 @@ func (d *Directory) getSnapshotPath(index uint64) string {
 
 func (d *Directory) getWALPath(index uint64) string {
 	return d.getPath(formatIndex(index), "wal")
+}
+
+func (d *Directory) getFirstSegmentPath(index uint64) string {
+	return filepath.Join(d.getWALPath(index), "0000000000000000-0000000000000000.wal")
 }
 
 // formatIndex pads index, so that names sort by it.

@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -32,6 +33,8 @@ import (
 
 const (
 	formatVersion = 1
+	// recordOverheadBytes covers an entry's framing and a hard state after it.
+	recordOverheadBytes = 64
 
 	lockName     = "lock"
 	raftName     = "raft"
@@ -51,6 +54,8 @@ type Directory struct {
 	// active and hardState belong to the goroutine that calls Write.
 	active    *wal.WAL
 	hardState *raftpb.HardState
+	// activeBytes is about how much this process has written to active.
+	activeBytes atomic.Int64
 
 	mutex sync.Mutex
 	// checkpoints maps the index of each stored snapshot to its WAL.
@@ -130,6 +135,7 @@ func (d *Directory) Write(write *consensus.Write) error {
 		d.mutex.Lock()
 		d.active, d.hardState = d.checkpoints[write.SnapshotIndex], nil
 		d.mutex.Unlock()
+		d.activeBytes.Store(0)
 		if d.active == nil {
 			return fmt.Errorf("no snapshot is stored at index %d", write.SnapshotIndex)
 		}
@@ -151,6 +157,9 @@ func (d *Directory) Write(write *consensus.Write) error {
 func (d *Directory) writeLog(hardState *raftpb.HardState, entries []*raftpb.Entry) error {
 	isSyncedBySave := raft.MustSync(hardState, d.hardState, len(entries))
 	d.hardState = hardState
+	for _, entry := range entries {
+		d.activeBytes.Add(int64(len(entry.GetData()) + recordOverheadBytes))
+	}
 	if err := d.active.Save(hardState, entries); err != nil || isSyncedBySave {
 		return err
 	}

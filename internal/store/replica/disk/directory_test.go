@@ -59,10 +59,6 @@ func (d *testDirectory) editFile(path string, edit func([]byte) []byte) {
 	require.NoError(d.t, os.WriteFile(path, edit(data), 0o600))
 }
 
-func (d *testDirectory) getSegmentPath() string {
-	return filepath.Join(d.getWALPath(1), "0000000000000000-0000000000000000.wal")
-}
-
 func buildEntries(term, firstIndex, lastIndex uint64) (entries []*raftpb.Entry) {
 	for index := firstIndex; index <= lastIndex; index++ {
 		entries = append(entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Repeat([]byte{'a' + byte(index)}, 2000)})
@@ -84,6 +80,17 @@ func TestOverwrittenEntriesDoNotReturnAfterASnapshot(t *testing.T) {
 	assert.EqualValues(t, 5, stored.Snapshot.GetLast().GetIndex())
 	assert.Empty(t, stored.Entries)
 	assert.NoDirExists(t, d.getPath(formatIndex(1)))
+}
+
+func TestPrefilledWALKeepsItsEntries(t *testing.T) {
+	d := createDirectory(t)
+	d.saveSnapshot(5, "second")
+	require.NoError(t, d.Write(&consensus.Write{SnapshotIndex: 5, Entries: buildEntries(1, 6, 9), HardState: buildHardState(1, 5)}))
+	d.saveSnapshot(5, "second")
+	stored, err := d.reload(func() {})
+	require.NoError(t, err)
+	assert.EqualValues(t, 5, stored.Snapshot.GetLast().GetIndex())
+	assert.Len(t, stored.Entries, 4)
 }
 
 func TestCheckpointThatNeverBecameActiveIsIgnored(t *testing.T) {
@@ -112,7 +119,7 @@ func TestTornWriteIsCutOff(t *testing.T) {
 	torn := buildEntries(1, 10, 10)
 	require.NoError(t, d.Write(&consensus.Write{Entries: torn, HardState: buildHardState(1, 10)}))
 	stored, err := d.reload(func() {
-		d.editFile(d.getSegmentPath(), func(data []byte) []byte {
+		d.editFile(d.getFirstSegmentPath(1), func(data []byte) []byte {
 			const sectorBytes = 512
 			clear(data[(bytes.Index(data, torn[0].GetData())/sectorBytes+1)*sectorBytes:])
 			return data
@@ -132,7 +139,7 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 		return func(data []byte) []byte { data[offset] ^= 1; return data }
 	}
 	for name, damage := range map[string]func(*testDirectory){
-		"entry":            func(d *testDirectory) { d.editFile(d.getSegmentPath(), flipByte(1000)) },
+		"entry":            func(d *testDirectory) { d.editFile(d.getFirstSegmentPath(1), flipByte(1000)) },
 		"snapshot":         func(d *testDirectory) { d.editFile(d.getSnapshotPath(1), flipByte(9)) },
 		"identity":         func(d *testDirectory) { d.editFile(d.getPath(identityName), flipByte(0)) },
 		"missing snapshot": func(d *testDirectory) { require.NoError(t, os.Remove(d.getSnapshotPath(1))) },
