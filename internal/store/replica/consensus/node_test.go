@@ -26,6 +26,8 @@ func TestVoterIsNotRemovedBeforeItsReplacementVotes(t *testing.T) {
 	s := newScenario(t, 3)
 	added := &machine{name: "D", maxWriteLatency: stepInterval}
 	s.machines = append(s.machines, added)
+	s.start(added)
+	s.kill(added)
 	leader, removed := s.leader.process, s.followers[0].name
 	s.waitUntil("D is a member", func() bool { return leader.AddMember(added.name, added.getAddress()) == nil })
 	assert.ErrorContains(t, leader.RemoveMember(removed), "member D has no vote yet")
