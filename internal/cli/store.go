@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/store"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 type storeOptions struct {
@@ -38,6 +39,10 @@ func newStoreCommand() *cobra.Command {
 	flags.StringToStringVar(&options.config.Peers, "peers", nil, "the members as `name=address` pairs, for a rejoin with an empty disk")
 	flags.DurationVar(&options.config.ControllerTimeout, "controller-timeout", store.DefaultControllerTimeout,
 		"silence after which a controller's depots move to the others")
+	flags.DurationVar(&options.config.HeartbeatInterval, "heartbeat-interval", replica.DefaultHeartbeatInterval,
+		"interval of the leader's heartbeats; the same on all members")
+	flags.DurationVar(&options.config.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout,
+		"silence after which the leader is replaced; the same on all members")
 	for _, name := range []string{"listen", "data-dir", "runtime-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -47,6 +47,8 @@ type Config struct {
 	// ControllerTimeout is the silence after which a controller loses its depots.
 	// A takeover is safe at any moment, so it may be short.
 	ControllerTimeout time.Duration
+	// HeartbeatInterval and ElectionTimeout are as in replica.Config.
+	HeartbeatInterval, ElectionTimeout time.Duration
 }
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
@@ -109,12 +111,14 @@ func newServer(config Config) (*server, error) {
 	s.metrics = newMetrics(config.Node.Registry, s.machine)
 	var err error
 	s.replica, err = replica.Open(replica.Config{
-		Node:             config.Node,
-		DataDirectory:    config.DataDirectory,
-		RuntimeDirectory: config.RuntimeDirectory,
-		Peers:            config.Peers,
-		StateMachine:     s.machine,
-		OnLeadership:     s.handleLeadership,
+		Node:              config.Node,
+		DataDirectory:     config.DataDirectory,
+		RuntimeDirectory:  config.RuntimeDirectory,
+		Peers:             config.Peers,
+		HeartbeatInterval: config.HeartbeatInterval,
+		ElectionTimeout:   config.ElectionTimeout,
+		StateMachine:      s.machine,
+		OnLeadership:      s.handleLeadership,
 	})
 	return s, err
 }

@@ -101,7 +101,7 @@ func BenchmarkFailover(b *testing.B) {
 			})
 			var latencies []time.Duration
 			for b.Loop() {
-				time.Sleep(defaultElectionTimeout + rand.N(defaultHeartbeatInterval))
+				time.Sleep(DefaultElectionTimeout + rand.N(DefaultHeartbeatInterval))
 				leader, _ := c.waitForLeader()
 				previousCount, start := leaderCount.Load(), time.Now()
 				resume := injectFault(fault, leader)

@@ -14,10 +14,14 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 )
 
+// The default timing suits round trips of up to about 50 ms between members.
 const (
-	defaultHeartbeatInterval = 25 * time.Millisecond
-	defaultElectionTimeout   = 250 * time.Millisecond
-	defaultSnapshotLogBytes  = 32 << 20
+	DefaultHeartbeatInterval = 25 * time.Millisecond
+	DefaultElectionTimeout   = 250 * time.Millisecond
+)
+
+const (
+	defaultSnapshotLogBytes = 32 << 20
 
 	minHeartbeatInterval     = time.Millisecond
 	minHeartbeatsPerElection = 4
@@ -66,8 +70,8 @@ func (c Config) buildCoreConfig() (consensus.Config, error) {
 	core := consensus.Config{
 		Name:              c.Node.Name,
 		Peers:             c.Peers,
-		HeartbeatInterval: cmp.Or(c.HeartbeatInterval, defaultHeartbeatInterval),
-		ElectionTimeout:   cmp.Or(c.ElectionTimeout, defaultElectionTimeout),
+		HeartbeatInterval: cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval),
+		ElectionTimeout:   cmp.Or(c.ElectionTimeout, DefaultElectionTimeout),
 		SnapshotLogBytes:  cmp.Or(c.SnapshotLogBytes, defaultSnapshotLogBytes),
 		Random:            newRandom(),
 		Logger:            raftLogger{c.Node.Logger},

@@ -228,6 +228,7 @@ func (n *Node) startRaft() {
 	// The first write syncs what a killed process left in the page cache, and
 	// renews the mark. Every reply waits for it.
 	n.writer.isDirty = true
+	n.peers.nextBeaconTime = n.now
 	n.scheduleCampaign(2 * n.config.HeartbeatInterval)
 }
 

@@ -66,7 +66,7 @@ func (d *Directory) Load() (consensus.Stored, error) {
 		log, err = d.openWAL(stored)
 	}
 	if err != nil {
-		return stored, fmt.Errorf("open %s: %w", d.getWALPath(index), err)
+		return stored, classifyError(fmt.Errorf("open %s: %w", d.getWALPath(index), err))
 	}
 	d.checkpoints[index], d.active, d.activeIndex = log, log, index
 	return stored, nil
