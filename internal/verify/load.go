@@ -49,8 +49,8 @@ type eventFile struct {
 	markers []marker
 	calls   []*callList
 	// grants and states are indexed by depot, until they are moved to a depotEvents.
-	grants [][]grant
-	states [][]state
+	grants []blockList[grant]
+	states []blockList[state]
 }
 
 type marker struct {
@@ -74,7 +74,7 @@ func loadRecording(directory string, shard Shard) (*recording, error) {
 	for index, path := range paths {
 		file := &eventFile{
 			path: path, index: int32(index), span: interval{start: never},
-			grants: make([][]grant, len(f.depots)), states: make([][]state, len(f.depots)),
+			grants: make([]blockList[grant], len(f.depots)), states: make([]blockList[state], len(f.depots)),
 		}
 		r.files = append(r.files, file)
 		readers.Go((&fileLoader{file: file, fleet: f, shard: shard, parsers: &parsers}).loadFile)
@@ -116,6 +116,7 @@ func (r *recording) groupByCharger(shard Shard) {
 	files := slices.SortedFunc(slices.Values(r.files), func(a, b *eventFile) int { return cmp.Compare(a.span.start, b.span.start) })
 	runParallel(len(r.depots), func(index int) {
 		events := r.depots[index]
+		events.allocateEvents(files)
 		for _, file := range files {
 			r.moveEvents(file, events)
 		}
@@ -126,17 +127,33 @@ func (r *recording) groupByCharger(shard Shard) {
 	})
 }
 
+// allocateEvents gives each charger's slices their final capacity.
+func (e *depotEvents) allocateEvents(files []*eventFile) {
+	grantCounts, stateCounts := make([]int, len(e.chargers)), make([]int, len(e.chargers))
+	for _, file := range files {
+		for g := range file.grants[e.depot.index].iterateElements() {
+			grantCounts[g.charger]++
+		}
+		for s := range file.states[e.depot.index].iterateElements() {
+			stateCounts[s.charger]++
+		}
+	}
+	for i := range e.chargers {
+		e.chargers[i].grants, e.chargers[i].states = make([]grant, 0, grantCounts[i]), make([]state, 0, stateCounts[i])
+	}
+}
+
 func (r *recording) moveEvents(file *eventFile, events *depotEvents) {
 	depotIndex := events.depot.index
-	for _, g := range file.grants[depotIndex] {
-		events.chargers[g.charger].grants = append(events.chargers[g.charger].grants, g)
+	for g := range file.grants[depotIndex].iterateElements() {
+		events.chargers[g.charger].grants = append(events.chargers[g.charger].grants, *g)
 	}
-	for _, s := range file.states[depotIndex] {
+	for s := range file.states[depotIndex].iterateElements() {
 		e := &events.chargers[s.charger]
 		if last := len(e.states) - 1; last >= 0 && e.states[last].file != s.file {
 			e.states = append(e.states, newStoppedState(e.states[last], r.files[e.states[last].file].span.end))
 		}
-		e.states = append(e.states, s)
+		e.states = append(e.states, *s)
 	}
 	file.grants[depotIndex], file.states[depotIndex] = nil, nil
 }
@@ -225,9 +242,9 @@ func (l *fileLoader) addChargerEvent(event *historypb.Event) error {
 	switch {
 	case !l.shard.containsDepot(depotIndex):
 	case isGrant:
-		file.grants[depotIndex] = append(file.grants[depotIndex], newGrant(from, event.GrantSent))
+		file.grants[depotIndex].add(newGrant(from, event.GrantSent))
 	default:
-		file.states[depotIndex] = append(file.states[depotIndex], newState(from, event.ChargerState))
+		file.states[depotIndex].add(newState(from, event.ChargerState))
 	}
 	return nil
 }

@@ -1,0 +1,100 @@
+# The verifier
+
+Every figure and every claim about P1 to P5 rests on the verifier, so it has to be independent of the
+controller, exact at each event, and fast enough to run after every benchmark.
+[docs/history.md](../docs/history.md) has the resulting definitions. All timings are from one shared
+32-core AMD EPYC machine.
+
+## Recording must survive SIGKILL
+
+The grants that matter most are the last ones of a controller that is killed: they are in flight, and
+its successor does not know them. A buffered writer loses exactly those, and a `write` for each event
+puts a system call on the grant path. Neither was built.
+
+The writer encodes into a shared memory mapping and then advances a size in the header. A goroutine
+extends the file ahead of it with zeros, since a sparse file would turn a full disk into SIGBUS.
+`Record` takes 151 ns, with the timestamp, and allocates nothing. The size in the header also separates
+a kill, which can only leave ignored bytes, from corruption, which is an error.
+
+## When does a grant raise an exposure?
+
+"No grant raises a sum above an applied cap" cannot be checked on true exposures alone. An owner cuts a
+charger from 20 A to 6 A, the target changes, and it sends 10 A before the acknowledgement arrives. To
+the owner that is still a cut. At the charger it is a rise from 6 A.
+
+| Definition of a raise | Raises above a cap, `peak` at scale 0.05: `none` | `cellular` | `lossy` |
+|---|---|---|---|
+| Above the true exposure | 0 of 13,784 | 93 of 17,444 | 108 of 18,339 |
+| Also above what the owner still had to count | 0 | 0 | 0 |
+
+The second is the choice. It needs nothing from the controller but `seen_clock`. The exemption does not
+apply to ratings or to enforced caps.
+
+The exemption stops at what the owner could know. In a `majority-loss` run, a charger's 80 A lease
+expired, and its `Status` said so. After the outage the owner sent 26 A, which took the transformer to
+1,209 A under a new cap of 1,200 A. Counting the expired grant for another second would have passed
+this run. It stays a violation, because the owner had echoed the `Status` that showed 6 A.
+
+## When does a write enter the reference?
+
+Writes are ordered by version and plug events by time, and no event records the commit. The two
+candidates are the ends of the interval in which it must lie. Both were run on the same histories, at
+scale 0.05:
+
+| History | Figure | Earliest (sent) | Latest (first reply or grant) |
+|---|---|---|---|
+| `peak` | Convergence p99 | 18.4 ms | 18.4 ms |
+| `failover`, all changes | Convergence p99 | 61.3 ms | 69.4 ms |
+| `brief-majority-loss` | Safety cut p50 | 136 ms | 181 ms |
+| `peak` | Mismatch | 0.26% | 0.13% |
+| `brief-majority-loss` | Mismatch | 5.6% | 1.9% |
+
+With the earliest time, a change that a later one reverts counts as converged while the store is down
+and has saved neither. The latest time is the choice, since latency is the main figure and P4 speaks of
+saved rules. The cost was not expected to be this large: mismatch and utilization do not include the time
+in which a write waits for its commit. Latencies do.
+
+## Linearizability of 300,000 writes
+
+Porcupine's search is exponential in the number of concurrent operations, and its cache is quadratic in
+the length of a history. A model that only requires increasing versions would find its mistakes late,
+when a skipped write returns. The model therefore requires each write to follow its exact predecessor
+in version order, and a rule's history is split at instants with no request in flight. All of P2 takes
+0.2 s for 30 s of `peak` at full scale.
+
+## Clocks
+
+Three real histories at scale 0.05 were rewritten with an offset of up to 50 ms and a drift of up to
+80 ppm for each process, the load generator included.
+
+| History | True p99 | Uncorrected: p99, false violations | Corrected: p99, false violations | Reported error |
+|---|---|---|---|---|
+| `peak` | 18.4 ms | 55.4 ms, 2,087 | 18.3 ms, 0 | 1.4 ms |
+| `hub` | 25.7 ms | 55.4 ms, 4,674 | 25.4 ms, 0 | 1.3 ms |
+| `peak`, `lossy` | 326.5 ms | 273.3 ms, 4,750 | 327.9 ms, 0 | 10.1 ms |
+
+The plan was to bound every offset from both sides by causality. That fails for a host with only a load
+generator, because no recorded event of a controller precedes a request. Its one bound would make the
+fastest write reach a controller in no time, and so shorten every latency by a commit. The verifier
+assumes instead that the fastest grant is as fast as the fastest acknowledgement, limits that correction
+to 100 ms so that a delayed controller still fails, and warns. A simulator on that host makes the
+assumption unnecessary.
+
+## Speed and memory
+
+`go test ./internal/verify -run NONE -bench Check` verifies 300,000 writes and 4.3 million events on
+60,000 chargers in 4.1 s. The reference allocation takes most of the CPU time. It adds one ampere at a
+time and stays that way, because it is the specification against which the fast allocator is judged.
+A depot is replayed on one core, so the hottest depot sets the wall time.
+
+Loading into growing slices spent three quarters of its CPU time on copying and page faults. Fixed
+blocks, and exact capacities for each charger, gave these figures on 6.2 million real events, in three
+alternating runs on an overloaded machine:
+
+| Loading | Wall time | Peak RSS |
+|---|---|---|
+| Growing slices | 9.2 to 10.6 s | 1.8 to 2.3 GB |
+| Blocks | 7.7 to 8.6 s | 1.5 to 1.6 GB |
+
+Streaming the history was not built: events of one depot come from many files, and the order of writes
+is known only at the end. zstd reduces that history from 359 MB to 129 MB, and a tenth of its depots to 21 MB.
