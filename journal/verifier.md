@@ -30,10 +30,14 @@ the owner that is still a cut. At the charger it is a rise from 6 A.
 The second is the choice. It needs nothing from the controller but `seen_clock`. The exemption does not
 apply to ratings or to enforced caps.
 
+A wrong guess caused a false alarm on `cellular`: that a `Status` reports the last state at or before
+its clock. Several grants can be applied within one microsecond, and their reports then carry
+consecutive clocks.
+
 The exemption stops at what the owner could know. In a `majority-loss` run, a charger's 80 A lease
 expired, and its `Status` said so. After the outage the owner sent 26 A, which took the transformer to
-1,209 A under a new cap of 1,200 A. Counting the expired grant for another second would have passed
-this run. It stays a violation, because the owner had echoed the `Status` that showed 6 A.
+1,209 A under a new cap of 1,200 A. Exempting the expired grant was considered and rejected, because
+the owner had echoed the `Status` that showed 6 A. The reconciler was fixed instead.
 
 ## When does a write enter the reference?
 
