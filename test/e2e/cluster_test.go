@@ -163,5 +163,7 @@ func (c *testCluster) checkLimits(expected limits) error {
 
 func (c *testCluster) waitForLimits(expected limits) {
 	c.t.Helper()
+	start := time.Now()
 	waitUntil(c.t, func() error { return c.checkLimits(expected) })
+	c.t.Logf("%d limits reached after %s", len(expected), time.Since(start).Round(time.Millisecond))
 }

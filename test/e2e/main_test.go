@@ -34,6 +34,8 @@ func buildAndRun(m *testing.M) (exitCode int) {
 		fmt.Fprintf(os.Stderr, "build ampgrant: %v\n%s", err, output)
 		return 1
 	}
+	// By default, every child with the race detector sleeps for 1 s before it exits.
+	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	return m.Run()
 }
 
