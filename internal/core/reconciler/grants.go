@@ -55,9 +55,11 @@ func (r *Reconciler) serve(now time.Duration, index int, headroomAmps int32) {
 	}
 
 	next := terms{limitAmps: r.chooseLimit(index, headroomAmps), anchor: c.granted.anchor}
-	if !isLive(now, c, next.anchor) && !r.mayExtendLease(index, next.limitAmps) {
+	hasLease := isLive(now, c, next.anchor) && c.granted.limitAmps > r.ledger.GetFallbackExposure(index)
+	if !hasLease && !r.mayExtendLease(index, next.limitAmps) {
 		// The charger would discard a repetition, and so could never answer on
-		// time again. It is offered what it holds without a lease.
+		// time again. It is offered what it holds without a lease. The fresh
+		// anchor of that offer must not carry a higher limit later.
 		next.limitAmps = r.roundToMinimum(index, r.ledger.GetFallbackExposure(index))
 	}
 	// S3: expiry and reboots never raise the limit.

@@ -47,6 +47,21 @@ func TestALostCutKeepsItsHeadroomUntilTheLeaseEnds(t *testing.T) {
 	f.requireLimits(16, 16)
 }
 
+// The owner offers the fallback under a fresh anchor shortly before it releases
+// the expired lease. A resend in between must not put a higher limit on that anchor.
+func TestADeadDownlinkHoldsCurrentForOneLeaseOnly(t *testing.T) {
+	for offset := time.Duration(0); offset < 5*time.Second; offset += 100 * time.Millisecond {
+		f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+		f.setDemand("b", 0)
+		f.run(settleDuration + offset)
+		f.devices["a"].dropsDownlink = true
+		f.setDemand("b", 32)
+		f.run(32 * time.Second)
+		require.EqualValues(t, 6, f.getReport("a").ExposureAmps, "offset %v", offset)
+		f.requireLimits(6, 32)
+	}
+}
+
 func TestReachableChargersAreCutFurtherForAnUnreachableOne(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 60, "a", "b", "c")
 	f.devices["a"].dropsDownlink = true
