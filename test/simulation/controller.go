@@ -21,6 +21,7 @@ type controller struct {
 	incarnation uint64
 	clock       clock
 	isDraining  bool
+	isStopping  bool
 	owned       []*ownedDepot
 	relays      []*relay
 
@@ -40,6 +41,8 @@ type ownedDepot struct {
 	reconciler *reconciler.Reconciler
 	hasEnded   bool
 	needsStep  bool
+	// rootExposureAmps is the ledger's sum after the latest step.
+	rootExposureAmps int32
 }
 
 type attachment struct {
@@ -107,7 +110,7 @@ func (c *controller) openSession() {
 
 func (c *controller) sendRequest(request *wire.SessionRequest) {
 	if s := c.session; s != nil {
-		request.Drain = c.isDraining
+		request.Drain = c.isDraining || c.isStopping
 		c.sendOrdered(&s.toStore, func() { c.store.handleRequest(s, request) })
 	}
 }
@@ -172,7 +175,8 @@ func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
 	}
 	started := reconciler.New(c.reconcilerConfig, c.readClock(), change)
 	claim := &wire.Claim{DepotId: change.DepotId, Epoch: change.Epoch, ChargerIds: started.ListChargerIDs()}
-	c.owned = append(c.owned, &ownedDepot{claim: claim, reconciler: started, needsStep: true})
+	_, exposureAmps := started.GetRootLoad()
+	c.owned = append(c.owned, &ownedDepot{claim: claim, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps})
 	c.broadcastClaim(claim)
 }
 
@@ -213,6 +217,7 @@ func (c *controller) stepDepots() {
 			c.sendRequest(&wire.SessionRequest{Writes: []*wire.DepotWrite{output.Write}})
 		}
 		c.needsConfirmation = c.needsConfirmation || output.NeedsConfirmation
+		c.oracle.checkAdmission(c, depot)
 		c.oracle.pollEnforcement(c, depot)
 	}
 	if c.needsConfirmation && c.confirmedCount == len(c.confirmationStarts) {

@@ -28,6 +28,7 @@ var actions = []action{
 	{"restart gateway", 1, (*world).restartGateway},
 	{"pause gateway", 1, (*world).pauseGateway},
 	{"restart controller", 2, (*world).restartController},
+	{"drain controller", 1, (*world).drainController},
 	{"pause controller", 2, (*world).pauseController},
 	{"freeze controller clock", 1, (*world).freezeControllerClock},
 	{"depose controller", 2, (*world).deposeController},
@@ -144,15 +145,22 @@ func (w *world) pauseGateway(until time.Duration) {
 // restartController kills a controller at once, or after it has begun to drain.
 func (w *world) restartController(until time.Duration) {
 	c := w.drawController()
-	if c.isStopped || c.isDraining {
+	if c.isStopping {
 		return
 	}
-	c.isDraining = true
+	c.isStopping = true
 	w.schedule(drawOne(w.scheduler, w.now, w.drawDuration(w.now, until)), nil, func() {
 		w.logf(c, "stops")
 		c.stop()
 		w.schedule(drawOne(w.scheduler, w.now, until), nil, func() { w.startController(c.getIndex()) })
 	})
+}
+
+// drainController makes a controller give up its depots, and take a share again.
+func (w *world) drainController(until time.Duration) {
+	c := w.drawController()
+	c.isDraining = true
+	w.schedule(until, nil, func() { c.isDraining = false })
 }
 
 // pauseController is a SIGSTOP, or a suspended machine whose clock stops too.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -26,6 +27,9 @@ const (
 	// PropertyCeilings is that the store counts each device where it is wired,
 	// at no less than its exposure (S7, S12, S13).
 	PropertyCeilings Property = "ceilings"
+	// PropertyAdmission is that an owner's own sum never rises above a cap that it
+	// has applied, even before that cap is enforced (S5).
+	PropertyAdmission Property = "admission"
 	// PropertyNoPanic is that no code panics.
 	PropertyNoPanic Property = "panic"
 )
@@ -42,8 +46,8 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("seed %d violates %s at %.6f s: %s", v.Seed, v.Property, v.Time.Seconds(), v.Message)
 }
 
-// oracle judges a schedule by what the devices command, store and are sent. It
-// takes no exposure from a reconciler.
+// oracle judges a schedule by what the devices command, store and are sent. Only
+// checkAdmission takes an exposure from a reconciler.
 type oracle struct {
 	*world
 	caps            []*capacity
@@ -110,7 +114,7 @@ func (o *oracle) checkSafety() {
 	for _, d := range o.devices {
 		o.updateExposure(d)
 		o.checkLease(d)
-		if !o.options.SkipsCeilings {
+		if !o.options.SkipsInvariants {
 			o.checkCeilings(d)
 		}
 		wiring := d.observation.placement
@@ -176,6 +180,20 @@ func (o *oracle) checkCeilings(d *device) {
 		o.reportViolation(PropertyCeilings, "%v has an exposure of %d/%d A, above its stored ceilings of %d/%d A",
 			d, exposureAmps, d.stored.FallbackAmps, record.GetLimitCeilingAmps(), record.GetFallbackCeilingAmps())
 	}
+}
+
+// checkAdmission runs after every step of a reconciler. It spares a deposed owner,
+// whose sum rises when a rebooted charger reports a fallback from the successor.
+func (o *oracle) checkAdmission(owner *controller, depot *ownedDepot) {
+	capAmps, exposureAmps := depot.reconciler.GetRootLoad()
+	isCurrent := slices.ContainsFunc(o.store.directory.Depots, func(entry *wire.DepotEntry) bool {
+		return entry.Id == depot.claim.DepotId && entry.Epoch == depot.claim.Epoch
+	})
+	if !o.options.SkipsInvariants && isCurrent && exposureAmps > max(capAmps, depot.rootExposureAmps) {
+		o.reportViolation(PropertyAdmission, "%v raised the exposure of %s from %d A to %d A, above the cap of %d A",
+			owner, depot.claim.DepotId, depot.rootExposureAmps, exposureAmps, capAmps)
+	}
+	depot.rootExposureAmps = exposureAmps
 }
 
 func (o *oracle) getSlotExposure(s *slot) (amps int32) {

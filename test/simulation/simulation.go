@@ -19,9 +19,9 @@ type Options struct {
 	Seed uint64
 	// Trace, if not nil, receives a line for each event. It does not affect the schedule.
 	Trace io.Writer
-	// SkipsCeilings omits PropertyCeilings, which fails earlier and more often than
-	// a promise but is not one itself.
-	SkipsCeilings bool
+	// SkipsInvariants omits PropertyCeilings and PropertyAdmission, which fail
+	// earlier and more often than a circuit is overdrawn.
+	SkipsInvariants bool
 }
 
 // Statistics show what schedules have exercised.

@@ -63,7 +63,7 @@ func runSchedules(firstSeed, count uint64) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsCeilings: *isSafetyOnly})
+				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly})
 				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
 					violation = nil
 				}
@@ -82,7 +82,7 @@ func runSchedules(firstSeed, count uint64) summary {
 
 func recordTrace(seed uint64) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsCeilings: *isSafetyOnly})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly})
 	return trace.String(), statistics
 }
 

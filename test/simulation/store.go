@@ -33,6 +33,7 @@ type store struct {
 type session struct {
 	controller            *controller
 	toStore, toController pipe
+	proposedAction        wire.ControllerCommand_Action
 }
 
 func (w *world) startStore() {
@@ -85,8 +86,13 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 	if number := request.ConfirmationNumber; number != 0 {
 		s.sendOrdered(&s.log, func() { s.confirm(stream, number) })
 	}
+	action := wire.ControllerCommand_ACTION_RESUME
 	if request.Drain {
-		s.sendOrdered(&s.log, func() { s.commitCommand(wire.ControllerCommand_ACTION_DRAIN, c.getID()) })
+		action = wire.ControllerCommand_ACTION_DRAIN
+	}
+	if action != stream.proposedAction {
+		stream.proposedAction = action
+		s.sendOrdered(&s.log, func() { s.commitCommand(action, c.getID()) })
 	}
 }
 
