@@ -32,6 +32,7 @@ var actions = []action{
 	{"pause controller", 2, (*world).pauseController},
 	{"freeze controller clock", 1, (*world).freezeControllerClock},
 	{"depose controller", 2, (*world).deposeController},
+	{"take over with slow chargers", 1, (*world).takeOverWithSlowChargers},
 	{"stall stream", 2, (*world).stallPath},
 	{"partition nodes", 3, (*world).partitionNodes},
 	{"change store leader", 2, (*world).changeStoreLeader},
@@ -56,7 +57,7 @@ func (w *world) injectFaults(end time.Duration) {
 	enableProbability := drawOne(w.scheduler, 0.25, 0.5, 0.9)
 	for index := range actions {
 		if isLoad := index < 2; isLoad || w.drawBool(enableProbability) {
-			for range actions[index].weight {
+			for range actions[index].weight * drawOne(w.scheduler, 1, 1, 1, 5) {
 				enabled = append(enabled, &actions[index])
 			}
 		}
@@ -189,6 +190,22 @@ func (w *world) deposeController(until time.Duration) {
 	if w.store.isAvailable() {
 		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
 	}
+}
+
+// takeOverWithSlowChargers holds the answers to the next owner's fences in one
+// gateway's streams, while that owner serves the other gateway's chargers.
+func (w *world) takeOverWithSlowChargers(until time.Duration) {
+	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:]...)
+	if !w.store.isAvailable() {
+		return
+	}
+	w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
+	w.schedule(w.now+w.drawDuration(0, 4*w.maxNodeLatency+w.maxChargerLatency), nil, func() {
+		w.logf(label("network"), "blocks the paths from %v to the controllers", g)
+		for _, receiver := range w.controllers {
+			w.blockPath(g.node, receiver.node, until)
+		}
+	})
 }
 
 func (w *world) stallPath(until time.Duration) {
