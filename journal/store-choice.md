@@ -37,7 +37,7 @@ and only the library allows that. See [store-recovery.md](store-recovery.md).
 - **Asynchronous storage.** The leader sends while it syncs, and a committed entry is applied while
   the next batch is being synced.
 - **The disk paces batches.** Proposals wait while a write is in progress and then leave as one
-  append. There is no batching timer.
+  append, at most once in 700 µs. A proposal that finds the leader idle does not wait.
 - **No commit notices.** The library follows each commit with an empty append to each follower, which
   answers it. Only the leader serves clients, so these are dropped, except one per heartbeat
   interval (they also detect loss) and during a membership change.
@@ -49,7 +49,8 @@ and only the library allows that. See [store-recovery.md](store-recovery.md).
   and waits between one and two timeouts. Ours staggers voters by one heartbeat interval, and starts
   at once when the leader's stream breaks.
 
-Only the prefill below was measured by itself; the other gains are by reasoning.
+Only the prefill and the batch interval below were measured by themselves; the other gains are by
+reasoning.
 
 ## Prefilling the WAL
 
@@ -63,3 +64,39 @@ written. Three concurrent writers of 4,000-byte appends on ext4, three rounds, t
 
 So the next WAL is filled with zeros in the background, as far as the last one grew. That doubles the
 bytes written for the log. The first WAL after a start is not prefilled.
+
+## Measured
+
+`BenchmarkCommitLatency`: three replicas and the load generator in one process with GOMAXPROCS=6, TLS
+and fsync on, 8 MiB snapshots, Poisson arrivals, from the scheduled time to the apply on the leader.
+The 32-core VM and its disk were shared with other work, at a load average of 40 to 100, so tails
+vary; every run is listed. Variants alternated. Cores are for all three replicas and the generator.
+
+Prefilling by itself, at 7,000/s of 1,000 bytes for 8 s, with a snapshot in each run:
+
+| WAL | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| Reserved | 1.41, 1.77, 1.41 | 8.8, 19.0, 5.4 | 2.6, 1.8, 2.7 |
+| Prefilled | 1.09, 1.07, 1.06 | 9.6, 3.4, 2.8 | 2.3, 2.7, 2.8 |
+
+The wrong guess was that the disk would pace batches well enough. A faster fsync only meant more and
+smaller batches, at over half of the CPU budget of all roles. So batches now start at least 700 µs
+apart; commit 0c3fa5a is the version without that. At 7,000/s of 150 bytes for 3 s:
+
+| Least interval | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| None | 0.99, 0.95, 1.76 | 1.7, 1.6, 30.3 | 2.9, 2.7, 1.5 |
+| **700 µs** | 1.40, 1.40, 1.58 | 2.8, 2.8, 7.2 | 1.4, 1.3, 1.4 |
+| 1,200 µs | 1.92, 2.94, 2.47 | 3.5, 20.6, 7.2 | 1.1, 0.8, 1.0 |
+
+700 µs trades about 1 ms at p99 for 1.4 cores. At 50,000/s it gave p50 2.9 to 3.7 ms and p99 27 to
+48 ms on 1.5 cores. Those runs came right after the noisy ones above and contain a snapshot; their
+tail is worse than the bare log's, and was not traced.
+
+`BenchmarkFailover`, 12 faults each, until the new leader has committed an entry:
+
+| Fault | p50, ms | Maximum, ms |
+|---|---|---|
+| Graceful shutdown | 7 | 10 |
+| Kill | 14 | 19 |
+| Pause | 251 | 261 |

@@ -9,6 +9,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
+// minBatchInterval limits the rate of group commits on a fast disk, since each
+// costs three fsyncs and four messages whatever its size. A proposal that finds the
+// leader idle does not wait. See journal/store-choice.md.
+const minBatchInterval = 700 * time.Microsecond
+
 type snapshotJob struct {
 	header    *replicapb.SnapshotHeader
 	serialize func(io.Writer) error
@@ -29,15 +34,21 @@ func (r *Replica) runWrites() error {
 	for r.waitFor(r.writeSignal) {
 		var write *consensus.Write
 		r.update(func() { write = r.core.TakeWrite() })
-		for write != nil {
-			if err := r.persist(write); err != nil {
-				return r.describeDiskFailure(err)
-			}
-			write = nil
-			r.update(func() {
-				r.core.FinishWrite()
-				write = r.core.TakeWrite()
-			})
+		if write == nil {
+			continue
+		}
+		start := time.Now()
+		if err := r.persist(write); err != nil {
+			return r.describeDiskFailure(err)
+		}
+		isPaced := false
+		r.update(func() {
+			r.core.FinishWrite()
+			isPaced = r.core.IsPaced()
+		})
+		if isPaced {
+			time.Sleep(minBatchInterval - time.Since(start))
+			r.update(r.core.ReleaseBatch)
 		}
 	}
 	return nil

@@ -114,6 +114,7 @@ func (p *process) stepDisk(c *cluster) {
 		}
 		p.write = nil
 		p.FinishWrite()
+		p.ReleaseBatch()
 	}
 }
 

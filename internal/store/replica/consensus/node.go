@@ -8,7 +8,7 @@
 //   - TakeMessages: send these to peers. They may be lost, duplicated or
 //     reordered, but not delivered to a process that started after the sender's
 //     process ended.
-//   - TakeWrite: make this durable, then call FinishWrite.
+//   - TakeWrite: make this durable, then call FinishWrite and ReleaseBatch.
 //   - TakeTasks: give these to the state machine in order, calling FinishTask
 //     after each.
 //   - TakeReadResults: answer these reads.

@@ -18,6 +18,8 @@ type proposalState struct {
 	// held is the next group commit.
 	held           []*raftpb.Entry
 	unappliedBytes int
+	// isPaced is set from each batch until ReleaseBatch.
+	isPaced bool
 }
 
 // Propose accepts data for the log. If it returns an error, data was not appended.
@@ -34,16 +36,28 @@ func (n *Node) Propose(data []byte) error {
 	}
 	p.held = append(p.held, entry)
 	p.unappliedBytes += getEntryBytes(entry)
-	if n.isWriterIdle() {
+	if !p.isPaced {
 		n.advance()
 	}
 	return nil
 }
 
+// IsPaced reports whether proposals are held until ReleaseBatch. That is so after
+// each batch, so the caller can limit the rate of batches more finely than in ticks.
+func (n *Node) IsPaced() bool {
+	return n.proposals.isPaced
+}
+
+// ReleaseBatch allows the next batch of proposals.
+func (n *Node) ReleaseBatch() {
+	n.proposals.isPaced = false
+	n.advance()
+}
+
 // flushProposals appends the held proposals once the disk is free, so that the
 // network carries one append per fsync. It reports whether it appended any.
 func (n *Node) flushProposals() bool {
-	return n.isWriterIdle() && n.appendHeldProposals()
+	return !n.proposals.isPaced && n.isWriterIdle() && n.appendHeldProposals()
 }
 
 // appendHeldProposals holds back while a membership change is uncommitted. Every
@@ -58,7 +72,7 @@ func (n *Node) appendHeldProposals() bool {
 	if n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &n.raftID, Entries: p.held}) != nil {
 		return false
 	}
-	p.held = nil
+	p.held, p.isPaced = nil, true
 	return true
 }
 
