@@ -27,6 +27,10 @@ const (
 	idleDepotCount = 6
 	// settleTime is how long after a fault's recovery P4 applies again.
 	settleTime = time.Second
+
+	minConnectionCount  = 128
+	connectionsPerDepot = 5
+	maxConnectionCount  = 2048
 )
 
 // Config describes a run.
@@ -81,6 +85,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if r.config.Workload, err = workload.Generate(config.Workload); err != nil {
 		return nil, err
 	}
+	// Writes must keep reaching the cluster while a fault stalls earlier ones.
+	r.config.ConnectionCount = min(minConnectionCount+connectionsPerDepot*len(r.getBusyDepots()), maxConnectionCount)
 	if err := r.runOnCluster(ctx, config.Cluster); err != nil {
 		return nil, err
 	}

@@ -2,11 +2,12 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/sim"
@@ -16,6 +17,7 @@ import (
 const (
 	prepareTimeout      = 3 * time.Minute
 	pollInterval        = 200 * time.Millisecond
+	concurrentPollCount = 8
 	maxChargerBatchSize = 1000
 )
 
@@ -142,19 +144,28 @@ func (g *Generator) RebootCharger(ctx context.Context, id string, downtime time.
 // seen connected and at its target. Under load, that is never so for all at once.
 func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentPollCount)
 	for _, depot := range g.config.Workload.Fleet.Depots {
-		hasConverged := make(map[string]bool)
-		for g.sendsRulesOf(depot.ID) {
-			err := g.checkDepotConvergence(ctx, depot.ID, hasConverged)
-			if err == nil {
-				break
-			}
-			if time.Now().After(deadline) || Sleep(ctx, pollInterval) != nil {
-				return errors.Join(fmt.Errorf("depot %s has not converged within %v: %w", depot.ID, timeout, err), context.Cause(ctx))
-			}
+		if g.sendsRulesOf(depot.ID) {
+			group.Go(func() error { return g.waitForDepot(ctx, depot.ID, deadline) })
 		}
 	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("the fleet has not converged within %v: %w", timeout, err)
+	}
 	return nil
+}
+
+func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline time.Time) error {
+	hasConverged := make(map[string]bool)
+	for ctx.Err() == nil {
+		err := g.checkDepotConvergence(ctx, depotID, hasConverged)
+		if err == nil || time.Now().After(deadline) || Sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // checkDepotConvergence adds chargers to hasConverged, and returns an error that
