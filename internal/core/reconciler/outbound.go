@@ -20,6 +20,10 @@ const (
 	promotionAge = 20 * time.Second
 
 	maxResendDelay = 2 * time.Second
+	// initialRoundTrip allows for the queues of a takeover, in which all the
+	// depots of a controller are fenced at once.
+	initialRoundTrip   = 200 * time.Millisecond
+	roundTripSmoothing = 16
 	// maxUnacknowledged bounds the send times kept for one charger.
 	maxUnacknowledged = 16
 )
@@ -115,9 +119,11 @@ func (r *Reconciler) deliver(now time.Duration, index int, lane wire.Lane, frame
 		Delivery{Route: c.route, ChargerID: r.layout.Chargers[index].ID, Lane: lane, Frame: frame})
 }
 
-// scheduleResend waits ResendDelay twice, and then twice as long each time.
+// scheduleResend waits the first delay twice, and then twice as long each time.
+// The first delay follows the round trip, or resends would feed an overload.
 func (r *Reconciler) scheduleResend(now time.Duration, c *chargerState) {
-	delay := min(r.config.ResendDelay<<min(max(c.resendCount-1, 0), 10), maxResendDelay)
+	firstDelay := max(r.config.ResendDelay, r.roundTrip*3/2)
+	delay := min(firstDelay<<min(max(c.resendCount-1, 0), 10), maxResendDelay)
 	c.resendCount++
 	c.resendAt = now + delay
 	r.scanAt = min(r.scanAt, c.resendAt)
@@ -140,7 +146,9 @@ func (r *Reconciler) acceptAcknowledgement(now time.Duration, index int, sequenc
 	if answeredCount == 0 {
 		return
 	}
-	if now-c.unacknowledged[answeredCount-1].sentAt <= r.config.AcknowledgementTimeout {
+	roundTrip := now - c.unacknowledged[answeredCount-1].sentAt
+	r.roundTrip += (min(roundTrip, r.config.AcknowledgementTimeout) - r.roundTrip) / roundTripSmoothing
+	if roundTrip <= r.config.AcknowledgementTimeout {
 		r.setResponsive(index, true)
 	}
 	if sequence < c.termsSequence {

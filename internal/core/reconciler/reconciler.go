@@ -26,7 +26,7 @@ import (
 type Config struct {
 	// AcknowledgementTimeout is the time after which a charger is unresponsive.
 	AcknowledgementTimeout time.Duration
-	// ResendDelay is the first interval at which a message is resent.
+	// ResendDelay is the shortest interval at which a message is resent.
 	ResendDelay time.Duration
 	// CeilingSlackAmps is added to a responsive charger's stored ceiling, so
 	// that an increase within it waits for no write.
@@ -92,6 +92,8 @@ type Reconciler struct {
 	confirmedAt time.Duration
 	// scanAt is when the chargers' timers are next checked.
 	scanAt time.Duration
+	// roundTrip is a moving average of the time from a grant to its acknowledgement.
+	roundTrip time.Duration
 
 	needsAllocation   bool
 	hasNewSafetyRule  bool
@@ -128,6 +130,7 @@ func New(config Config, now time.Duration, update *wire.DepotUpdate) *Reconciler
 		targets:         make([]int32, count),
 		startedAt:       now,
 		confirmedAt:     never,
+		roundTrip:       initialRoundTrip,
 		needsAllocation: true,
 		dirty:           newIndexList(count),
 		waiting:         newIndexList(count),

@@ -166,6 +166,22 @@ func TestASafetyCapPromotesAnUnacknowledgedCut(t *testing.T) {
 	require.Equal(t, wire.Lane_LANE_SAFETY, f.deliveries[1].Lane)
 }
 
+func TestResendsSlowDownWithTheRoundTrip(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	d := f.devices["a"]
+	d.dropsDownlink = true
+	for round := range int32(40) {
+		f.clearLogs()
+		f.putCap("utility", 10+round%2)
+		f.run(500 * time.Millisecond)
+		f.perform(d, d.HandleGrant(f.now.Microseconds(), f.deliveries[0].Frame.Grant))
+		if round == 0 {
+			require.Greater(t, len(f.deliveries), 1)
+		}
+	}
+	require.Len(t, f.deliveries, 1, "an answer after 500 ms has become normal")
+}
+
 func TestChangesBetweenStepsAreMerged(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
 	f.clearLogs()
