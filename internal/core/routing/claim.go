@@ -69,7 +69,7 @@ func (r *Router) attach(c *connection) {
 	c.detach()
 	if owner := r.claimsByCharger[c.chargerID]; owner != nil && owner.stream != nil {
 		c.stream = owner.stream
-		c.stream.markChanged(c.id)
+		c.stream.markChanged(c.id, true)
 		c.reachability = ownerReachable
 	}
 }

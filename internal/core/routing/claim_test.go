@@ -9,6 +9,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 func TestChargerIsAttachedWhenItsClaimArrives(t *testing.T) {
@@ -87,6 +89,32 @@ func TestOnlyTheNewestStatusIsRelayed(t *testing.T) {
 
 	h.HandleFrame(id, newStatus(2, 7))
 	h.requireUplink(stream)
+}
+
+func TestOnlyARepeatedStatusWaitsForTheNextTick(t *testing.T) {
+	for name, test := range map[string]struct {
+		status   *chargerpb.Status
+		isUrgent bool
+	}{
+		"repetition":      {&chargerpb.Status{BootId: 1, SessionEnergyWh: charger.EnergyStepWh - 1}, false},
+		"reboot":          {&chargerpb.Status{BootId: 2}, true},
+		"fence":           {&chargerpb.Status{BootId: 1, Epoch: 5}, true},
+		"acknowledgement": {&chargerpb.Status{BootId: 1, Sequence: 1}, true},
+		"limit":           {&chargerpb.Status{BootId: 1, LimitAmps: 6}, true},
+		"fallback":        {&chargerpb.Status{BootId: 1, FallbackAmps: 6}, true},
+		"minimum demand":  {&chargerpb.Status{BootId: 1, DemandMinAmps: 6}, true},
+		"maximum demand":  {&chargerpb.Status{BootId: 1, DemandMaxAmps: 6}, true},
+		"energy step":     {&chargerpb.Status{BootId: 1, SessionEnergyWh: charger.EnergyStepWh}, true},
+	} {
+		h, stream := newServingHarness(t)
+		h.PopUplink(stream)
+		for test.status.Clock = 2; test.status.Clock <= 3; test.status.Clock++ {
+			h.HandleFrame(1, &chargerpb.Uplink{Status: test.status})
+			require.Equal(t, test.isUrgent, stream.HasUplink(), name)
+		}
+		h.advanceTime(tickInterval)
+		require.True(t, stream.HasUplink(), name)
+	}
 }
 
 func TestControllerThatDoesNotReadAccumulatesNothing(t *testing.T) {

@@ -124,10 +124,21 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 		r.counters.SupersededStatuses++
 		return
 	}
+	isUrgent := c.status == nil || !isRepetition(status, c.status)
 	c.status = status.CloneVT()
-	if c.stream != nil && c.stream.markChanged(c.id) {
+	if c.stream != nil && c.stream.markChanged(c.id, isUrgent) {
 		r.counters.SupersededStatuses++
 	}
+}
+
+// isRepetition reports whether status offers the owner only a newer anchor for
+// the next renewal.
+func isRepetition(status, previous *chargerpb.Status) bool {
+	return status.BootId == previous.BootId &&
+		status.Epoch == previous.Epoch && status.Sequence == previous.Sequence &&
+		status.LimitAmps == previous.LimitAmps && status.FallbackAmps == previous.FallbackAmps &&
+		status.DemandMinAmps == previous.DemandMinAmps && status.DemandMaxAmps == previous.DemandMaxAmps &&
+		status.SessionEnergyWh/charger.EnergyStepWh == previous.SessionEnergyWh/charger.EnergyStepWh
 }
 
 func isNewer(status, other *chargerpb.Status) bool {

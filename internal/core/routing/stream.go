@@ -17,6 +17,7 @@ type Stream struct {
 	isClosed       bool
 	lastReceivedAt time.Duration
 	changed        lanes.Queue[ConnectionID, struct{}]
+	isUplinkDue    bool
 	// sentClaims has the claim of each Attachment that was sent and not yet
 	// followed by a detachment.
 	sentClaims map[ConnectionID]*claim
@@ -27,12 +28,15 @@ func (s *Stream) IsClosed() bool {
 	return s.isClosed
 }
 
-// HasUplink reports whether PopUplink would return a message.
+// HasUplink reports whether it is time to call PopUplink. A Status that repeats
+// the previous one waits for the next message or the next Tick, which spares
+// both ends a wakeup for each charger every few seconds.
 func (s *Stream) HasUplink() bool {
-	return s.changed.Len() > 0
+	return s.isUplinkDue && s.changed.Len() > 0
 }
 
-func (s *Stream) markChanged(id ConnectionID) (wasQueued bool) {
+func (s *Stream) markChanged(id ConnectionID, isUrgent bool) (wasQueued bool) {
+	s.isUplinkDue = isUrgent || s.HasUplink()
 	return s.changed.Put(id, wire.Lane_LANE_ROUTINE, struct{}{})
 }
 
@@ -40,7 +44,7 @@ func (s *Stream) markDetached(id ConnectionID) {
 	if s.sentClaims[id] == nil {
 		s.changed.Remove(id)
 	} else {
-		s.markChanged(id)
+		s.markChanged(id, true)
 	}
 }
 

@@ -19,6 +19,7 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 	r.now = now
 	r.directory.isFresh = isDirectoryFresh
 	for _, stream := range slices.Clone(r.streams) {
+		stream.isUplinkDue = true
 		if now-stream.lastReceivedAt >= StreamTimeout {
 			r.CloseStream(stream)
 		}
