@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 )
 
 const (
+	// handshakeTimeout includes the wait for admission.
 	handshakeTimeout = 10 * time.Second
 	// reservedFileCount leaves file descriptors for links and monitoring.
 	reservedFileCount = 256
@@ -28,25 +28,6 @@ func Listen(ctx context.Context, address string) (*net.TCPListener, error) {
 		return nil, fmt.Errorf("--listen %q: %w", address, err)
 	}
 	return listener.(*net.TCPListener), nil
-}
-
-// acceptor turns TCP connections into authenticated ones.
-type acceptor struct {
-	gateway        *gateway
-	listener       *net.TCPListener
-	tlsConfig      *tls.Config
-	maxSocketCount int64
-	socketCount    atomic.Int64
-}
-
-func newAcceptor(g *gateway, config Config) (*acceptor, error) {
-	maxSocketCount, err := getConnectionLimit(config.MaxConnections)
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig := config.Node.Credentials.ServerConfig(pki.RoleCharger)
-	tlsConfig.SessionTicketsDisabled = true
-	return &acceptor{gateway: g, listener: config.Listener, tlsConfig: tlsConfig, maxSocketCount: maxSocketCount}, nil
 }
 
 func getConnectionLimit(maxConnections int) (int64, error) {
@@ -66,55 +47,84 @@ func getConnectionLimit(maxConnections int) (int64, error) {
 	return limit, nil
 }
 
-// run accepts connections until ctx ends, and returns once all are closed.
-func (a *acceptor) run(ctx context.Context) {
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	defer context.AfterFunc(ctx, func() { a.listener.Close() })()
+// acceptor turns TCP connections into authenticated ones. Each handshake has a
+// goroutine, because crypto/tls cannot suspend one.
+type acceptor struct {
+	gateway    *gateway
+	tlsConfig  *tls.Config
+	ticketKeys ticketKeyRotator
+	admission  *admission
+}
+
+func newAcceptor(g *gateway) *acceptor {
+	tlsConfig := g.node.Credentials.ServerConfig(pki.RoleCharger)
+	return &acceptor{
+		gateway:    g,
+		tlsConfig:  tlsConfig,
+		ticketKeys: ticketKeyRotator{secret: g.node.Credentials.TicketSecret, tlsConfig: tlsConfig},
+		admission:  newAdmission(getWorkerCount(1)),
+	}
+}
+
+// run accepts connections until ctx ends, and returns once no handshake is left.
+func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
+	var handshakes sync.WaitGroup
+	defer handshakes.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for ctx.Err() == nil {
-		tcpConnection, err := a.listener.AcceptTCP()
+		tcpConnection, err := listener.AcceptTCP()
 		switch {
-		case err != nil && ctx.Err() == nil:
-			a.gateway.logger.Warn("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
-		case err != nil:
-		case a.socketCount.Load() >= a.maxSocketCount:
+		case err == nil && a.gateway.socketPermits.TryAcquire(1):
+			a.ticketKeys.updateKeys(time.Now())
+			handshakes.Go(func() { a.serve(ctx, tcpConnection) })
+		case err == nil:
 			// Closing sends the charger to another gateway sooner than a full backlog would.
 			tcpConnection.Close()
 			a.gateway.metrics.rejectedConnections.Inc()
-		default:
-			a.socketCount.Add(1)
-			handlers.Go(func() {
-				defer a.socketCount.Add(-1)
-				defer tcpConnection.Close()
-				a.serve(ctx, tcpConnection)
-			})
+		case ctx.Err() == nil:
+			a.gateway.logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
 		}
 	}
 }
 
 func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn) {
-	tlsConnection, peer, err := a.authenticate(ctx, tcpConnection)
-	if err != nil {
+	defer context.AfterFunc(ctx, func() { tcpConnection.Close() })()
+	if err := a.authenticate(tcpConnection); err != nil {
+		tcpConnection.Close()
+		a.gateway.socketPermits.Release(1)
 		a.gateway.metrics.failedHandshakes.Inc()
 		a.gateway.logger.Debug("handshake failed", "address", tcpConnection.RemoteAddr(), "error", err)
-		return
 	}
-	a.gateway.metrics.fullHandshakes.Inc()
-	a.gateway.readFrames(a.gateway.addConnection(tlsConnection, peer))
 }
 
-func (a *acceptor) authenticate(ctx context.Context, tcpConnection *net.TCPConn) (*tls.Conn, pki.Peer, error) {
-	socket, err := newSocket(tcpConnection)
+// authenticate runs the handshake and, if it succeeds, passes the connection to the gateway.
+func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
+	if err := tcpConnection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	admitted := a.admission.admit(tcpConnection)
+	defer admitted.release()
+	underlying := &transport{admitted}
+	tlsConnection := tls.Server(underlying, a.tlsConfig)
+	if err := tlsConnection.Handshake(); err != nil {
+		return err
+	}
+	state := tlsConnection.ConnectionState()
+	peer, err := pki.GetPeer(state)
 	if err != nil {
-		return nil, pki.Peer{}, err
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	tlsConnection := tls.Server(socket, a.tlsConfig)
-	if err := tlsConnection.HandshakeContext(ctx); err != nil {
-		return nil, pki.Peer{}, err
+	detached, err := detachSocket(tcpConnection)
+	if err != nil {
+		return err
 	}
-	peer, err := pki.GetPeer(tlsConnection.ConnectionState())
-	return tlsConnection, peer, err
+	underlying.Conn = detached
+	if state.DidResume {
+		a.gateway.metrics.resumedHandshakes.Inc()
+	} else {
+		a.gateway.metrics.fullHandshakes.Inc()
+	}
+	a.gateway.addConnection(tlsConnection, detached, peer)
+	return nil
 }

@@ -2,74 +2,71 @@ package gateway
 
 import (
 	"crypto/tls"
-	"errors"
 	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
-	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-// connection is the socket of an authenticated charger.
+// connection is the TLS connection of an authenticated charger. It has no
+// goroutine: the reader and the writers serve all connections.
 type connection struct {
-	id     routing.ConnectionID
-	tls    *tls.Conn
-	closed chan struct{}
+	id         routing.ConnectionID
+	descriptor int
+	// partialFrame is the start of a frame whose end has not arrived. Only the
+	// goroutine that reads the connection uses it.
+	partialFrame []byte
 
-	writeMutex sync.Mutex
+	// mutex guards the fields below. It is never held with the gateway's mutex.
+	mutex  sync.Mutex
+	tls    *tls.Conn
+	socket *socket
 	// lastFrameNumber is the number of the newest frame written, heartbeats aside.
 	lastFrameNumber uint64
 }
 
-func (g *gateway) addConnection(tlsConnection *tls.Conn, peer pki.Peer) *connection {
+// addConnection takes over a connection whose handshake is complete, with its
+// share of socketPermits.
+func (g *gateway) addConnection(tlsConnection *tls.Conn, detached *socket, peer pki.Peer) {
+	added := &connection{descriptor: detached.descriptor, tls: tlsConnection, socket: detached}
 	g.mutex.Lock()
-	defer g.unlockAndSignal()
-	added := &connection{id: g.router.Connect(peer.Name, peer.DeviceID), tls: tlsConnection, closed: make(chan struct{})}
-	g.connections[added.id] = added
-	return added
+	added.id = g.router.Connect(peer.Name, peer.DeviceID)
+	g.connectionsByID[added.id] = added
+	g.unlockAndSignal()
+
+	// The handshake may have buffered the first frames, which the poller would not report.
+	(&reader{gateway: g, batch: []input{{connection: added}}}).readBatch()
+	if g.watchConnection(added) != nil {
+		g.closeConnection(added, routing.ReasonDisconnected)
+	}
+}
+
+// watchConnection hands c to the shared reader. It fails if c is closed.
+func (g *gateway) watchConnection(c *connection) error {
+	g.mutex.Lock()
+	if g.connectionsByID[c.id] != nil {
+		g.connectionsByDescriptor[c.descriptor] = c
+	}
+	g.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return g.poller.add(c.socket.descriptor)
 }
 
 // closeConnection closes the socket. It may be called more than once.
 func (g *gateway) closeConnection(c *connection, reason routing.CloseReason) {
 	g.mutex.Lock()
+	if g.connectionsByID[c.id] == nil {
+		g.mutex.Unlock()
+		return
+	}
 	g.router.Disconnect(c.id, reason)
-	wasOpen := g.connections[c.id] != nil
-	delete(g.connections, c.id)
+	delete(g.connectionsByID, c.id)
+	delete(g.connectionsByDescriptor, c.descriptor)
 	g.unlockAndSignal()
-	if wasOpen {
-		c.tls.Close()
-		close(c.closed)
-	}
-}
 
-// readFrames passes frames to the router until the connection ends. If the
-// router ended it, a writer sends the Close frame and closes the socket.
-func (g *gateway) readFrames(c *connection) {
-	reader := frame.NewReader(c.tls)
-	var decoder frame.UplinkDecoder
-	for {
-		payload, err := reader.ReadPayload()
-		if err != nil && !errors.Is(err, frame.ErrMalformed) {
-			g.closeConnection(c, routing.ReasonDisconnected)
-			return
-		}
-		if !g.handlePayload(c, &decoder, payload, err) {
-			<-c.closed
-			return
-		}
-	}
-}
-
-func (g *gateway) handlePayload(c *connection, decoder *frame.UplinkDecoder, payload []byte, err error) (isOpen bool) {
-	g.mutex.Lock()
-	defer g.unlockAndSignal()
-	if err == nil {
-		var uplink *chargerpb.Uplink
-		if uplink, err = decoder.Decode(payload); err == nil {
-			return g.router.HandleFrame(c.id, uplink)
-		}
-	}
-	g.router.Close(c.id, routing.ReasonMalformedFrame, err.Error())
-	return false
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tls.Close()
+	g.socketPermits.Release(1)
 }

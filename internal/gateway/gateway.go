@@ -2,6 +2,8 @@
 //
 // It is the I/O around a routing.Router, which takes every decision: TLS
 // connections on one side, one gRPC stream for each controller on the other.
+// One reader serves all chargers' sockets from an event loop, and a few writers
+// share one queue; journal/gateway-io.md has the measurements behind this.
 // A gateway has no durable state, and never creates or extends a grant.
 package gateway
 
@@ -10,16 +12,23 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
-// tickInterval is short so that each tick queues few heartbeats.
-const tickInterval = 20 * time.Millisecond
+const (
+	// tickInterval is short so that each tick queues few heartbeats. It is also
+	// the longest delay of a Status that repeats the previous one.
+	tickInterval   = 20 * time.Millisecond
+	maxWorkerCount = 8
+)
 
 // Directory is the part of the store's client that a gateway uses.
 type Directory interface {
@@ -45,6 +54,9 @@ type gateway struct {
 	logger    *slog.Logger
 	directory Directory
 	metrics   *metrics
+	poller    *poller
+	// socketPermits has one permit for each socket that may still be accepted.
+	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
 	frameSignal chan struct{}
 
@@ -52,9 +64,11 @@ type gateway struct {
 	mutex      sync.Mutex
 	router     *routing.Router
 	isDraining bool
-	// connections holds each authenticated socket until it is closed.
-	connections map[routing.ConnectionID]*connection
-	streams     []*relayStream
+	// connectionsByID holds each authenticated socket until it is closed, and
+	// connectionsByDescriptor those of them that the poller watches.
+	connectionsByID         map[routing.ConnectionID]*connection
+	connectionsByDescriptor map[int]*connection
+	streams                 []*relayStream
 	// frameCount numbers the frames in the order in which the router returned them.
 	frameCount uint64
 }
@@ -63,39 +77,68 @@ type gateway struct {
 // routing.DrainDuration, relaying until the last one is closed, and returns nil.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
-	g := &gateway{
-		node:        config.Node,
-		logger:      config.Node.Logger,
-		directory:   config.Directory,
-		frameSignal: make(chan struct{}, 1),
-		router:      routing.New(),
-		connections: make(map[routing.ConnectionID]*connection),
-	}
-	g.metrics = registerMetrics(config.Node.Registry, g)
-	acceptor, err := newAcceptor(g, config)
+	connectionLimit, err := getConnectionLimit(config.MaxConnections)
 	if err != nil {
 		return err
 	}
+	g, err := newGateway(config, connectionLimit)
+	if err != nil {
+		return err
+	}
+	defer g.poller.close()
 
+	ctx, stopAccepting := context.WithCancel(ctx)
 	relayCtx, stopRelaying := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer stopRelaying()
+	var readErr error
+	workers.Go(func() {
+		defer stopAccepting()
+		readErr = g.runReader(relayCtx)
+	})
 	workers.Go(func() { g.runTicker(relayCtx) })
 	workers.Go(func() { g.runLinks(relayCtx) })
-	for range writerCount {
+	// During a push, the reader occupies a processor too.
+	for range getWorkerCount(2) {
 		workers.Go(func() { g.runWriter(relayCtx) })
 	}
-	workers.Go(func() {
-		<-ctx.Done()
-		g.startDrain()
-	})
-
 	g.node.SetReadinessCheck(g.checkReadiness)
-	g.logger.Info("gateway started", "address", config.Listener.Addr().String(), "max_connections", acceptor.maxSocketCount)
-	acceptor.run(ctx)
+	g.logger.Info("gateway started", "address", config.Listener.Addr().String(), "max_connections", connectionLimit)
+
+	newAcceptor(g).run(ctx, config.Listener)
+	g.startDrain()
+	// Every permit is free once the last socket is closed.
+	err = g.socketPermits.Acquire(relayCtx, connectionLimit)
+	stopRelaying()
+	workers.Wait()
 	g.logger.Info("gateway drained")
-	return nil
+	return errors.Join(readErr, err)
+}
+
+func newGateway(config Config, connectionLimit int64) (*gateway, error) {
+	socketPoller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	g := &gateway{
+		node:                    config.Node,
+		logger:                  config.Node.Logger,
+		directory:               config.Directory,
+		poller:                  socketPoller,
+		socketPermits:           semaphore.NewWeighted(connectionLimit),
+		frameSignal:             make(chan struct{}, 1),
+		router:                  routing.New(),
+		connectionsByID:         make(map[routing.ConnectionID]*connection),
+		connectionsByDescriptor: make(map[int]*connection),
+	}
+	g.metrics = registerMetrics(config.Node.Registry, g)
+	return g, nil
+}
+
+// getWorkerCount returns how many goroutines may compute while reservedCount
+// processors stay free. One must stay idle for a safety cut to be noticed: the
+// runtime otherwise polls the network only every 10 ms.
+func getWorkerCount(reservedCount int) int {
+	return min(max(runtime.GOMAXPROCS(0)-reservedCount, 1), maxWorkerCount)
 }
 
 // unlockAndSignal releases the mutex after a call that may have changed the

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,7 +95,9 @@ func (f *fixture) requireRoundTrip(c *testCharger, connectionID, sequence uint64
 	downlink, err := c.readFrame()
 	require.NoError(f.t, err)
 	require.Equal(f.t, sequence, downlink.Grant.GetSequence())
-	require.NoError(f.t, c.sendFrames(newStatus(int64(sequence))))
+	status := newStatus(int64(sequence))
+	status.Status.Sequence = sequence
+	require.NoError(f.t, c.sendFrames(status))
 	f.waitForStatus(connectionID, int64(sequence))
 }
 
@@ -195,6 +199,88 @@ func TestOnlyChargerCertificatesOfTheClusterAreAccepted(t *testing.T) {
 	f.waitForMetric("handshakes_total", "failed", 3)
 }
 
+func TestSessionResumesAtAnotherGatewayWithTheSameIdentity(t *testing.T) {
+	f := newFixture(t, 0)
+	config := f.authority.NewChargerConfig("a")
+	first := f.dial(config)
+	require.NoError(t, first.sendFrames(newHello("a")))
+	original := receiveValue(t, f.attachments)
+	f.requireRoundTrip(first, original.ConnectionId, 1)
+
+	other := startGateway(t, f.authority, 0)
+	other.directory <- newDirectory(f.controller.address, 1)
+	impostor := other.dial(config)
+	require.True(t, impostor.ConnectionState().DidResume)
+	require.NoError(t, impostor.sendFrames(newHello("b")))
+	requireClose(t, impostor, routing.ReasonHelloMismatch)
+
+	require.NoError(t, other.dial(config).sendFrames(newHello("a")))
+	require.Equal(t, original.DeviceId, receiveValue(t, f.attachments).DeviceId)
+	other.waitForMetric("handshakes_total", "resumed", 2)
+}
+
+func TestSilentClientsHoldNoHandshakePermit(t *testing.T) {
+	f := newFixture(t, 0)
+	for range 50 {
+		silent, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
+		t.Cleanup(func() { silent.Close() })
+	}
+	f.attachCharger("a")
+	require.Zero(t, f.getMetric("handshakes_total", "failed"), "the charger was admitted only after a timeout")
+}
+
+// fragmentingConn splits each TLS record over many TCP segments.
+type fragmentingConn struct{ net.Conn }
+
+func (c fragmentingConn) Write(data []byte) (int, error) {
+	for fragment := range slices.Chunk(data, 3) {
+		if _, err := c.Conn.Write(fragment); err != nil {
+			return 0, err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return len(data), nil
+}
+
+// coalescingConn sends everything that was written since the last read in one segment.
+type coalescingConn struct {
+	net.Conn
+	pending []byte
+}
+
+func (c *coalescingConn) Write(data []byte) (int, error) {
+	c.pending = append(c.pending, data...)
+	return len(data), nil
+}
+
+func (c *coalescingConn) Read(buffer []byte) (int, error) {
+	if _, err := c.Conn.Write(c.pending); err != nil {
+		return 0, err
+	}
+	c.pending = nil
+	return c.Conn.Read(buffer)
+}
+
+func TestRecordsMaySpanSegmentsAndShareThemWithTheHandshake(t *testing.T) {
+	for name, wrap := range map[string]func(net.Conn) net.Conn{
+		"fragmented": func(c net.Conn) net.Conn { return fragmentingConn{c} },
+		"coalesced":  func(c net.Conn) net.Conn { return &coalescingConn{Conn: c} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			tcpConnection, err := net.Dial("tcp", f.address)
+			require.NoError(t, err)
+			defer tcpConnection.Close()
+			c := tls.Client(wrap(tcpConnection), f.authority.NewChargerConfig("a"))
+			_, err = c.Write(encodeFrames(newHello("a"), newStatus(1)))
+			require.NoError(t, err)
+			go func() { _, _ = io.Copy(io.Discard, c) }()
+			f.waitForStatus(receiveValue(t, f.attachments).ConnectionId, 1)
+		})
+	}
+}
+
 func TestBadInputClosesOnlyItsConnection(t *testing.T) {
 	for name, test := range map[string]struct {
 		input    []byte
@@ -240,6 +326,7 @@ func TestControllerThatDoesNotReadStillReachesChargers(t *testing.T) {
 	const statusCount = 6000
 	for status.Status.Clock < statusCount {
 		status.Status.Clock++
+		status.Status.Sequence++
 		f.controller.sendGrant(id, 1)
 		_, err := c.readFrame()
 		require.NoError(t, err)

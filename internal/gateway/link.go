@@ -123,6 +123,7 @@ func (g *gateway) closeStream(stream *relayStream) {
 }
 
 func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller_RelayClient) error {
+	w := g.newWriter()
 	for {
 		message, err := transport.Recv()
 		if err != nil {
@@ -130,7 +131,13 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		}
 		g.mutex.Lock()
 		g.router.HandleDownlink(stream.routed, message)
+		// Writing a few frames here spares most messages the wakeup of a writer.
+		// Behind many, the next message may hold a safety cut and must not wait.
+		if g.router.QueuedFrameCount() <= writeBatchSize {
+			w.popBatchLocked()
+		}
 		g.unlockAndSignal()
+		w.writeBatch()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 // metrics holds the counters of events that the router does not see.
 type metrics struct {
 	fullHandshakes      prometheus.Counter
+	resumedHandshakes   prometheus.Counter
 	failedHandshakes    prometheus.Counter
 	rejectedConnections prometheus.Counter
 	brokenStreams       prometheus.Counter
@@ -25,6 +26,7 @@ func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
 	handshakes := factory.NewCounterVec(prometheus.CounterOpts{Name: "handshakes_total", Help: "TLS handshakes with chargers, by result."}, []string{"result"})
 	return &metrics{
 		fullHandshakes:      handshakes.WithLabelValues("full"),
+		resumedHandshakes:   handshakes.WithLabelValues("resumed"),
 		failedHandshakes:    handshakes.WithLabelValues("failed"),
 		rejectedConnections: newCounter("rejected_connections_total", "Connections closed before the handshake because of --max-connections."),
 		brokenStreams:       newCounter("broken_streams_total", "Streams to controllers that failed or timed out."),

@@ -2,46 +2,90 @@ package gateway
 
 import (
 	"errors"
+	"io"
 	"net"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // sendBufferBytes bounds the kernel memory of a charger that does not read. It
 // holds several seconds of grants to the busiest charger.
 const sendBufferBytes = 32 << 10
 
+// errWouldBlock is a temporary net.Error. crypto/tls keeps a partial record
+// after such an error of Read, and resumes at the next call.
+var errWouldBlock error = syscall.EAGAIN
+
 var errSendBufferFull = errors.New("the socket's send buffer is full")
 
-// socket is a TCP connection whose Write never blocks. When the send buffer is
-// full, every frame in it is stale, and the connection is not worth keeping.
-type socket struct {
-	*net.TCPConn
-	raw syscall.RawConn
+// transport lies under a tls.Conn, so that the blocking connection of the
+// handshake can be replaced by a socket.
+type transport struct {
+	net.Conn
 }
 
-func newSocket(tcpConnection *net.TCPConn) (*socket, error) {
+// socket is a net.Conn that never blocks and that the runtime's network poller
+// does not watch. It is not safe for concurrent use.
+type socket struct {
+	// descriptor is -1 once the socket is closed.
+	descriptor int
+	// isReadable permits one read, so a ready socket costs one system call. The
+	// poller reports the socket again if that read leaves data behind.
+	isReadable bool
+}
+
+// detachSocket closes tcpConnection and returns a duplicate of it.
+func detachSocket(tcpConnection *net.TCPConn) (*socket, error) {
+	defer tcpConnection.Close()
 	if err := tcpConnection.SetWriteBuffer(sendBufferBytes); err != nil {
 		return nil, err
 	}
 	raw, err := tcpConnection.SyscallConn()
-	return &socket{TCPConn: tcpConnection, raw: raw}, err
+	if err != nil {
+		return nil, err
+	}
+	var detached socket
+	var duplicateErr error
+	err = raw.Control(func(descriptor uintptr) {
+		detached.descriptor, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	return &detached, errors.Join(err, duplicateErr)
 }
 
-func (s *socket) Write(data []byte) (int, error) {
-	var writtenBytes int
-	var writeErr error
-	err := s.raw.Write(func(fd uintptr) bool {
-		writtenBytes, writeErr = syscall.Write(int(fd), data)
-		return true
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case writeErr != nil && !errors.Is(writeErr, syscall.EAGAIN):
-		return 0, writeErr
-	case writtenBytes < len(data):
-		return max(writtenBytes, 0), errSendBufferFull
-	default:
-		return writtenBytes, nil
+func (s *socket) Read(buffer []byte) (int, error) {
+	if !s.isReadable {
+		return 0, errWouldBlock
 	}
+	s.isReadable = false
+	readBytes, err := readDescriptor(s.descriptor, buffer)
+	if readBytes == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return max(readBytes, 0), err
 }
+
+// Write fails for good when the send buffer is full: every frame in it is then
+// stale, and the charger is better served by a new connection.
+func (s *socket) Write(data []byte) (int, error) {
+	writtenBytes, err := writeDescriptor(s.descriptor, data)
+	if errors.Is(err, errWouldBlock) || (err == nil && writtenBytes < len(data)) {
+		err = errSendBufferFull
+	}
+	return max(writtenBytes, 0), err
+}
+
+func (s *socket) Close() error {
+	descriptor := s.descriptor
+	s.descriptor = -1
+	return unix.Close(descriptor)
+}
+
+// The rest of net.Conn. A socket that never blocks needs no deadlines.
+
+func (*socket) LocalAddr() net.Addr              { return nil }
+func (*socket) RemoteAddr() net.Addr             { return nil }
+func (*socket) SetDeadline(time.Time) error      { return nil }
+func (*socket) SetReadDeadline(time.Time) error  { return nil }
+func (*socket) SetWriteDeadline(time.Time) error { return nil }

@@ -9,13 +9,9 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-const (
-	// writerCount is the number of cores that a push to all chargers can use.
-	writerCount = 4
-	// writeBatchSize bounds the frames that a writer has taken and that a safety
-	// cut can no longer overtake.
-	writeBatchSize = 16
-)
+// writeBatchSize bounds the frames that a writer has taken and that a safety cut
+// can no longer overtake.
+const writeBatchSize = 16
 
 type outgoingFrame struct {
 	connection *connection
@@ -23,48 +19,61 @@ type outgoingFrame struct {
 	number     uint64
 }
 
-// runWriter writes the router's frames to their sockets. All writers share one
-// queue, and a further one is woken only while more than a batch is queued.
+// writer moves frames from the router's queue to their sockets.
+type writer struct {
+	gateway *gateway
+	batch   []outgoingFrame
+	buffer  []byte
+}
+
+func (g *gateway) newWriter() *writer {
+	return &writer{gateway: g, batch: make([]outgoingFrame, 0, writeBatchSize), buffer: make([]byte, 0, frame.MaxBytes)}
+}
+
+// runWriter writes frames until ctx ends. All writers share one queue, and a
+// further one is woken only while more than a batch is queued.
 func (g *gateway) runWriter(ctx context.Context) {
-	batch := make([]outgoingFrame, 0, writeBatchSize)
-	buffer := make([]byte, 0, frame.MaxBytes)
+	w := g.newWriter()
 	for {
+		g.mutex.Lock()
+		w.popBatchLocked()
+		g.unlockAndSignal()
+		if len(w.batch) > 0 {
+			w.writeBatch()
+			continue
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-g.frameSignal:
 		}
-		for batch = g.popFrames(batch[:0]); len(batch) > 0; batch = g.popFrames(batch[:0]) {
-			for _, outgoing := range batch {
-				g.writeFrame(outgoing, buffer)
-			}
-			clear(batch)
-		}
 	}
 }
 
-func (g *gateway) popFrames(batch []outgoingFrame) []outgoingFrame {
-	g.mutex.Lock()
-	defer g.unlockAndSignal()
-	for len(batch) < cap(batch) {
+func (w *writer) popBatchLocked() {
+	g := w.gateway
+	for len(w.batch) < writeBatchSize {
 		id, downlink, found := g.router.PopFrame()
 		if !found {
-			break
+			return
 		}
 		g.frameCount++
-		batch = append(batch, outgoingFrame{g.connections[id], downlink, g.frameCount})
+		w.batch = append(w.batch, outgoingFrame{g.connectionsByID[id], downlink, g.frameCount})
 	}
-	return batch
 }
 
-func (g *gateway) writeFrame(outgoing outgoingFrame, buffer []byte) {
-	err := outgoing.write(buffer)
-	switch {
-	case errors.Is(err, errSendBufferFull):
-		g.closeConnection(outgoing.connection, routing.ReasonSlowReader)
-	case err != nil || outgoing.frame.Close != nil:
-		g.closeConnection(outgoing.connection, routing.ReasonDisconnected)
+func (w *writer) writeBatch() {
+	for _, outgoing := range w.batch {
+		err := outgoing.write(w.buffer)
+		switch {
+		case errors.Is(err, errSendBufferFull):
+			w.gateway.closeConnection(outgoing.connection, routing.ReasonSlowReader)
+		case err != nil || outgoing.frame.Close != nil:
+			w.gateway.closeConnection(outgoing.connection, routing.ReasonDisconnected)
+		}
 	}
+	clear(w.batch)
+	w.batch = w.batch[:0]
 }
 
 // write skips the frame if another writer has meanwhile written a newer one.
@@ -74,8 +83,8 @@ func (o outgoingFrame) write(buffer []byte) error {
 		return err
 	}
 	c := o.connection
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if o.number < c.lastFrameNumber {
 		return nil
 	}

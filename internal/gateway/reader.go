@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/pkg/frame"
+)
+
+// readBatchSize bounds the sockets that are read before their frames are relayed.
+const readBatchSize = 64
+
+// reader moves frames from readable sockets to the router. It reads a whole
+// batch before it locks the gateway, so it rarely contends with the writers,
+// and the batch reaches each controller in one message.
+type reader struct {
+	gateway *gateway
+	batch   []input
+	// buffer backs the data of batch.
+	buffer  []byte
+	decoder frame.UplinkDecoder
+}
+
+// input is what one read of a connection returned.
+type input struct {
+	connection *connection
+	data       []byte
+	isClosed   bool
+}
+
+// runReader reads from all chargers. It returns nil when ctx ends.
+func (g *gateway) runReader(ctx context.Context) error {
+	r := &reader{gateway: g}
+	return g.poller.run(ctx, func(descriptors []int) {
+		g.mutex.Lock()
+		for _, descriptor := range descriptors {
+			// If the descriptor was closed and reused, the read finds nothing.
+			if c := g.connectionsByDescriptor[descriptor]; c != nil {
+				r.batch = append(r.batch, input{connection: c})
+			}
+		}
+		g.mutex.Unlock()
+		r.readBatch()
+	})
+}
+
+func (r *reader) readBatch() {
+	for index := range r.batch {
+		r.readSocket(&r.batch[index])
+	}
+	r.gateway.mutex.Lock()
+	for _, received := range r.batch {
+		c := received.connection
+		rest, err := r.handleFramesLocked(c.id, received.data)
+		if err != nil {
+			r.gateway.router.Close(c.id, routing.ReasonMalformedFrame, err.Error())
+		}
+		c.partialFrame = append(c.partialFrame[:0], rest...)
+	}
+	r.gateway.unlockAndSignal()
+	for _, received := range r.batch {
+		if received.isClosed {
+			r.gateway.closeConnection(received.connection, routing.ReasonDisconnected)
+		}
+	}
+	clear(r.batch)
+	r.batch, r.buffer = r.batch[:0], r.buffer[:0]
+}
+
+// readSocket reads the socket once, so that no charger can hold the reader, and
+// decrypts all complete records.
+func (r *reader) readSocket(received *input) {
+	c := received.connection
+	start := len(r.buffer)
+	r.buffer = append(r.buffer, c.partialFrame...)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.socket.isReadable = true
+	var err error
+	for err == nil {
+		r.buffer = slices.Grow(r.buffer, frame.MaxBytes)
+		var readBytes int
+		readBytes, err = c.tls.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+		r.buffer = r.buffer[:len(r.buffer)+readBytes]
+	}
+	received.data, received.isClosed = r.buffer[start:], !errors.Is(err, errWouldBlock)
+}
+
+// handleFramesLocked returns the incomplete frame at the end of data. If the
+// router ends the connection, a writer sends the Close frame and closes the socket.
+func (r *reader) handleFramesLocked(id routing.ConnectionID, data []byte) ([]byte, error) {
+	for {
+		payload, rest, err := frame.Split(data)
+		if err != nil {
+			return nil, err
+		} else if payload == nil {
+			return rest, nil
+		}
+		uplink, err := r.decoder.Decode(payload)
+		if err != nil || !r.gateway.router.HandleFrame(id, uplink) {
+			return nil, err
+		}
+		data = rest
+	}
+}
