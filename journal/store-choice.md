@@ -89,9 +89,9 @@ apart; commit 0c3fa5a is the version without that. At 7,000/s of 150 bytes for 3
 | **700 µs** | 1.40, 1.40, 1.58 | 2.8, 2.8, 7.2 | 1.4, 1.3, 1.4 |
 | 1,200 µs | 1.92, 2.94, 2.47 | 3.5, 20.6, 7.2 | 1.1, 0.8, 1.0 |
 
-700 µs trades about 1 ms at p99 for 1.4 cores. At 50,000/s it gave p50 2.9 to 3.7 ms and p99 27 to
-48 ms on 1.5 cores. Those runs came right after the noisy ones above and contain a snapshot; their
-tail is worse than the bare log's, and was not traced.
+700 µs trades about 1 ms at p99 for 1.4 cores. At 50,000/s it gave p50 2.5 to 3.8 ms and p99 27 to
+48 ms on 1.5 cores, over six runs with a snapshot every 2 s. That tail is worse than the bare log's and
+was not traced. Prefill and pacing do not cause it: alternating runs without both gave 77 to 196 ms.
 
 `BenchmarkFailover`, 12 faults each, until the new leader has committed an entry:
 

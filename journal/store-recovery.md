@@ -78,7 +78,9 @@ to three, and a write could be acknowledged on two disks.
 Seeds 1 to 30,000, half with three and half with five members and each 12 s of faults: 1,321,681
 faults, 202,645 wiped or rolled-back disks, 317,703 terms with a leader, 22.9 million acknowledged writes
 and 7.7 million reads. No write was lost, no replica diverged, no read was stale, and every healed cluster
-had all its members voting again. With recovery bypassed, the 17th schedule loses a write.
+had all its members voting again. Seeds 30,001 to 38,000 passed too, after batches were paced.
+With recovery bypassed, a few dozen schedules are enough to lose a write
+(`TestRandomFaultsLoseWritesWithoutRecovery`).
 
 ## Known limits
 
