@@ -11,7 +11,7 @@ import (
 )
 
 // sendBufferBytes bounds the kernel memory of a charger that does not read. It
-// holds several seconds of grants to the busiest charger.
+// holds hundreds of unsent grants.
 const sendBufferBytes = 32 << 10
 
 // errWouldBlock is a temporary net.Error. crypto/tls keeps a partial record
