@@ -83,8 +83,6 @@ One run each, in this order, at `GOMAXPROCS=4` and a load average of 5 to 7:
 - The epoll descriptor is registered with Go's own poller, so no thread blocks in `epoll_wait`. Each
   socket is duplicated and its `net.TCPConn` closed, or both pollers would see every frame.
 
-The kqueue version for macOS is compiled and vetted, but has not been run.
-
 ## What failed
 
 - **Parallel readers.** We guessed that one reader limited a push, and split large batches over four

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
@@ -69,10 +70,14 @@ func listen(config Config) (net.Listener, error) {
 	} else if !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %q is not a loopback address, so --tls-cert and --tls-key are required", config.ListenAddress)
 	}
-	if tlsConfig != nil {
-		return tls.Listen("tcp", address.String(), tlsConfig)
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	return net.Listen("tcp", address.String())
+	if tlsConfig != nil {
+		return tls.NewListener(socket.Listener{TCPListener: listener}, tlsConfig), nil
+	}
+	return socket.Listener{TCPListener: listener}, nil
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {

@@ -20,14 +20,14 @@ type connection struct {
 	// mutex guards the fields below. It is never held with the gateway's mutex.
 	mutex  sync.Mutex
 	tls    *tls.Conn
-	socket *socket
+	socket *polledSocket
 	// lastFrameNumber is the number of the newest frame written, heartbeats aside.
 	lastFrameNumber uint64
 }
 
 // addConnection takes over a connection whose handshake is complete, with its
 // share of socketPermits.
-func (g *gateway) addConnection(tlsConnection *tls.Conn, detached *socket, peer pki.Peer) {
+func (g *gateway) addConnection(tlsConnection *tls.Conn, detached *polledSocket, peer pki.Peer) {
 	added := &connection{descriptor: detached.descriptor, tls: tlsConnection, socket: detached}
 	g.mutex.Lock()
 	added.id = g.router.Connect(peer.Name, peer.DeviceID)

@@ -38,7 +38,7 @@ var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multipli
 // Its Stop waits for running handlers.
 func (n *Node) NewGRPCServer(allowed ...pki.Role) *grpc.Server {
 	return grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(n.Credentials.ServerConfig(allowed...))),
+		grpc.Creds(newTransportCredentials(n.Credentials.ServerConfig(allowed...))),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -57,7 +57,7 @@ func (n *Node) Dial(address string, server pki.Role) (*grpc.ClientConn, error) {
 	config := n.Credentials.ClientConfig(server)
 	// The passthrough scheme leaves name resolution to each dial.
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(newTransportCredentials(config)),
 		grpc.WithContextDialer(n.DialTCP),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),

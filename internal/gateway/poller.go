@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
-	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/veltra-depots/ampgrant/internal/socket"
 )
 
 // poller is a level-triggered epoll instance. It is itself registered with the
@@ -50,7 +51,7 @@ func (p *poller) run(ctx context.Context, handle func(descriptors []int)) error 
 	err = raw.Read(func(uintptr) (isDone bool) {
 		for ctx.Err() == nil {
 			var eventCount int
-			eventCount, waitErr = callNonblocking(unix.SYS_EPOLL_PWAIT, p.descriptor, unsafe.Pointer(&events), len(events))
+			eventCount, waitErr = socket.CallNonblocking(unix.SYS_EPOLL_PWAIT, p.descriptor, unsafe.Pointer(&events), len(events))
 			if eventCount == 0 {
 				return waitErr != nil
 			}
@@ -69,23 +70,4 @@ func (p *poller) run(ctx context.Context, handle func(descriptors []int)) error 
 
 func (p *poller) close() {
 	p.file.Close()
-}
-
-func readDescriptor(descriptor int, buffer []byte) (int, error) {
-	return callNonblocking(unix.SYS_READ, descriptor, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
-}
-
-func writeDescriptor(descriptor int, data []byte) (int, error) {
-	return callNonblocking(unix.SYS_WRITE, descriptor, unsafe.Pointer(unsafe.SliceData(data)), len(data))
-}
-
-// callNonblocking makes a system call that cannot block, without telling the
-// scheduler, which would wake its monitor thread and hand the processor to
-// another thread in the middle of a write.
-func callNonblocking(number uintptr, descriptor int, data unsafe.Pointer, length int) (int, error) {
-	result, _, errno := syscall.RawSyscall6(number, uintptr(descriptor), uintptr(data), uintptr(length), 0, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(result), nil
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/veltra-depots/ampgrant/internal/socket"
 )
 
 // sendBufferBytes bounds the kernel memory of a charger that does not read. It
@@ -21,14 +23,14 @@ var errWouldBlock error = syscall.EAGAIN
 var errSendBufferFull = errors.New("the socket's send buffer is full")
 
 // transport lies under a tls.Conn, so that the blocking connection of the
-// handshake can be replaced by a socket.
+// handshake can be replaced by a polledSocket.
 type transport struct {
 	net.Conn
 }
 
-// socket is a net.Conn that never blocks and that the runtime's network poller
+// polledSocket is a net.Conn that never blocks and that the runtime's network poller
 // does not watch. It is not safe for concurrent use.
-type socket struct {
+type polledSocket struct {
 	// descriptor is -1 once the socket is closed.
 	descriptor int
 	// isReadable permits one read, so a ready socket costs one system call. The
@@ -37,7 +39,7 @@ type socket struct {
 }
 
 // detachSocket closes tcpConnection and returns a duplicate of it.
-func detachSocket(tcpConnection *net.TCPConn) (*socket, error) {
+func detachSocket(tcpConnection *net.TCPConn) (*polledSocket, error) {
 	defer tcpConnection.Close()
 	if err := tcpConnection.SetWriteBuffer(sendBufferBytes); err != nil {
 		return nil, err
@@ -46,7 +48,7 @@ func detachSocket(tcpConnection *net.TCPConn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	var detached socket
+	var detached polledSocket
 	var duplicateErr error
 	err = raw.Control(func(descriptor uintptr) {
 		detached.descriptor, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
@@ -54,29 +56,29 @@ func detachSocket(tcpConnection *net.TCPConn) (*socket, error) {
 	return &detached, errors.Join(err, duplicateErr)
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
+func (s *polledSocket) Read(buffer []byte) (int, error) {
 	if !s.isReadable {
 		return 0, errWouldBlock
 	}
 	s.isReadable = false
-	readBytes, err := readDescriptor(s.descriptor, buffer)
+	readBytes, err := socket.Read(s.descriptor, buffer)
 	if readBytes == 0 && err == nil {
 		return 0, io.EOF
 	}
-	return max(readBytes, 0), err
+	return readBytes, err
 }
 
 // Write fails for good when the send buffer is full: every frame in it is then
 // stale, and the charger is better served by a new connection.
-func (s *socket) Write(data []byte) (int, error) {
-	writtenBytes, err := writeDescriptor(s.descriptor, data)
+func (s *polledSocket) Write(data []byte) (int, error) {
+	writtenBytes, err := socket.Write(s.descriptor, data)
 	if errors.Is(err, errWouldBlock) || (err == nil && writtenBytes < len(data)) {
 		err = errSendBufferFull
 	}
-	return max(writtenBytes, 0), err
+	return writtenBytes, err
 }
 
-func (s *socket) Close() error {
+func (s *polledSocket) Close() error {
 	descriptor := s.descriptor
 	s.descriptor = -1
 	return unix.Close(descriptor)
@@ -84,8 +86,8 @@ func (s *socket) Close() error {
 
 // The rest of net.Conn. A socket that never blocks needs no deadlines.
 
-func (*socket) LocalAddr() net.Addr              { return nil }
-func (*socket) RemoteAddr() net.Addr             { return nil }
-func (*socket) SetDeadline(time.Time) error      { return nil }
-func (*socket) SetReadDeadline(time.Time) error  { return nil }
-func (*socket) SetWriteDeadline(time.Time) error { return nil }
+func (*polledSocket) LocalAddr() net.Addr              { return nil }
+func (*polledSocket) RemoteAddr() net.Addr             { return nil }
+func (*polledSocket) SetDeadline(time.Time) error      { return nil }
+func (*polledSocket) SetReadDeadline(time.Time) error  { return nil }
+func (*polledSocket) SetWriteDeadline(time.Time) error { return nil }
