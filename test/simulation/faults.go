@@ -33,6 +33,7 @@ var actions = []action{
 	{"freeze controller clock", 1, (*world).freezeControllerClock},
 	{"depose controller", 2, (*world).deposeController},
 	{"take over with slow chargers", 1, (*world).takeOverWithSlowChargers},
+	{"split chargers between owners", 1, (*world).splitChargersBetweenOwners},
 	{"stall stream", 2, (*world).stallPath},
 	{"partition nodes", 3, (*world).partitionNodes},
 	{"change store leader", 2, (*world).changeStoreLeader},
@@ -75,6 +76,16 @@ func (w *world) injectFaults(end time.Duration) {
 		next.perform(w, until)
 		w.oracle.checkSafety()
 	}
+}
+
+// injectLongFault runs one fault undisturbed until all leases from before it have
+// ended. Among other faults, the last seconds of those leases are rarely reached.
+func (w *world) injectLongFault() {
+	w.runUntil(w.now + w.drawDuration(2*time.Second, 15*time.Second))
+	until := w.now + w.drawDuration(32*time.Second, 40*time.Second)
+	w.logf(label("schedule"), "one long fault (until %.6f)", until.Seconds())
+	drawOne(w.scheduler, w.splitChargersBetweenOwners, w.takeOverWithSlowChargers, w.deposeController)(until)
+	w.runUntil(until)
 }
 
 // drawFaultDuration often exceeds a lease, and often ends near the end of one.
@@ -190,6 +201,24 @@ func (w *world) deposeController(until time.Duration) {
 	if w.store.isAvailable() {
 		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
 	}
+}
+
+// splitChargersBetweenOwners leaves one gateway's chargers with a deposed owner.
+// The others hear the successor briefly, so that it can renew but not cut them.
+func (w *world) splitChargersBetweenOwners(until time.Duration) {
+	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:]...)
+	w.blockSide(1<<c.node|1<<g.node, until, true)
+	if w.store.isAvailable() {
+		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())
+	}
+	w.schedule(w.now+w.drawDuration(500*time.Millisecond, 1100*time.Millisecond), nil, func() {
+		for _, d := range w.devices {
+			if d.connection != nil && d.connection.gateway != g {
+				w.logf(d, "loses its downlink")
+				d.downlink = impairment{until: until, lossProbability: 1}
+			}
+		}
+	})
 }
 
 // takeOverWithSlowChargers holds the answers to the next owner's fences in one

@@ -82,7 +82,11 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	w.createSite()
 	w.runUntil(w.drawDuration(0, 4*time.Second))
-	w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
+	if w.drawBool(0.15) {
+		w.injectLongFault()
+	} else {
+		w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
+	}
 	w.heal()
 	w.checkConvergence()
 	return statistics, violation
