@@ -25,7 +25,7 @@ import (
 
 const (
 	// tickInterval is short so that each tick queues few heartbeats. It is also
-	// the longest delay of a Status that repeats the previous one.
+	// the longest delay of a Status that nothing waits for.
 	tickInterval   = 20 * time.Millisecond
 	maxWorkerCount = 8
 )

@@ -149,8 +149,9 @@ func (c *fakeController) Relay(stream rpc.Controller_RelayServer) error {
 	}
 }
 
+// sendGrant sends a cut, whose acknowledgement the gateway relays at once.
 func (c *fakeController) sendGrant(connectionID, sequence uint64) {
-	c.downlinks <- &wire.RelayDownlink{Deliveries: []*wire.Delivery{newDelivery(connectionID, wire.Lane_LANE_ROUTINE, sequence)}}
+	c.downlinks <- &wire.RelayDownlink{Deliveries: []*wire.Delivery{newDelivery(connectionID, wire.Lane_LANE_CUT, sequence)}}
 }
 
 func newDelivery(connectionID uint64, lane wire.Lane, sequence uint64) *wire.Delivery {

@@ -67,8 +67,8 @@ func (r *Router) attachCharger(chargerID string) {
 // attach moves c to the stream of its charger's claim, or detaches it if there is none.
 func (r *Router) attach(c *connection) {
 	c.detach()
-	if owner := r.claimsByCharger[c.chargerID]; owner != nil && owner.stream != nil {
-		c.stream = owner.stream
+	if c.owner = r.claimsByCharger[c.chargerID]; c.owner != nil && c.owner.stream != nil {
+		c.stream = c.owner.stream
 		c.stream.markChanged(c.id, true)
 		c.reachability = ownerReachable
 	}

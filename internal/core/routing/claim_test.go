@@ -91,20 +91,19 @@ func TestOnlyTheNewestStatusIsRelayed(t *testing.T) {
 	h.requireUplink(stream)
 }
 
-func TestOnlyARepeatedStatusWaitsForTheNextTick(t *testing.T) {
+func TestOnlyAStatusThatNothingWaitsForIsDeferred(t *testing.T) {
 	for name, test := range map[string]struct {
 		status   *chargerpb.Status
 		isUrgent bool
 	}{
-		"repetition":      {&chargerpb.Status{BootId: 1, SessionEnergyWh: charger.EnergyStepWh - 1}, false},
-		"reboot":          {&chargerpb.Status{BootId: 2}, true},
-		"fence":           {&chargerpb.Status{BootId: 1, Epoch: 5}, true},
-		"acknowledgement": {&chargerpb.Status{BootId: 1, Sequence: 1}, true},
-		"limit":           {&chargerpb.Status{BootId: 1, LimitAmps: 6}, true},
-		"fallback":        {&chargerpb.Status{BootId: 1, FallbackAmps: 6}, true},
-		"minimum demand":  {&chargerpb.Status{BootId: 1, DemandMinAmps: 6}, true},
-		"maximum demand":  {&chargerpb.Status{BootId: 1, DemandMaxAmps: 6}, true},
-		"energy step":     {&chargerpb.Status{BootId: 1, SessionEnergyWh: charger.EnergyStepWh}, true},
+		"repetition":     {&chargerpb.Status{BootId: 1, SessionEnergyWh: charger.EnergyStepWh - 1}, false},
+		"reboot":         {&chargerpb.Status{BootId: 2}, true},
+		"fence":          {&chargerpb.Status{BootId: 1, Epoch: 5}, true},
+		"renewal":        {&chargerpb.Status{BootId: 1, Sequence: 1}, false},
+		"increase":       {&chargerpb.Status{BootId: 1, Sequence: 1, LimitAmps: 6, FallbackAmps: 6}, false},
+		"minimum demand": {&chargerpb.Status{BootId: 1, DemandMinAmps: 6}, true},
+		"maximum demand": {&chargerpb.Status{BootId: 1, DemandMaxAmps: 6}, true},
+		"energy step":    {&chargerpb.Status{BootId: 1, SessionEnergyWh: charger.EnergyStepWh}, true},
 	} {
 		h, stream := newServingHarness(t)
 		h.PopUplink(stream)
@@ -115,6 +114,22 @@ func TestOnlyARepeatedStatusWaitsForTheNextTick(t *testing.T) {
 		h.advanceTime(tickInterval)
 		require.True(t, stream.HasUplink(), name)
 	}
+}
+
+func TestTheAcknowledgementOfACutAndALowerLimitAreNotDeferred(t *testing.T) {
+	h, stream := newServingHarness(t)
+	requireUrgent := func(expected bool, sequence uint64, limitAmps int32) {
+		t.Helper()
+		h.PopUplink(stream)
+		h.HandleFrame(1, &chargerpb.Uplink{Status: &chargerpb.Status{BootId: 1, Clock: int64(sequence) + 1, Sequence: sequence, LimitAmps: limitAmps}})
+		require.Equal(t, expected, stream.HasUplink())
+	}
+	requireUrgent(false, 1, 10)
+	// The cut undoes an increase that the charger never applied.
+	h.sendGrant(stream, 1, wire.Lane_LANE_CUT, 3)
+	requireUrgent(true, 3, 10)
+	requireUrgent(false, 4, 10)
+	requireUrgent(true, 5, 6)
 }
 
 func TestControllerThatDoesNotReadAccumulatesNothing(t *testing.T) {

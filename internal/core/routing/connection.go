@@ -28,9 +28,14 @@ type connection struct {
 	chargerID string
 	deviceID  []byte
 	hasHello  bool
+	// owner is the claim that lists the charger, or nil. It is nil until Hello.
+	owner *claim
 	// stream is the stream that the connection is attached to, or nil.
 	stream *Stream
 	status *chargerpb.Status
+	// lastCutSequence is that of the latest grant above the routine lane, or 0
+	// after a fence.
+	lastCutSequence uint64
 
 	lastSentAt     time.Duration
 	lastReceivedAt time.Duration
@@ -124,21 +129,23 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 		r.counters.SupersededStatuses++
 		return
 	}
-	isUrgent := c.status == nil || !isRepetition(status, c.status)
+	isUrgent := c.isAwaited(status)
 	c.status = status.CloneVT()
 	if c.stream != nil && c.stream.markChanged(c.id, isUrgent) {
 		r.counters.SupersededStatuses++
 	}
 }
 
-// isRepetition reports whether status offers the owner only a newer anchor for
-// the next renewal.
-func isRepetition(status, previous *chargerpb.Status) bool {
-	return status.BootId == previous.BootId &&
-		status.Epoch == previous.Epoch && status.Sequence == previous.Sequence &&
-		status.LimitAmps == previous.LimitAmps && status.FallbackAmps == previous.FallbackAmps &&
-		status.DemandMinAmps == previous.DemandMinAmps && status.DemandMaxAmps == previous.DemandMaxAmps &&
-		status.SessionEnergyWh/charger.EnergyStepWh == previous.SessionEnergyWh/charger.EnergyStepWh
+// isAwaited reports whether an increase or an allocation may wait for status.
+// Any other Status only offers a newer anchor, or acknowledges a renewal or an
+// increase, which frees nothing.
+func (c *connection) isAwaited(status *chargerpb.Status) bool {
+	previous := c.status
+	return previous == nil || status.BootId != previous.BootId || status.Epoch != previous.Epoch ||
+		status.Sequence != previous.Sequence && previous.Sequence < c.lastCutSequence ||
+		status.LimitAmps < previous.LimitAmps ||
+		status.DemandMinAmps != previous.DemandMinAmps || status.DemandMaxAmps != previous.DemandMaxAmps ||
+		status.SessionEnergyWh/charger.EnergyStepWh != previous.SessionEnergyWh/charger.EnergyStepWh
 }
 
 func isNewer(status, other *chargerpb.Status) bool {
@@ -164,6 +171,9 @@ func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found b
 
 func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Downlink) (superseded bool) {
 	c.lastSentAt = r.now
+	if lane != wire.Lane_LANE_ROUTINE {
+		c.lastCutSequence = frame.Grant.GetSequence()
+	}
 	return r.frames.Put(c.id, lane, frame)
 }
 

@@ -28,9 +28,9 @@ func (s *Stream) IsClosed() bool {
 	return s.isClosed
 }
 
-// HasUplink reports whether it is time to call PopUplink. A Status that repeats
-// the previous one waits for the next message or the next Tick, which spares
-// both ends a wakeup for each charger every few seconds.
+// HasUplink reports whether it is time to call PopUplink. A Status that nothing
+// waits for goes with the next message or the next Tick, which spares both ends
+// a wakeup.
 func (s *Stream) HasUplink() bool {
 	return s.isUplinkDue && s.changed.Len() > 0
 }
@@ -123,7 +123,7 @@ func (r *Router) appendChanges(message *wire.RelayUplink, stream *Stream, id Con
 		message.DetachedConnectionIds = append(message.DetachedConnectionIds, id)
 		return
 	}
-	if owner := r.claimsByCharger[c.chargerID]; stream.sentClaims[id] != owner {
+	if owner := c.owner; stream.sentClaims[id] != owner {
 		stream.sentClaims[id] = owner
 		message.Attachments = append(message.Attachments, &wire.Attachment{
 			ConnectionId: id,

@@ -61,8 +61,8 @@ func (r *Router) sweepConnections(previous time.Duration) {
 	for range getDueCount(r.sweepIndex, previous, r.now, r.sweepDeadline) {
 		r.sweepIndex--
 		c := r.connections[r.sweepIndex]
-		if owner := r.claimsByCharger[c.chargerID]; owner != nil {
-			r.checkConnection(c, r.getDepotReachability(owner.depotID))
+		if c.owner != nil {
+			r.checkConnection(c, r.getDepotReachability(c.owner.depotID))
 			continue
 		}
 		if unclaimedReachability == ownerReachable {
