@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/token"
@@ -40,7 +41,7 @@ later run in the same directory resumes with all its data.`,
 		RunE: func(command *cobra.Command, _ []string) error { return runDev(command, options) },
 	}
 	flags, config := command.Flags(), &options.cluster
-	flags.StringVar(&config.Directory, "data-dir", "ampgrant-data", "`directory` of the cluster's credentials, data and logs")
+	flags.StringVar(&config.Directory, "data-dir", operator.DefaultDevDirectory, "`directory` of the cluster's credentials, data and logs")
 	flags.StringVar(&options.topologyFile, "topology", "", "YAML or JSON topology `file` (default: that of the previous run, or a demo fleet)")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "`port` of the api; simulators start 50 above it (0: any free range)")
 	flags.BoolVar(&options.isIdle, "idle", false, "start all chargers unplugged, with no plug churn")

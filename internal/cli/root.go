@@ -1,14 +1,18 @@
 // Package cli defines the ampgrant commands and their flags, one file for each.
+// The operator's client is in the package operator.
 package cli
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 )
 
 // Execute runs the command that arguments name and returns its exit code.
@@ -18,29 +22,89 @@ func Execute(arguments []string) int {
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "ampgrant:", err)
-		return 1
+	return executeCommand(ctx, root)
+}
+
+func executeCommand(ctx context.Context, root *cobra.Command) (exitCode int) {
+	// Cobra has no type for usage errors. They are those that precede RunE.
+	hasRun := false
+	visitCommands(root, func(command *cobra.Command) {
+		if run := command.RunE; run != nil {
+			command.RunE = func(command *cobra.Command, arguments []string) error {
+				hasRun = true
+				return run(command, arguments)
+			}
+		}
+	})
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	root.PrintErr("ampgrant: ")
+	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {
+		root.PrintErrln(operator.EscapeText(strings.ReplaceAll(line, "\t", "  ")))
+	}
+	if hasRun {
+		return operator.GetExitCode(err)
+	}
+	root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
+	return operator.ExitUsage
 }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "ampgrant",
-		Short:         "Leased current limits for chargers behind shared fuses",
+		Use:   "ampgrant",
+		Short: "Leased current limits for chargers behind shared fuses",
+		Long: `Leased current limits for chargers behind shared fuses.
+
+Exit codes: 0 success, 1 other failure, 2 usage, 3 refused, 4 unavailable or
+outcome unknown, 5 saved but not enforced.`,
+		Example: `  ampgrant dev     # a demo cluster; then, in a second terminal:
+  ampgrant status
+  ampgrant rule set demo --tier operator --depot north --max-percent 25 --wait
+  ampgrant explain north-001`,
+		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newAPICommand())
-	root.AddCommand(newControllerCommand())
-	root.AddCommand(newDevCommand())
-	root.AddCommand(newInitCommand())
-	root.AddCommand(newStoreCommand())
-	root.AddCommand(newSimCommand())
-	root.AddCommand(newGatewayCommand())
-	root.AddCommand(newBenchCommand())
-	root.AddCommand(newChaosCommand())
-	root.AddCommand(newVerifyCommand())
+	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand())
+	addCommandGroup(root, "Operate:", operator.NewCommands()...)
+	addCommandGroup(root, "Run a node:", newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
+	addCommandGroup(root, "Test:", newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
+	for _, command := range root.Commands() {
+		visitCommands(command, refuseUnknownSubcommands)
+	}
 	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}
+
+// refuseUnknownSubcommands makes a parent command runnable. Otherwise cobra
+// answers an unknown subcommand below the root with help and exit code 0.
+func refuseUnknownSubcommands(command *cobra.Command) {
+	if !command.Runnable() {
+		command.Args = cobra.NoArgs
+		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	}
+}
+
+func visitCommands(command *cobra.Command, visit func(*cobra.Command)) {
+	visit(command)
+	for _, subcommand := range command.Commands() {
+		visitCommands(subcommand, visit)
+	}
+}
+
+// getVersion returns the tag or pseudo-version that the Go toolchain recorded.
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
 }

@@ -40,12 +40,13 @@ type RecoveredMember struct {
 // Recovery describes the created cluster.
 type Recovery struct {
 	// ClusterID is new, so members of the old cluster cannot join or disturb it.
-	ClusterID string
+	ClusterID string `json:"cluster_id"`
 	// RecoveredRevision is the last revision that was recovered, and Revision the
 	// first of the new generation.
-	RecoveredRevision, Revision uint64
+	RecoveredRevision uint64 `json:"recovered_revision"`
+	Revision          uint64 `json:"revision"`
 	// ArchiveDirectories hold what was in the data directories before.
-	ArchiveDirectories []string
+	ArchiveDirectories []string `json:"archive_directories,omitempty"`
 }
 
 // RestoreBackup creates a cluster from a backup file. Every member of the old

@@ -1,0 +1,138 @@
+package operator
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// DefaultDevDirectory is where `ampgrant dev` keeps its cluster by default.
+const DefaultDevDirectory = "ampgrant-data"
+
+type connectionOptions struct {
+	apiURL, manifestFile, tokenFile, caFile string
+	requestTimeout                          time.Duration
+}
+
+func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.apiURL, "api-url", "", "`URL` of an api node ($AMPGRANT_API_URL)")
+	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with the bearer token ($AMPGRANT_TOKEN_FILE, or the token in $AMPGRANT_TOKEN)")
+	flags.StringVar(&o.caFile, "ca-file", "", "PEM `file` of the api's CA, instead of the system's ($AMPGRANT_CA_FILE)")
+	flags.StringVar(&o.manifestFile, "cluster", "",
+		"cluster.json `file` of 'ampgrant dev' ($AMPGRANT_CLUSTER; default "+DefaultDevDirectory+"/cluster.json)")
+	flags.DurationVar(&o.requestTimeout, "request-timeout", 30*time.Second, "limit of each attempt of a request")
+}
+
+// newClient returns a client whose attempts may take waitTimeout longer than the flag allows.
+func (o *connectionOptions) newClient(waitTimeout time.Duration) (*client.Client, error) {
+	apiURL, bearer, err := o.resolveEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	if err := validateAPIURL(apiURL); err != nil {
+		return nil, err
+	}
+	if _, _, ok := token.Split(bearer); !ok {
+		return nil, errors.New("no token of the form ID.SECRET in --token-file, $AMPGRANT_TOKEN_FILE or $AMPGRANT_TOKEN")
+	}
+	authorities, err := loadAuthorities(cmp.Or(o.caFile, os.Getenv("AMPGRANT_CA_FILE")))
+	if err != nil {
+		return nil, err
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig = &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}
+	api := client.New(apiURL, bearer)
+	api.HTTPClient = &http.Client{Transport: transport, Timeout: o.requestTimeout + waitTimeout}
+	return api, nil
+}
+
+// resolveEndpoint prefers flags to the environment. It never pairs a manifest's
+// token with another URL, or the environment's token with a manifest's URL, since
+// that would send a secret to the wrong cluster.
+func (o *connectionOptions) resolveEndpoint() (apiURL, bearer string, err error) {
+	if o.apiURL != "" && o.manifestFile != "" {
+		return "", "", errors.New("--api-url and --cluster exclude each other")
+	}
+	tokenFile := o.tokenFile
+	if apiURL = cmp.Or(o.apiURL, os.Getenv("AMPGRANT_API_URL")); apiURL != "" && o.manifestFile == "" {
+		tokenFile, bearer = cmp.Or(tokenFile, os.Getenv("AMPGRANT_TOKEN_FILE")), os.Getenv("AMPGRANT_TOKEN")
+	} else {
+		manifest, err := o.readManifest()
+		if err != nil {
+			return "", "", err
+		}
+		apiURL, bearer = manifest.APIURL, manifest.Tokens[token.RoleAdmin]
+	}
+	if tokenFile != "" {
+		content, err := os.ReadFile(tokenFile)
+		if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+			// The path is omitted because it may be a token that was passed by mistake.
+			return "", "", fmt.Errorf("read the token file: %w", pathError.Err)
+		}
+		bearer = string(content)
+	}
+	return apiURL, strings.TrimSpace(bearer), nil
+}
+
+func (o *connectionOptions) readManifest() (*localcluster.Manifest, error) {
+	path := cmp.Or(o.manifestFile, os.Getenv("AMPGRANT_CLUSTER"))
+	if path == "" {
+		if os.Getenv("AMPGRANT_TOKEN")+os.Getenv("AMPGRANT_TOKEN_FILE") != "" && o.tokenFile == "" {
+			return nil, errors.New("$AMPGRANT_TOKEN and $AMPGRANT_TOKEN_FILE require --api-url or $AMPGRANT_API_URL")
+		}
+		path = filepath.Join(DefaultDevDirectory, localcluster.ManifestFileName)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; run 'ampgrant dev' in this directory, or set --api-url and --token-file", err)
+	}
+	manifest := new(localcluster.Manifest)
+	if err := json.Unmarshal(content, manifest); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, nil
+}
+
+func validateAPIURL(apiURL string) error {
+	parsed, err := url.Parse(apiURL)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("API URL %q must have the form https://HOST:PORT", apiURL)
+	}
+	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("API URL %q must use https, because a token is sent unencrypted only over loopback", apiURL)
+	}
+	return nil
+}
+
+// loadAuthorities returns nil, which selects the system's CAs, if caFile is empty.
+func loadAuthorities(caFile string) (*x509.CertPool, error) {
+	if caFile == "" {
+		return nil, nil
+	}
+	content, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("read the CA file: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("CA file %q has no PEM certificate", caFile)
+	}
+	return authorities, nil
+}

@@ -1,0 +1,78 @@
+package operator
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v4"
+
+	"github.com/veltra-depots/ampgrant/internal/core/document"
+)
+
+func addFileFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVarP(path, "file", "f", "", "YAML or JSON `file`, or - for standard input")
+	cobra.CheckErr(command.MarkFlagRequired("file"))
+}
+
+// parseFile passes the file at path, or standard input for "-", to parse.
+func parseFile[T any](command *cobra.Command, path string, parse func([]byte) (*T, error)) (*T, error) {
+	input := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	// The extra byte lets parse detect and report an oversized file.
+	content, err := io.ReadAll(io.LimitReader(input, document.MaxBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	result, err := parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return result, nil
+}
+
+// printDocument prints a rule or topology file, as YAML unless --json is set.
+func (p *printer) printDocument(content any) error {
+	if p.isJSON {
+		return writeJSON(p.command.OutOrStdout(), content)
+	}
+	// The detour through JSON applies the json tags and keeps the fields' order.
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	var root yaml.Node
+	if err := yaml.Unmarshal(encoded, &root); err != nil {
+		return err
+	}
+	setYAMLStyle(&root)
+	if encoded, err = yaml.Dump(&root, yaml.WithIndent(2), yaml.WithLineWidth(-1)); err != nil {
+		return err
+	}
+	_, err = p.command.OutOrStdout().Write(encoded)
+	return err
+}
+
+// setYAMLStyle removes unnecessary quotes, and selects block style only for
+// nodes that contain a list of mappings, which it reports. Each rule, circuit and
+// charger thus has one line.
+func setYAMLStyle(node *yaml.Node) (isBlock bool) {
+	for _, child := range node.Content {
+		if setYAMLStyle(child) || (node.Kind == yaml.SequenceNode && child.Kind == yaml.MappingNode) {
+			isBlock = true
+		}
+	}
+	if isBlock || node.Kind == yaml.ScalarNode {
+		node.Style = 0
+	}
+	return isBlock
+}

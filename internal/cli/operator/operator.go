@@ -1,0 +1,69 @@
+// Package operator defines the commands with which an operator inspects and
+// changes a cluster. All but offline validation and recovery use the REST API.
+package operator
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// NewCommands returns the top-level commands.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
+	}
+}
+
+// session is the state of one invocation of a command that uses the API.
+type session struct {
+	printer
+	connection connectionOptions
+	api        *client.Client
+	// shouldWait and waitTimeout are set by the flags of addWaitFlags.
+	shouldWait  bool
+	waitTimeout time.Duration
+}
+
+type runFunc func(ctx context.Context, arguments []string) error
+
+// bindCommand adds the connection and output flags to command, and makes it
+// create the client and call run.
+func (s *session) bindCommand(command *cobra.Command, run runFunc) *cobra.Command {
+	s.connection.addFlags(command.Flags())
+	return s.bindOfflineCommand(command, func(ctx context.Context, arguments []string) (err error) {
+		if s.api, err = s.connection.newClient(s.getWaitTimeout()); err != nil {
+			return &exitError{code: ExitUsage, cause: err}
+		}
+		return run(ctx, arguments)
+	})
+}
+
+func (s *session) addWaitFlags(command *cobra.Command) {
+	command.Flags().BoolVar(&s.shouldWait, "wait", false, "wait for enforcement, and exit with 5 if it does not come")
+	command.Flags().DurationVar(&s.waitTimeout, "wait-timeout", 10*time.Second, "limit of --wait, at most 2m")
+}
+
+// getWaitTimeout returns 0 without --wait.
+func (s *session) getWaitTimeout() time.Duration {
+	if !s.shouldWait {
+		return 0
+	}
+	return max(s.waitTimeout, time.Millisecond)
+}
+
+// newGroupCommand returns a command whose examples are its subcommands' first ones.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	var examples []string
+	for _, subcommand := range subcommands {
+		example, _, _ := strings.Cut(subcommand.Example, "\n")
+		examples = append(examples, example)
+	}
+	command := &cobra.Command{Use: name, Short: summary, Example: strings.Join(examples, "\n")}
+	command.AddCommand(subcommands...)
+	return command
+}

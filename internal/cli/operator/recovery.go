@@ -1,0 +1,126 @@
+package operator
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/store"
+)
+
+const recoveryHelp = `
+
+Stop every old member first. Each --member gets a data directory on this host,
+whose previous state is archived. Copy it to the member's host, or create one
+member and add the others once it runs. Empty the directories of all other old
+members before they start again.`
+
+type backupResult struct {
+	Path string `json:"path"`
+}
+
+func newClusterBackupCommand() *cobra.Command {
+	s := new(session)
+	return s.bindCommand(&cobra.Command{
+		Use:     "backup FILE",
+		Short:   "Save all acknowledged writes to a file",
+		Long:    "Save all acknowledged writes to FILE, with mode 0600. FILE is replaced only by a complete backup.",
+		Example: "  ampgrant cluster backup ampgrant.backup",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, arguments []string) error {
+		path := arguments[0]
+		file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+		if err != nil {
+			return err
+		}
+		defer file.Cleanup() //nolint:errcheck // It only removes an incomplete file.
+		if err := s.api.DownloadBackup(ctx, file); err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return s.printMessage(backupResult{Path: path}, "Saved the backup as %s.", path)
+	})
+}
+
+func newClusterRestoreCommand() *cobra.Command {
+	return bindRecovery(&cobra.Command{
+		Use:   "restore FILE --member NAME=ADDRESS=DIR... --confirm-stopped",
+		Short: "Create a cluster from a backup, offline",
+		Long: `Create a cluster from a backup. Later writes are lost, token revocations included.
+If the topology changed after the backup, see docs/cli.md first.` + recoveryHelp,
+		Example: "  ampgrant cluster restore ampgrant.backup --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
+	}, func(path string, members []store.RecoveredMember) (store.Recovery, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return store.Recovery{}, err
+		}
+		defer file.Close()
+		return store.RestoreBackup(file, members)
+	})
+}
+
+func newClusterOverrideCommand() *cobra.Command {
+	return bindRecovery(&cobra.Command{
+		Use:   "override SOURCE_DIR --member NAME=ADDRESS=DIR... --confirm-stopped",
+		Short: "Create a cluster from one member's disk, offline, when the others will not return",
+		Long: `Create a cluster from the data directory of one member, when recovery waits for
+members that will not return. Writes that this member lacks are lost.` + recoveryHelp,
+		Example: "  ampgrant cluster override /var/lib/ampgrant --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
+	}, store.OverrideRecovery)
+}
+
+// bindRecovery makes command call createCluster with its argument and its members.
+func bindRecovery(command *cobra.Command, createCluster func(source string, members []store.RecoveredMember) (store.Recovery, error)) *cobra.Command {
+	p := new(printer)
+	var memberTexts []string
+	var isConfirmed bool
+	command.Args = cobra.ExactArgs(1)
+	command.Flags().StringArrayVar(&memberTexts, "member", nil, "a member of the new cluster as `NAME=ADDRESS=DIR`; repeat for each")
+	command.Flags().BoolVar(&isConfirmed, "confirm-stopped", false, "attest that every member of the old cluster is stopped")
+	cobra.CheckErr(command.MarkFlagRequired("member"))
+	return p.bindOfflineCommand(command, func(_ context.Context, arguments []string) error {
+		members, err := parseRecoveredMembers(memberTexts)
+		if err != nil {
+			return err
+		}
+		if !isConfirmed {
+			return newExitError(ExitRefused, "two running clusters can overdraw a circuit; stop every old member, and add --confirm-stopped")
+		}
+		recovery, err := createCluster(arguments[0], members)
+		if err != nil {
+			return err
+		}
+		return p.printResult(recovery, func(r *report) {
+			r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
+			for _, directory := range recovery.ArchiveDirectories {
+				r.addLine("Archived the previous state in %s.", directory)
+			}
+		})
+	})
+}
+
+func parseRecoveredMembers(texts []string) ([]store.RecoveredMember, error) {
+	var members []store.RecoveredMember
+	for _, text := range texts {
+		fields := strings.SplitN(text, "=", 3)
+		if len(fields) != 3 || fields[2] == "" {
+			return nil, newExitError(ExitUsage, "--member %q must have the form NAME=ADDRESS=DIR", text)
+		}
+		member, err := parseMember(fields[0], fields[1])
+		if err != nil {
+			return nil, err
+		}
+		directory, err := filepath.Abs(fields[2])
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, store.RecoveredMember{Name: member.Name, Address: member.Address, DataDirectory: directory})
+	}
+	return members, nil
+}

@@ -1,0 +1,154 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// maxPageSize is the API's limit.
+const maxPageSize = 10_000
+
+func newRuleCommand() *cobra.Command {
+	return newGroupCommand("rule", "List, set, apply and delete rules",
+		newRuleListCommand(), newRuleGetCommand(), newRuleSetCommand(), newRuleApplyCommand(),
+		newRuleDeleteCommand(), newRuleStatusCommand(), newRuleAuditCommand(), newRuleExportCommand())
+}
+
+func addTierFlag(command *cobra.Command, tier *client.Tier, usage string) {
+	command.Flags().StringVar((*string)(tier), "tier", "", usage)
+	setFlagCompletion(command, "tier", completeChoices(string(client.TierSafety), string(client.TierUtility), string(client.TierOperator)))
+}
+
+// bindRuleQuery makes command pass the rules that its flags select to printRules.
+func (s *session) bindRuleQuery(command *cobra.Command, printRules func(rules.File) error) *cobra.Command {
+	filter := client.RuleFilter{Limit: maxPageSize}
+	addTierFlag(command, &filter.Tier, "only rules of this `tier`")
+	command.Flags().StringVar(&filter.Depot, "depot", "", "only rules that apply in the depot with this `id`")
+	command.Flags().StringVar(&filter.Charger, "charger", "", "only rules that apply to the charger with this `id`")
+	command.Flags().StringVar(&filter.IDPrefix, "prefix", "", "only rules whose id has this `prefix`")
+	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
+	setFlagCompletion(command, "charger", s.completeIDs(listChargerIDs))
+	return s.bindCommand(command, func(ctx context.Context, _ []string) error {
+		entries, err := s.api.ListAllRules(ctx, filter)
+		if err != nil {
+			return err
+		}
+		return printRules(rules.File{Rules: entries})
+	})
+}
+
+func newRuleListCommand() *cobra.Command {
+	s := new(session)
+	return s.bindRuleQuery(&cobra.Command{
+		Use:     "list",
+		Short:   "List rules",
+		Example: "  ampgrant rule list --depot north\n  ampgrant rule list --tier safety --json",
+		Args:    cobra.NoArgs,
+	}, func(file rules.File) error {
+		return s.printResult(file, func(r *report) { r.addRules(file.Rules) })
+	})
+}
+
+func newRuleExportCommand() *cobra.Command {
+	s := new(session)
+	return s.bindRuleQuery(&cobra.Command{
+		Use:     "export",
+		Short:   "Print rules as a file for 'rule apply'",
+		Example: "  ampgrant rule export > rules.yaml",
+		Args:    cobra.NoArgs,
+	}, func(file rules.File) error {
+		for index := range file.Rules {
+			file.Rules[index].Version = 0
+		}
+		return s.printDocument(file)
+	})
+}
+
+func newRuleGetCommand() *cobra.Command {
+	s := new(session)
+	return s.bindCommand(&cobra.Command{
+		Use:               "get RULE",
+		Short:             "Show one rule",
+		Example:           "  ampgrant rule get hot-panel",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: s.completeIDs(listRuleIDs),
+	}, func(ctx context.Context, arguments []string) error {
+		entry, err := s.api.GetRule(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.printResult(entry, func(r *report) { r.addRules([]client.RuleEntry{*entry}) })
+	})
+}
+
+func newRuleStatusCommand() *cobra.Command {
+	s := new(session)
+	command := &cobra.Command{
+		Use:               "status RULE",
+		Short:             "Show whether a rule is enforced, or which chargers block it",
+		Example:           "  ampgrant rule status hot-panel\n  ampgrant rule status hot-panel --wait --wait-timeout 40s",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: s.completeIDs(listRuleIDs),
+	}
+	s.addWaitFlags(command)
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		status, err := s.api.GetRuleStatus(ctx, arguments[0], s.getWaitTimeout())
+		if err != nil {
+			return err
+		}
+		err = s.printResult(status, func(r *report) {
+			r.startTable("RULE", "VERSION", "STATUS", "ACTIVE DEPOTS", "PENDING DEPOTS")
+			r.addRow(status.ID, status.Version, status.Status, status.DepotCount, len(status.PendingDepots))
+			r.addPendingDepots(status.PendingDepots)
+		})
+		return cmp.Or(err, s.checkEnforced(status.ID, status.Status))
+	})
+}
+
+// checkEnforced returns an error if --wait ended in another state.
+func (s *session) checkEnforced(ruleID string, state client.RuleState) error {
+	if s.shouldWait && state != client.RuleEnforced {
+		return newExitError(ExitNotEnforced, "rule %q is not enforced; its status is %s", ruleID, state)
+	}
+	return nil
+}
+
+func newRuleAuditCommand() *cobra.Command {
+	s := new(session)
+	var filter client.AuditFilter
+	command := &cobra.Command{
+		Use:               "audit [RULE]",
+		Short:             "Show who changed what and when, newest first",
+		Example:           "  ampgrant rule audit hot-panel\n  ampgrant rule audit --token-id north-ops --limit 500",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: s.completeIDs(listRuleIDs),
+	}
+	command.Flags().StringVar(&filter.Token, "token-id", "", "only changes by the token with this `id`")
+	command.Flags().Uint32Var(&filter.Limit, "limit", 50, "`count` of entries, at most 10000")
+	command.Flags().Uint64Var(&filter.Before, "before", 0, "only entries below this `number`")
+	setFlagCompletion(command, "token-id", s.completeIDs(listTokenIDs))
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if len(arguments) > 0 {
+			filter.Rule = arguments[0]
+		}
+		page, err := s.api.ListAuditEntries(ctx, filter)
+		if err != nil {
+			return err
+		}
+		return s.printResult(page, func(r *report) {
+			r.startTable("NUMBER", "TIME", "TOKEN", "ACTION", "SUBJECT", "VERSION", "RULE")
+			for _, entry := range page.Entries {
+				r.addRow(entry.Number, entry.Time.UTC().Format(time.RFC3339), entry.Token, entry.Action, entry.Subject, entry.Version, formatRule(entry.Rule))
+			}
+			if page.NextBefore != 0 {
+				r.addLine("For older entries, add --before %d.", page.NextBefore)
+			}
+		})
+	})
+}

@@ -1,0 +1,107 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+type ruleApplyOptions struct {
+	path                  string
+	filter                client.RuleFilter
+	isDryRun, shouldPrune bool
+	loosenedRuleIDs       []string
+}
+
+// applyResult is the JSON output of a diff or an apply. WriteResult is nil if
+// nothing was written.
+type applyResult[T any] struct {
+	Changes []T `json:"changes"`
+	*client.WriteResult
+}
+
+func newRuleApplyCommand() *cobra.Command {
+	s := new(session)
+	options := ruleApplyOptions{filter: client.RuleFilter{Limit: maxPageSize}}
+	command := &cobra.Command{
+		Use:   "apply -f FILE",
+		Short: "Apply a rule file atomically",
+		Long: `Show how a rule file differs from the stored rules, and save all differences or none.
+
+If that would loosen or delete a safety rule which --loosen-safety-rule does not
+name, or if one of the affected rules changes meanwhile, nothing is saved.`,
+		Example: `  ampgrant rule apply -f rules.yaml --dry-run
+  ampgrant rule apply -f tariffs.yaml --tier utility --prune
+  ampgrant rule apply -f rules.yaml --loosen-safety-rule hot-panel`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	addFileFlag(command, &options.path)
+	addTierFlag(command, &options.filter.Tier, "limit the file and --prune to this `tier`")
+	flags.StringVar(&options.filter.IDPrefix, "prefix", "", "limit the file and --prune to ids with this `prefix`")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "show the differences and the targets that would change, and save nothing")
+	flags.BoolVar(&options.shouldPrune, "prune", false, "delete stored rules that the file lacks")
+	flags.StringSliceVar(&options.loosenedRuleIDs, "loosen-safety-rule", nil, "`ids` of safety rules that this may loosen or delete")
+	setFlagCompletion(command, "loosen-safety-rule", s.completeIDs(listRuleIDs))
+	return s.bindCommand(command, func(ctx context.Context, _ []string) error { return s.applyRules(ctx, options) })
+}
+
+func (s *session) applyRules(ctx context.Context, options ruleApplyOptions) error {
+	file, err := parseFile(s.command, options.path, rules.Parse)
+	if err != nil {
+		return err
+	}
+	changes, err := s.planRuleChanges(ctx, file, options)
+	if err != nil {
+		return err
+	}
+	result := applyResult[ruleChange]{Changes: changes}
+	if len(changes) == 0 {
+		return s.printMessage(result, "No changes.")
+	}
+	if err = checkLoosening(changes, options.loosenedRuleIDs); err == nil {
+		result.WriteResult, err = s.api.ApplyRuleBatch(ctx, newRuleBatch(changes), client.WriteOptions{DryRun: options.isDryRun})
+	}
+	return cmp.Or(err, s.printResult(result, func(r *report) {
+		r.startTable("ACTION", "RULE", "OLD", "NEW")
+		for _, change := range changes {
+			r.addRow(change.Action, change.ID, formatRule(change.Old), formatRule(change.New))
+		}
+		if result.WriteResult != nil {
+			r.addRuleWriteResult(result.WriteResult)
+		}
+	}))
+}
+
+func (s *session) planRuleChanges(ctx context.Context, file *rules.File, options ruleApplyOptions) ([]ruleChange, error) {
+	filter := options.filter
+	stored, err := s.api.ListAllRules(ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range file.Rules {
+		if (filter.Tier != "" && entry.Tier != filter.Tier) || !strings.HasPrefix(entry.ID, filter.IDPrefix) {
+			return nil, newExitError(ExitRefused, "%s: rule %q does not match --tier %q and --prefix %q", options.path, entry.ID, filter.Tier, filter.IDPrefix)
+		}
+	}
+	return diffRules(stored, file.Rules, options.shouldPrune), nil
+}
+
+func checkLoosening(changes []ruleChange, allowedIDs []string) error {
+	var ids, reasons []string
+	for _, change := range changes {
+		if change.Loosening != "" && !slices.Contains(allowedIDs, change.ID) {
+			ids, reasons = append(ids, change.ID), append(reasons, change.ID+" is a safety rule, and this "+change.Loosening)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return newExitError(ExitRefused, "nothing was saved: %s; to confirm, add --loosen-safety-rule %s", strings.Join(reasons, "; "), strings.Join(ids, ","))
+}

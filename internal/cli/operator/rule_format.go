@@ -1,0 +1,113 @@
+package operator
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// effect is a field of a rule. Its value is nil if the rule does not set it.
+type effect struct {
+	name  string
+	value *int32
+}
+
+func listEffects(rule *client.Rule) []effect {
+	return []effect{
+		{"max_amps", rule.MaxAmps}, {"max_percent", rule.MaxPercent}, {"charger_max_amps", rule.ChargerMaxAmps},
+		{"priority", rule.Priority}, {"floor_amps", rule.FloorAmps},
+	}
+}
+
+func formatEffects(rule *client.Rule) string {
+	var texts []string
+	for _, effect := range listEffects(rule) {
+		if effect.value != nil {
+			texts = append(texts, fmt.Sprintf("%s=%d", effect.name, *effect.value))
+		}
+	}
+	return strings.Join(texts, " ")
+}
+
+func formatScope(scope client.Scope) string {
+	switch {
+	case scope.Charger != "":
+		return "charger " + scope.Charger
+	case scope.Circuit != "":
+		return "circuit " + scope.Depot + "/" + scope.Circuit
+	case scope.Depot != "":
+		return "depot " + scope.Depot
+	case scope.Fleet:
+		return "fleet"
+	default:
+		return "labels " + formatLabels(scope.Labels)
+	}
+}
+
+func formatSchedule(rule *client.Rule) string {
+	var texts []string
+	if rule.Daily != nil {
+		texts = append(texts, "daily "+rule.Daily.Start+"-"+rule.Daily.End)
+	}
+	if rule.StartTime != nil {
+		texts = append(texts, "from "+rule.StartTime.UTC().Format(time.RFC3339Nano))
+	}
+	if rule.EndTime != nil {
+		texts = append(texts, "until "+rule.EndTime.UTC().Format(time.RFC3339Nano))
+	}
+	if len(texts) == 0 {
+		return "always"
+	}
+	return strings.Join(texts, " ")
+}
+
+// formatRule returns "" for nil.
+func formatRule(rule *client.Rule) string {
+	if rule == nil {
+		return ""
+	}
+	return strings.Join([]string{string(rule.Tier), formatScope(rule.Scope), formatEffects(rule), formatSchedule(rule)}, ", ")
+}
+
+func (r *report) addRules(entries []client.RuleEntry) {
+	r.startTable("RULE", "VERSION", "TIER", "SCOPE", "EFFECTS", "SCHEDULE")
+	for _, entry := range entries {
+		r.addRow(entry.ID, entry.Version, entry.Tier, formatScope(entry.Scope), formatEffects(&entry.Rule), formatSchedule(&entry.Rule))
+	}
+}
+
+func (r *report) addPendingDepots(depots []client.PendingDepot) {
+	if len(depots) == 0 {
+		return
+	}
+	r.startTable("DEPOT", "STATUS", "EXCESS", "BLOCKING CHARGER", "EXPOSURE", "LEASE LEFT", "FALLBACK")
+	for _, depot := range depots {
+		if len(depot.Blockers) == 0 {
+			r.addRow(depot.ID, depot.Status, formatAmps(depot.ExcessAmps), "", "", "", "")
+		}
+		for _, blocker := range depot.Blockers {
+			r.addRow(depot.ID, depot.Status, formatAmps(depot.ExcessAmps), blocker.Charger, formatAmps(blocker.ExposureAmps),
+				time.Duration(blocker.LeaseRemainingMS)*time.Millisecond, formatAmps(blocker.FallbackAmps))
+		}
+	}
+}
+
+func (r *report) addRuleWriteResult(result *client.WriteResult) {
+	switch {
+	case result.DryRun:
+		if len(result.TargetChanges) > 0 {
+			r.startTable("DEPOT", "CHARGER", "OLD TARGET", "NEW TARGET")
+		}
+		for _, change := range result.TargetChanges {
+			r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), formatAmps(change.NewTargetAmps))
+		}
+		r.addLine("Dry run: nothing was saved. Targets that would change: %d.", len(result.TargetChanges))
+	case result.Status != "":
+		r.addLine("Saved as version %d: %s.", result.Version, result.Status)
+		r.addPendingDepots(result.PendingDepots)
+	default:
+		r.addLine("Saved as version %d.", result.Version)
+	}
+}

@@ -1,0 +1,200 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+const (
+	minWatchInterval = 100 * time.Millisecond
+	// clearScreen moves the cursor to the top left and erases the display.
+	clearScreen = "\x1b[H\x1b[2J"
+)
+
+func newStatusCommand() *cobra.Command {
+	s := new(session)
+	var shouldWatch bool
+	var interval time.Duration
+	command := &cobra.Command{
+		Use:               "status [DEPOT]",
+		Short:             "Show all depots, the most troubled first, or one depot's circuits and chargers",
+		Example:           "  ampgrant status\n  ampgrant status north --watch",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: s.completeIDs(listDepotIDs),
+	}
+	command.Flags().BoolVarP(&shouldWatch, "watch", "w", false, "refresh until interrupted")
+	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between refreshes")
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if shouldWatch {
+			return s.watchStatus(ctx, arguments, interval)
+		}
+		result, render, err := s.fetchStatus(ctx, arguments)
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, render)
+	})
+}
+
+// fetchStatus returns the arguments of printResult for the fleet, or for the depot in arguments.
+func (s *session) fetchStatus(ctx context.Context, arguments []string) (any, func(*report), error) {
+	if len(arguments) == 0 {
+		list, err := s.api.ListDepots(ctx)
+		return list, func(r *report) { r.addDepots(list.Depots) }, err
+	}
+	status, err := s.api.GetDepotStatus(ctx, arguments[0])
+	return status, func(r *report) { r.addDepotStatus(status) }, err
+}
+
+// watchStatus continues through outages, and returns nil when ctx ends.
+func (s *session) watchStatus(ctx context.Context, arguments []string, interval time.Duration) error {
+	if interval < minWatchInterval {
+		return newExitError(ExitUsage, "--interval %s must be at least %s", interval, minWatchInterval)
+	}
+	s.api.MaxAttempts = 1
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		result, render, err := s.fetchStatus(ctx, arguments)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // An interrupt is the ordinary end of a watch.
+		case err == nil:
+			s.startFrame()
+			if err := s.printResult(result, render); err != nil {
+				return err
+			}
+		case classifyError(err) == ExitUnavailable:
+			s.startFrame()
+			s.command.PrintErrln("Unavailable:", EscapeText(err.Error()))
+		default:
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// startFrame prints the time of a refresh. On a terminal it first erases the previous one.
+func (s *session) startFrame() {
+	if s.isJSON {
+		return
+	}
+	output, separator := s.command.OutOrStdout(), "\n"
+	if file, ok := output.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode()&fs.ModeCharDevice != 0 {
+			separator = clearScreen
+		}
+	}
+	fmt.Fprintf(output, "%s%s\n", separator, time.Now().Format(time.DateTime))
+}
+
+func (r *report) addDepots(depots []client.DepotSummary) {
+	r.startTable("DEPOT", "CONDITION", "EXPOSURE", "CAP", "RATING", "CONNECTED", "PLUGGED", "PAUSED", "WAITING", "OWNER")
+	for _, depot := range depots {
+		if depot.Condition == client.ConditionNoOwner {
+			r.addRow(depot.ID, depot.Condition, "", "", "", "", "", "", "", depot.Owner)
+			continue
+		}
+		r.addRow(depot.ID, depot.Condition, formatAmps(depot.ExposureAmps), formatAmps(depot.CapAmps), formatAmps(depot.RatingAmps),
+			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, depot.PausedCount, depot.WaitingCount, depot.Owner)
+	}
+}
+
+func (r *report) addDepotStatus(status *client.DepotStatus) {
+	r.addDepots([]client.DepotSummary{status.DepotSummary})
+	r.startTable("CIRCUIT", "PARENT", "EXPOSURE", "CAP", "RATING", "CAP RULE")
+	for _, circuit := range status.Circuits {
+		r.addRow(circuit.ID, circuit.Parent, formatAmps(circuit.ExposureAmps), formatAmps(circuit.CapAmps), formatAmps(circuit.RatingAmps), circuit.CapRule)
+	}
+	if len(status.ActiveRules) > 0 {
+		r.addRules(status.ActiveRules)
+	}
+	r.startTable("CHARGER", "CIRCUIT", "STATE", "DEMAND", "TARGET", "LIMIT", "FALLBACK", "BOUND BY")
+	for _, charger := range status.Chargers {
+		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatAmps(charger.DemandMaxAmps), formatAmps(charger.TargetAmps),
+			formatAmps(charger.LimitAmps), formatAmps(charger.FallbackAmps), formatConstraint(charger.Constraint))
+	}
+}
+
+func formatChargerState(charger *client.ChargerStatus) string {
+	switch {
+	case charger.Draining:
+		return "draining"
+	case !charger.Connected:
+		return "disconnected"
+	case !charger.Responsive:
+		return "unresponsive"
+	case charger.DemandMaxAmps == 0:
+		return "idle"
+	case charger.PendingIncrease != nil:
+		return "waiting"
+	case charger.TargetAmps == 0:
+		return "paused"
+	default:
+		return "charging"
+	}
+}
+
+func formatConstraint(constraint client.Constraint) string {
+	switch {
+	case constraint.Rule != "":
+		return "rule " + constraint.Rule
+	case constraint.Circuit != "":
+		return "circuit " + constraint.Circuit
+	default:
+		return constraint.Kind
+	}
+}
+
+func newExplainCommand() *cobra.Command {
+	s := new(session)
+	return s.bindCommand(&cobra.Command{
+		Use:               "explain CHARGER",
+		Short:             "Show why a charger gets its current, and what an increase waits for",
+		Example:           "  ampgrant explain north-001",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: s.completeIDs(listChargerIDs),
+	}, func(ctx context.Context, arguments []string) error {
+		charger, err := s.api.ExplainCharger(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.printResult(charger, func(r *report) { r.addExplanation(charger) })
+	})
+}
+
+func (r *report) addExplanation(charger *client.ChargerStatus) {
+	r.addLine("%s", charger.Explanation)
+	r.startTable("Charger", fmt.Sprintf("%s on circuit %s/%s, up to %d A", charger.ID, charger.Depot, charger.Circuit, charger.MaxAmps))
+	r.addRow("State", formatChargerState(charger))
+	r.addRow("Vehicle", fmt.Sprintf("%d to %d A, %d Wh so far, priority %d",
+		charger.DemandMinAmps, charger.DemandMaxAmps, charger.SessionEnergyWh, charger.Priority))
+	r.addRow("Target", formatAmps(charger.TargetAmps))
+	r.addRow("Bound by", formatConstraint(charger.Constraint))
+	r.addRow("Active limit", formatAmps(charger.LimitAmps))
+	r.addRow("Fallback", formatAmps(charger.FallbackAmps))
+	pending := charger.PendingIncrease
+	if pending == nil {
+		return
+	}
+	r.addRow("Waiting for", pending.WaitingFor)
+	if len(pending.Blockers) == 0 {
+		return
+	}
+	now := time.Now()
+	r.startTable("PENDING CUT", "EXPOSURE", "EXCESS", "LEASE ENDS BY", "FALLBACK")
+	for _, blocker := range pending.Blockers {
+		leaseEnd := now.Add(time.Duration(blocker.LeaseRemainingMS)*time.Millisecond + time.Second)
+		r.addRow(blocker.Charger, formatAmps(blocker.ExposureAmps), formatAmps(blocker.ExcessAmps), leaseEnd.Format(time.TimeOnly), formatAmps(blocker.FallbackAmps))
+	}
+}

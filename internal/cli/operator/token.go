@@ -1,0 +1,88 @@
+package operator
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func newTokenCommand() *cobra.Command {
+	return newGroupCommand("token", "Create, list and revoke API tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	s := new(session)
+	var spec client.TokenSpec
+	command := &cobra.Command{
+		Use:   "create ID --role ROLE",
+		Short: "Create a token, and print it this once",
+		Example: `  ampgrant token create north-ops --role operator --depots north > north-ops.token
+  ampgrant token create grid-east --role utility --labels region=east`,
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&spec.Role, "role", "", "`role` of the token: admin, safety, utility, operator or viewer")
+	command.Flags().StringSliceVar(&spec.Depots, "depots", nil, "limit the token to the depots with these `ids`")
+	command.Flags().StringToStringVar(&spec.Labels, "labels", nil, "limit the token to depots with all these `key=value` labels, and those of --depots")
+	cobra.CheckErr(command.MarkFlagRequired("role"))
+	setFlagCompletion(command, "role", completeChoices(token.RoleAdmin, token.RoleSafety, token.RoleUtility, token.RoleOperator, token.RoleViewer))
+	setFlagCompletion(command, "depots", s.completeIDs(listDepotIDs))
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		if command.Flags().Changed("depots") && len(spec.Depots) == 0 {
+			return newExitError(ExitUsage, "--depots is empty; omit it for a token that covers all depots")
+		}
+		spec.ID = arguments[0]
+		created, err := s.api.CreateToken(ctx, spec)
+		if err != nil {
+			return err
+		}
+		command.PrintErrf("Created token %s. Its secret cannot be shown again.\n", created.ID)
+		return s.printMessage(created, "%s", created.Bearer)
+	})
+}
+
+func newTokenListCommand() *cobra.Command {
+	s := new(session)
+	return s.bindCommand(&cobra.Command{
+		Use:     "list",
+		Short:   "List tokens, without their secrets",
+		Example: "  ampgrant token list",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, _ []string) error {
+		list, err := s.api.ListTokens(ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(list, func(r *report) {
+			r.startTable("TOKEN", "ROLE", "DEPOTS", "LABELS", "CREATED")
+			for _, entry := range list.Tokens {
+				creationTime := ""
+				if !entry.CreatedAt.IsZero() {
+					creationTime = entry.CreatedAt.UTC().Format(time.RFC3339)
+				}
+				r.addRow(entry.ID, entry.Role, strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime)
+			}
+		})
+	})
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	s := new(session)
+	return s.bindCommand(&cobra.Command{
+		Use:               "revoke ID",
+		Short:             "Revoke a token",
+		Example:           "  ampgrant token revoke north-ops",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: s.completeIDs(listTokenIDs),
+	}, func(ctx context.Context, arguments []string) error {
+		result, err := s.api.RevokeToken(ctx, arguments[0], client.WriteOptions{})
+		if err != nil {
+			return err
+		}
+		return s.printMessage(result, "Revoked token %s.", arguments[0])
+	})
+}

@@ -1,0 +1,167 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// The kinds of topology elements.
+const (
+	kindDepot   = "depot"
+	kindCircuit = "circuit"
+	kindCharger = "charger"
+)
+
+// topologyChange is the difference in one depot, circuit or charger.
+type topologyChange struct {
+	Action string `json:"action"`
+	Kind   string `json:"kind"`
+	// Depot is the new one, unless the element is removed.
+	Depot  string `json:"depot"`
+	ID     string `json:"id"`
+	Detail string `json:"detail"`
+	// Drains means that the charger is cut to 0 A before the change completes.
+	Drains bool `json:"drains"`
+}
+
+// elementKey has a depot only for a circuit, because other ids are unique in the fleet.
+type elementKey struct{ kind, depot, id string }
+
+// element is a depot, circuit or charger with its defaults filled in.
+type element struct {
+	depot string
+	// wiring are the attributes whose change drains a charger.
+	wiring, settings []attribute
+}
+
+type attribute struct {
+	name  string
+	value any
+}
+
+func indexElements(fleet *client.Fleet) map[elementKey]element {
+	elements := map[elementKey]element{}
+	for _, depot := range fleet.Depots {
+		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
+			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
+		}}
+		parents := map[string]string{}
+		for _, circuit := range depot.Circuits {
+			parents[circuit.ID] = circuit.Parent
+			elements[elementKey{kindCircuit, depot.ID, circuit.ID}] = element{depot: depot.ID, settings: []attribute{
+				{"parent", cmp.Or(circuit.Parent, "(none)")}, {"rating_amps", circuit.RatingAmps},
+			}}
+		}
+		for _, charger := range depot.Chargers {
+			path := charger.Circuit
+			for ancestor := parents[charger.Circuit]; ancestor != ""; ancestor = parents[ancestor] {
+				path = ancestor + "/" + path
+			}
+			elements[elementKey{kind: kindCharger, id: charger.ID}] = element{
+				depot:    depot.ID,
+				wiring:   []attribute{{"circuit", depot.ID + "/" + path}, {"phases", fmt.Sprint(charger.GetPhaseMask().List())}},
+				settings: []attribute{{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps}},
+			}
+		}
+	}
+	return elements
+}
+
+// quoteLabels is formatLabels with an unambiguous result.
+func quoteLabels(labels map[string]string) string {
+	quoted := make(map[string]string, len(labels))
+	for key, value := range labels {
+		quoted[key] = strconv.Quote(value)
+	}
+	return "{" + formatLabels(quoted) + "}"
+}
+
+// diffTopology compares two valid fleets. The result is ordered by depot, then
+// from depot to circuits to chargers, then by id.
+func diffTopology(stored, requested *client.Fleet) []topologyChange {
+	oldElements, newElements := indexElements(stored), indexElements(requested)
+	allElements := maps.Clone(oldElements)
+	maps.Copy(allElements, newElements)
+	changes := []topologyChange{}
+	for key, current := range allElements {
+		old, isStored := oldElements[key]
+		_, isRequested := newElements[key]
+		change := topologyChange{Kind: key.kind, Depot: current.depot, ID: key.id}
+		switch {
+		case !isStored:
+			change.Action, change.Detail = actionAdd, formatAttributes(current)
+		case !isRequested:
+			change.Action, change.Detail, change.Drains = actionRemove, formatAttributes(old), key.kind == kindCharger
+		case !slices.Equal(old.wiring, current.wiring):
+			change.Action, change.Detail, change.Drains = actionMove, formatDifferences(old, current), true
+		case !slices.Equal(old.settings, current.settings):
+			change.Action, change.Detail = actionChange, formatDifferences(old, current)
+		default:
+			continue
+		}
+		changes = append(changes, change)
+	}
+	kinds := []string{kindDepot, kindCircuit, kindCharger}
+	slices.SortFunc(changes, func(a, b topologyChange) int {
+		return cmp.Or(cmp.Compare(a.Depot, b.Depot), slices.Index(kinds, a.Kind)-slices.Index(kinds, b.Kind), cmp.Compare(a.ID, b.ID))
+	})
+	return changes
+}
+
+func formatAttributes(e element) string {
+	var texts []string
+	for _, attribute := range slices.Concat(e.wiring, e.settings) {
+		texts = append(texts, fmt.Sprintf("%s %v", attribute.name, attribute.value))
+	}
+	return strings.Join(texts, ", ")
+}
+
+func formatDifferences(old, current element) string {
+	var texts []string
+	oldAttributes := slices.Concat(old.wiring, old.settings)
+	for index, attribute := range slices.Concat(current.wiring, current.settings) {
+		if attribute != oldAttributes[index] {
+			texts = append(texts, fmt.Sprintf("%s %v -> %v", attribute.name, oldAttributes[index].value, attribute.value))
+		}
+	}
+	return strings.Join(texts, ", ")
+}
+
+func countChanges(changes []topologyChange, action, kind string) int {
+	count := 0
+	for _, change := range changes {
+		if change.Action == action && change.Kind == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *report) addTopologyChanges(changes []topologyChange) {
+	if len(changes) == 0 {
+		r.addLine("No changes.")
+		return
+	}
+	r.startTable("ACTION", "KIND", "DEPOT", "ID", "DRAINS", "DETAIL")
+	for _, change := range changes {
+		// The elements of a new depot only repeat the file, and may be thousands.
+		if change.Action != actionAdd || change.Kind == kindDepot || !isDepotAdded(changes, change.Depot) {
+			r.addRow(change.Action, change.Kind, change.Depot, change.ID, formatBool(change.Drains), change.Detail)
+		}
+	}
+	r.addLine("Chargers: %d to add, %d to change, %d to move, %d to remove. Moved and removed chargers drain to 0 A first.",
+		countChanges(changes, actionAdd, kindCharger), countChanges(changes, actionChange, kindCharger),
+		countChanges(changes, actionMove, kindCharger), countChanges(changes, actionRemove, kindCharger))
+}
+
+// isDepotAdded requires the order of diffTopology, and a change in the depot.
+func isDepotAdded(changes []topologyChange, depotID string) bool {
+	index, _ := slices.BinarySearchFunc(changes, depotID, func(change topologyChange, id string) int { return cmp.Compare(change.Depot, id) })
+	return changes[index].Kind == kindDepot && changes[index].Action == actionAdd
+}
