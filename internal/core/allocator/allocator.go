@@ -29,46 +29,50 @@ func (d Demand) IsEquivalent(other Demand) bool {
 		d.EnergyWh/EnergyStepWh == other.EnergyWh/EnergyStepWh
 }
 
-// An admissionKey sorts by priority (highest first), energy step and index.
-type admissionKey uint64
-
-const (
-	indexBits  = 20
-	energyBits = 36
-)
-
-func newAdmissionKey(priority int32, energyWh int64, index int) admissionKey {
-	step := min(energyWh/EnergyStepWh, 1<<energyBits-1)
-	return admissionKey(math.MaxInt8-priority)<<(indexBits+energyBits) | admissionKey(step)<<indexBits | admissionKey(index)
-}
-
-func (k admissionKey) getIndex() int {
-	return int(k & (1<<indexBits - 1))
-}
-
 // Allocator holds the scratch space for one depot. Results do not depend on
 // earlier calls.
 type Allocator struct {
-	layout *layout.Layout
-	// order stays sorted between calls, which makes the next sort nearly linear.
-	order    []admissionKey
-	headroom layout.Counters
-	admitted []candidate
-	idle     []int
+	layout   *layout.Layout
+	chargers []charger
+	// counters holds every charger's layout.Charger.Counters. Neighbors with
+	// equal lists share one.
+	counters []int32
+	order    admissionOrder
+
+	headroom        layout.Counters
+	idle            []int32
+	admitted        []admissionKey // Only those below their upper bound.
+	bitset          []uint64
+	candidates      []candidate
+	candidateCounts []int32 // By counter; all 0 between two priorities.
 }
 
-// candidate is an admitted charger that is below its upper bound.
-type candidate struct {
-	index     int32
-	priority  int32
-	upperAmps int32
+// charger is the part of layout.Charger that allocation reads. A depot is rarely
+// in the CPU's cache, so this is compact and has no pointers.
+type charger struct {
+	minAmps, fallbackAmps    int32
+	counterStart, counterEnd uint32
 }
 
 // New returns an allocator for the depot.
 func New(depot *layout.Layout) *Allocator {
-	a := &Allocator{layout: depot, headroom: depot.NewCounters(), order: make([]admissionKey, len(depot.Chargers))}
-	for index := range a.order {
-		a.order[index] = admissionKey(index)
+	a := &Allocator{
+		layout:          depot,
+		chargers:        make([]charger, len(depot.Chargers)),
+		order:           newAdmissionOrder(len(depot.Chargers)),
+		headroom:        depot.NewCounters(),
+		bitset:          make([]uint64, len(depot.Chargers)/64+1),
+		candidateCounts: depot.NewCounters(),
+	}
+	counterStart := 0
+	for index, config := range depot.Chargers {
+		if !slices.Equal(a.counters[counterStart:], config.Counters) {
+			counterStart, a.counters = len(a.counters), append(a.counters, config.Counters...)
+		}
+		if config.Draining { // It is never admitted, and its standby current is 0.
+			config.MinAmps, config.FallbackAmps = math.MaxInt32, 0
+		}
+		a.chargers[index] = charger{config.MinAmps, config.FallbackAmps, uint32(counterStart), uint32(len(a.counters))}
 	}
 	return a
 }
@@ -80,101 +84,78 @@ func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps,
 	copy(a.headroom, limits.Caps)
 	clear(targets)
 	a.idle = a.idle[:0]
-	for index := range a.layout.Chargers {
-		if fixedAmps != nil && fixedAmps[index] != NotFixed {
-			a.give(index, fixedAmps[index], targets)
-		} else if demands[index].MaxAmps == 0 && !a.layout.Chargers[index].Draining {
-			a.idle = append(a.idle, index)
+	for index := range a.chargers {
+		if isFixed(fixedAmps, index) {
+			targets[index] = fixedAmps[index]
+			a.takeHeadroom(a.getCounters(index), fixedAmps[index])
+		} else if demands[index].MaxAmps == 0 {
+			a.idle = append(a.idle, int32(index))
 		}
 	}
+	a.order.update(limits.Chargers, demands)
 	a.admit(limits, demands, fixedAmps, targets)
 	if a.layout.ReserveStandby {
 		a.giveStandby(limits, targets)
-		a.fill(targets)
+		a.fill(limits, demands, targets)
 	} else {
-		a.fill(targets)
+		a.fill(limits, demands, targets)
 		a.giveStandby(limits, targets)
 	}
 }
 
-func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
-	for position, key := range a.order {
-		index := key.getIndex()
-		a.order[position] = newAdmissionKey(limits.Chargers[index].Priority, demands[index].EnergyWh, index)
-	}
-	slices.Sort(a.order)
+func isFixed(fixedAmps []int32, index int) bool {
+	return fixedAmps != nil && fixedAmps[index] != NotFixed
+}
 
-	a.admitted = a.admitted[:0]
-	for _, key := range a.order {
+func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
+	admitted := a.admitted[:0]
+	for _, key := range a.order.keys {
 		index := key.getIndex()
-		charger, limit, demand := &a.layout.Chargers[index], &limits.Chargers[index], &demands[index]
-		if demand.MaxAmps == 0 || charger.Draining || fixedAmps != nil && fixedAmps[index] != NotFixed {
+		limit, demand := &limits.Chargers[index], &demands[index]
+		if demand.MaxAmps == 0 || isFixed(fixedAmps, index) {
 			continue
 		}
-		lowerAmps, upperAmps := max(charger.MinAmps, demand.MinAmps), min(limit.CapAmps, demand.MaxAmps)
-		amps := min(max(lowerAmps, limit.FloorAmps), upperAmps, a.getHeadroom(index))
+		counters := a.getCounters(index)
+		lowerAmps, upperAmps := max(a.chargers[index].minAmps, demand.MinAmps), min(limit.CapAmps, demand.MaxAmps)
+		amps := min(max(lowerAmps, limit.FloorAmps), upperAmps, a.getHeadroom(counters))
 		if amps < lowerAmps {
 			continue
 		}
-		a.give(index, amps, targets)
+		targets[index] = amps
+		a.takeHeadroom(counters, amps)
 		if amps < upperAmps {
-			a.admitted = append(a.admitted, candidate{int32(index), limit.Priority, upperAmps})
+			admitted = append(admitted, key)
 		}
 	}
-}
-
-func (a *Allocator) fill(targets []int32) {
-	for remaining := a.admitted; len(remaining) > 0; {
-		count := 1
-		for count < len(remaining) && remaining[count].priority == remaining[0].priority {
-			count++
-		}
-		a.fillPriority(remaining[:count], targets)
-		remaining = remaining[count:]
-	}
-}
-
-// fillPriority raises the chargers of one priority level by level. Each pass
-// adds 1 A to those at the lowest target, in id order. Headroom never grows, so
-// a charger that has none is dropped for good.
-func (a *Allocator) fillPriority(candidates []candidate, targets []int32) {
-	slices.SortFunc(candidates, func(x, y candidate) int { return int(x.index - y.index) })
-	for level := int32(0); len(candidates) > 0; {
-		nextLevel, kept := int32(math.MaxInt32), candidates[:0]
-		for _, c := range candidates {
-			index := int(c.index)
-			if targets[index] == level {
-				if a.getHeadroom(index) < 1 {
-					continue
-				}
-				a.give(index, 1, targets)
-			}
-			if targets[index] < c.upperAmps {
-				nextLevel, kept = min(nextLevel, targets[index]), append(kept, c)
-			}
-		}
-		level, candidates = nextLevel, kept
-	}
+	a.admitted = admitted
 }
 
 func (a *Allocator) giveStandby(limits *policy.Policy, targets []int32) {
 	for _, index := range a.idle {
-		amps := a.layout.Chargers[index].FallbackAmps
-		if amps <= min(limits.Chargers[index].CapAmps, a.getHeadroom(index)) {
-			a.give(index, amps, targets)
+		counters, amps := a.getCounters(int(index)), a.chargers[index].fallbackAmps
+		if amps <= min(limits.Chargers[index].CapAmps, a.getHeadroom(counters)) {
+			targets[index] = amps
+			a.takeHeadroom(counters, amps)
 		}
 	}
 }
 
-func (a *Allocator) getHeadroom(index int) int32 {
-	amps := int32(math.MaxInt32)
-	for _, counter := range a.layout.Chargers[index].Counters {
-		amps = min(amps, a.headroom[counter])
+func (a *Allocator) getCounters(index int) []int32 {
+	c := &a.chargers[index]
+	return a.counters[c.counterStart:c.counterEnd]
+}
+
+func (a *Allocator) getHeadroom(counters []int32) int32 {
+	amps, headroom := int32(math.MaxInt32), a.headroom
+	for _, counter := range counters {
+		amps = min(amps, headroom[counter])
 	}
 	return amps
 }
 
-func (a *Allocator) give(index int, amps int32, targets []int32) {
-	targets[index] += amps
-	a.headroom.Add(&a.layout.Chargers[index], -amps)
+func (a *Allocator) takeHeadroom(counters []int32, amps int32) {
+	headroom := a.headroom
+	for _, counter := range counters {
+		headroom[counter] -= amps
+	}
 }

@@ -100,16 +100,17 @@ func TestFixedLoadsAtTheirTargetsChangeNothing(t *testing.T) {
 }
 
 func drawDepot(t *rapid.T) *layout.Layout {
+	sizeFactor := rapid.SampledFrom([]int32{1, 1, 12}).Draw(t, "size_factor") // 12 needs several words of the bitset.
 	depot := &wire.Depot{Id: "north", ReserveStandby: rapid.Bool().Draw(t, "reserve_standby")}
 	for index := range rapid.IntRange(1, 5).Draw(t, "circuit_count") {
-		circuit := &wire.Circuit{Id: fmt.Sprint("circuit-", index), RatingAmps: rapid.Int32Range(5, 120).Draw(t, "rating")}
+		circuit := &wire.Circuit{Id: fmt.Sprint("circuit-", index), RatingAmps: rapid.Int32Range(5, 120).Draw(t, "rating") * sizeFactor}
 		if index > 0 {
 			circuit.Parent = rapid.SampledFrom(depot.Circuits).Draw(t, "parent").Id
 		}
 		depot.Circuits = append(depot.Circuits, circuit)
 	}
 	lowestMask := rapid.SampledFrom([]uint32{1, 7}).Draw(t, "lowest_phase_mask")
-	for index := range rapid.IntRange(1, 12).Draw(t, "charger_count") {
+	for index := range rapid.Int32Range(1, 12).Draw(t, "charger_count") * sizeFactor {
 		depot.Chargers = append(depot.Chargers, &wire.Charger{
 			Id:           fmt.Sprint("charger-", index),
 			Circuit:      rapid.SampledFrom(depot.Circuits).Draw(t, "circuit").Id,
@@ -119,7 +120,12 @@ func drawDepot(t *rapid.T) *layout.Layout {
 			PhaseMask:    rapid.Uint32Range(lowestMask, 7).Draw(t, "phase_mask"),
 		})
 	}
-	return layout.New(depot, nil)
+	var draining []*wire.DrainingCharger
+	if last := len(depot.Chargers) - 1; last > 0 && rapid.Bool().Draw(t, "has_draining_charger") {
+		charger := depot.Chargers[last]
+		depot.Chargers, draining = depot.Chargers[:last], []*wire.DrainingCharger{{Charger: charger, CircuitIds: []string{charger.Circuit}}}
+	}
+	return layout.New(depot, draining)
 }
 
 func drawRule(t *rapid.T, id string, depot *layout.Layout) *wire.Rule {
@@ -177,6 +183,7 @@ func allocateByTheSteps(depot *layout.Layout, limits *policy.Policy, demands []a
 		switch {
 		case fixedAmps[index] != allocator.NotFixed:
 			give(index, fixedAmps[index])
+		case depot.Chargers[index].Draining:
 		case demands[index].MaxAmps > 0:
 			plugged = append(plugged, index)
 		default:
