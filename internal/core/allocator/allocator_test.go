@@ -80,6 +80,33 @@ func TestAllocateEqualsTheStepsAmpereByAmpere(t *testing.T) {
 	})
 }
 
+// Between two calls only one input changes, as in a controller.
+func TestAllocateEqualsTheStepsAfterEachSmallChange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		depot := drawDepot(t)
+		limits, subject := policy.New(depot, nil), allocator.New(depot)
+		demands, _ := drawInputs(t, len(depot.Chargers))
+		noneFixed := slices.Repeat([]int32{allocator.NotFixed}, len(demands))
+		for range 20 {
+			index := rapid.IntRange(0, len(demands)-1).Draw(t, "charger")
+			switch rapid.IntRange(0, 3).Draw(t, "input") {
+			case 0:
+				limits.Chargers[index].Priority = rapid.Int32Range(0, 3).Draw(t, "priority")
+			case 1:
+				limits.Chargers[index].CapAmps = rapid.Int32Range(4, 16).Draw(t, "charger_cap")
+			case 2:
+				counter := index % len(limits.Caps)
+				limits.Caps[counter] = max(0, limits.Caps[counter]+rapid.Int32Range(-12, 12).Draw(t, "cap_change"))
+			case 3:
+				demands[index].EnergyWh = rapid.Int64Range(0, 7000).Draw(t, "energy")
+			}
+			actual := make([]int32, len(demands))
+			subject.Allocate(limits, demands, nil, actual)
+			require.Equal(t, allocateByTheSteps(depot, limits, demands, noneFixed), actual)
+		}
+	})
+}
+
 // A disconnected charger that holds exactly its target must not move the others,
 // or a gateway restart would change limits.
 func TestFixedLoadsAtTheirTargetsChangeNothing(t *testing.T) {
