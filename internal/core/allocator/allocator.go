@@ -45,8 +45,6 @@ type Allocator struct {
 	bitset          []uint64
 	candidates      []candidate
 	candidateCounts []int32 // By counter; all 0 between two priorities.
-
-	previous previousAllocation
 }
 
 // charger is the part of layout.Charger that allocation reads. A depot is rarely
@@ -83,16 +81,6 @@ func New(depot *layout.Layout) *Allocator {
 // nil; a charger whose entry is not NotFixed is a fixed load of that size, and
 // that is also its target. A draining charger's target is otherwise 0.
 func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
-	if fixedAmps != nil || !a.canReuseTargets(limits, demands) {
-		a.allocateDepot(limits, demands, fixedAmps, targets)
-		a.previous.save(limits, demands, targets)
-		a.previous.isValid = fixedAmps == nil
-	}
-	copy(targets, a.previous.targets)
-}
-
-func (a *Allocator) allocateDepot(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
-	a.previous.isAdmissionLimited, a.previous.unfilledPriority = false, math.MinInt32
 	copy(a.headroom, limits.Caps)
 	clear(targets)
 	a.idle = a.idle[:0]
@@ -129,10 +117,7 @@ func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, ta
 		}
 		counters := a.getCounters(index)
 		lowerAmps, upperAmps := max(a.chargers[index].minAmps, demand.MinAmps), min(limit.CapAmps, demand.MaxAmps)
-		amps := min(max(lowerAmps, limit.FloorAmps), upperAmps)
-		if headroomAmps := a.getHeadroom(counters); headroomAmps < amps {
-			amps, a.previous.isAdmissionLimited = headroomAmps, true
-		}
+		amps := min(max(lowerAmps, limit.FloorAmps), upperAmps, a.getHeadroom(counters))
 		if amps < lowerAmps {
 			continue
 		}

@@ -16,11 +16,7 @@ type candidate struct {
 
 // fill divides the headroom among the admitted chargers, one priority at a time.
 func (a *Allocator) fill(limits *policy.Policy, demands []Demand, targets []int32) {
-	for remaining := a.admitted; len(remaining) > 0; {
-		if !a.hasRootHeadroom() {
-			a.previous.unfilledPriority = limits.Chargers[remaining[0].getIndex()].Priority
-			return
-		}
+	for remaining := a.admitted; len(remaining) > 0 && a.hasRootHeadroom(); {
 		count := 1
 		for count < len(remaining) && remaining[count].hasSamePriority(remaining[0]) {
 			count++
