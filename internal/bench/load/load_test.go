@@ -184,10 +184,10 @@ func TestPrepareNeverReplacesAnotherTopology(t *testing.T) {
 func TestSleepPreciselyNeverReturnsEarly(t *testing.T) {
 	for _, duration := range []time.Duration{0, 100 * time.Microsecond, 5 * time.Millisecond} {
 		deadline := time.Now().Add(duration)
-		require.NoError(t, sleepPrecisely(t.Context(), deadline))
+		require.NoError(t, SleepPrecisely(t.Context(), deadline))
 		assert.False(t, time.Now().Before(deadline))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	assert.ErrorIs(t, sleepPrecisely(ctx, time.Now().Add(time.Hour)), context.Canceled)
+	assert.ErrorIs(t, SleepPrecisely(ctx, time.Now().Add(time.Hour)), context.Canceled)
 }

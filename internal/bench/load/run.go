@@ -153,7 +153,7 @@ func (g *Generator) newChargerRequest(patches []sim.BatchItem, scheduled time.Ti
 
 func dispatchActions(ctx context.Context, actions <-chan action, handleFault func(workload.Fault)) error {
 	for next := range actions {
-		if err := sleepPrecisely(ctx, next.scheduled); err != nil {
+		if err := SleepPrecisely(ctx, next.scheduled); err != nil {
 			return err
 		}
 		if next.fault != "" {

@@ -17,9 +17,9 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// sleepPrecisely returns within about 0.1 ms of deadline. The runtime's timers
+// SleepPrecisely returns within about 0.1 ms of deadline. The runtime's timers
 // fire up to 1 ms late in an idle process, so the last part is a system call.
-func sleepPrecisely(ctx context.Context, deadline time.Time) error {
+func SleepPrecisely(ctx context.Context, deadline time.Time) error {
 	const timerError = 2 * time.Millisecond
 	if remaining := time.Until(deadline); remaining > timerError {
 		if err := Sleep(ctx, remaining-timerError); err != nil {
