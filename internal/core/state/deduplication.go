@@ -68,7 +68,8 @@ func (t *clientTable) touchClient(id, oldestPendingSequence uint64) *client {
 	if oldestPendingSequence > touched.oldestPendingSequence {
 		touched.oldestPendingSequence = oldestPendingSequence
 		index, _ := touched.searchResults(oldestPendingSequence)
-		touched.results = slices.Delete(touched.results, 0, index)
+		clear(touched.results[:index])
+		touched.results = touched.results[index:]
 	}
 	return touched
 }

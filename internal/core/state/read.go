@@ -108,8 +108,8 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 		return slices.Values(s.listDepotRules(s.depots[depotID])), nil
 	default:
 		return func(yield func(*wire.Rule) bool) {
-			s.rules.byID.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix()), func(id string, saved savedRule) bool {
-				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(saved.rule)
+			s.rules.sortedIDs.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix()), func(id string) bool {
+				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(s.rules.getRule(id).rule)
 			})
 		}, nil
 	}

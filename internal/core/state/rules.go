@@ -135,7 +135,7 @@ func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
 			maxCount, maxWideCount = MaxRuleCount, MaxWideRuleCount
 		}
 	}
-	if count := s.rules.byID.Len() + addedCount; addedCount > 0 && count > maxCount {
+	if count := len(s.rules.list) + addedCount; addedCount > 0 && count > maxCount {
 		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count, "exceeds the limit of %d rules", maxCount)
 	}
 	if count := len(s.rules.byDepot[wideKey]) + addedWideCount; addedWideCount > 0 && count > maxWideCount {

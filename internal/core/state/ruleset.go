@@ -25,19 +25,24 @@ type savedRule struct {
 	// charger is set for a charger scope, if the charger is known.
 	charger *chargerEntry
 	index   int
+	// listIndex is the position in ruleSet.list.
+	listIndex int
 }
 
 // ruleSet holds the saved rules, which are immutable. Each is also in the list of
 // the target that its scope names, whether or not that target exists.
 type ruleSet struct {
-	// byID is copy-on-write, so a snapshot captures it in constant time.
-	byID *btree.Map[string, savedRule]
+	byID map[string]savedRule
+	// list has all rules, so a snapshot captures them with one copy.
+	list []*wire.Rule
+	// sortedIDs serves pagination. Replacing a rule does not touch it.
+	sortedIDs *btree.Set[string]
 	// byDepot has the lists other than those of chargerEntry, in no particular order.
 	byDepot map[string][]*wire.Rule
 }
 
 func newRuleSet() ruleSet {
-	return ruleSet{byID: new(btree.Map[string, savedRule]), byDepot: map[string][]*wire.Rule{}}
+	return ruleSet{byID: map[string]savedRule{}, sortedIDs: new(btree.Set[string]), byDepot: map[string][]*wire.Rule{}}
 }
 
 // isWide reports whether the rule exists and has a fleet or label scope.
@@ -46,8 +51,7 @@ func isWide(rule *wire.Rule) bool {
 }
 
 func (r *ruleSet) getRule(id string) savedRule {
-	saved, _ := r.byID.Get(id)
-	return saved
+	return r.byID[id]
 }
 
 func (r *ruleSet) getTargetList(saved savedRule) []*wire.Rule {
@@ -69,35 +73,41 @@ func (r *ruleSet) setTargetList(saved savedRule, list []*wire.Rule) {
 }
 
 func (r *ruleSet) addRule(added savedRule) {
-	list := r.getTargetList(added)
-	added.index = len(list)
-	r.setTargetList(added, append(list, added.rule))
-	r.byID.Set(added.rule.Id, added)
+	targetList := r.getTargetList(added)
+	added.index, added.listIndex = len(targetList), len(r.list)
+	r.setTargetList(added, append(targetList, added.rule))
+	r.list = append(r.list, added.rule)
+	r.byID[added.rule.Id] = added
+	r.sortedIDs.Insert(added.rule.Id)
 }
 
-// removeRule fills the gap in the target's list with that list's last rule.
 func (r *ruleSet) removeRule(id string) {
-	removed, _ := r.byID.Delete(id)
-	list := r.getTargetList(removed)
+	removed := r.byID[id]
+	r.setTargetList(removed, r.removeFromList(r.getTargetList(removed), removed.index, func(moved *savedRule) { moved.index = removed.index }))
+	r.list = r.removeFromList(r.list, removed.listIndex, func(moved *savedRule) { moved.listIndex = removed.listIndex })
+	delete(r.byID, id)
+	r.sortedIDs.Delete(id)
+}
+
+// removeFromList moves the last rule of list to index, and calls setIndex for it.
+func (r *ruleSet) removeFromList(list []*wire.Rule, index int, setIndex func(*savedRule)) []*wire.Rule {
 	lastIndex := len(list) - 1
-	if removed.index != lastIndex {
-		list[removed.index] = list[lastIndex]
-		r.byID.Set(list[lastIndex].Id, savedRule{rule: list[lastIndex], charger: removed.charger, index: removed.index})
-	}
-	list[lastIndex] = nil
-	r.setTargetList(removed, list[:lastIndex])
+	moved := r.byID[list[lastIndex].Id]
+	setIndex(&moved)
+	r.byID[moved.rule.Id] = moved
+	list[index] = moved.rule
+	return slices.Delete(list, lastIndex, len(list))
 }
 
 // replaceRule replaces oldRule with newRule. One of them may be absent.
 func (r *ruleSet) replaceRule(oldRule, newRule savedRule) {
 	if oldRule.rule != nil && newRule.rule != nil && oldRule.charger == newRule.charger &&
 		(newRule.charger != nil || oldRule.rule.Scope.Depot == newRule.rule.Scope.Depot) {
-		// A removal since oldRule was read may have changed its index.
-		if list := r.getTargetList(newRule); oldRule.index < len(list) && list[oldRule.index] == oldRule.rule {
-			list[oldRule.index], newRule.index = newRule.rule, oldRule.index
-			r.byID.Set(newRule.rule.Id, newRule)
-			return
-		}
+		// A removal since oldRule was read may have changed its indexes.
+		saved := r.byID[oldRule.rule.Id]
+		saved.rule = newRule.rule
+		r.getTargetList(saved)[saved.index], r.list[saved.listIndex], r.byID[saved.rule.Id] = saved.rule, saved.rule, saved
+		return
 	}
 	if oldRule.rule != nil {
 		r.removeRule(oldRule.rule.Id)

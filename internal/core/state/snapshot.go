@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -19,12 +17,12 @@ type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
 	header                      *wire.Snapshot
 	depots                      []depot
-	rules                       *btree.Map[string, savedRule]
+	rules                       []*wire.Rule
 	idempotencyRecords          boundedLog[idempotencyRecord]
 	routineAudit, criticalAudit boundedLog[auditEntry]
 }
 
-// TakeSnapshot captures the state in O(depots). It is not read-only.
+// TakeSnapshot copies a header for each depot and a pointer for each rule. It is not read-only.
 func (s *State) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{
 		header: &wire.Snapshot{
@@ -37,7 +35,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			AuditNumber:      s.audit.latestNumber,
 		},
 		depots:             make([]depot, len(s.sortedDepots)),
-		rules:              s.rules.byID.Copy(),
+		rules:              slices.Clone(s.rules.list),
 		idempotencyRecords: s.idempotency.records.clone(),
 		routineAudit:       s.audit.routine.clone(),
 		criticalAudit:      s.audit.critical.clone(),
@@ -61,9 +59,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 // Encode may run concurrently with any method of the State.
 func (s *Snapshot) Encode() *wire.Snapshot {
 	encoded := s.header.CloneVT()
-	for _, saved := range s.rules.Values() {
-		encoded.Rules = append(encoded.Rules, saved.rule)
-	}
+	encoded.Rules = s.rules
 	for index := range s.depots {
 		encoded.Depots = append(encoded.Depots, s.depots[index].encode())
 	}

@@ -105,7 +105,7 @@ func (s *State) GetCounts() Counts {
 	return Counts{
 		DepotCount:      len(s.depots),
 		ChargerCount:    s.chargers.configuredCount,
-		RuleCount:       s.rules.byID.Len(),
+		RuleCount:       len(s.rules.list),
 		ControllerCount: len(s.controllers),
 	}
 }
