@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,7 +22,11 @@ const (
 	maxPendingSafetyWrites  = 65_536
 	maxPendingBytes         = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
-	maxBatchBytes = 256 << 10
+	maxBatchBytes = 64 << 10
+	// maxUnansweredBatchCount makes batches grow when the store slows down, since
+	// a log entry costs it about as much as a write. It also keeps a burst of
+	// large writes here, below the store's own limit. See journal/write-throughput.md.
+	maxUnansweredBatchCount = 8
 )
 
 type pendingWrite struct {
@@ -37,7 +42,8 @@ type pendingWrite struct {
 }
 
 // writeLane sends writes over one stream to the current leader. Whatever has
-// accumulated while the previous batch was being sent forms the next one.
+// accumulated while the previous batch was being sent, or while too many were
+// unanswered, forms the next one.
 type writeLane struct {
 	client          *Client
 	clientID        uint64
@@ -50,6 +56,9 @@ type writeLane struct {
 	// Sequence numbers below oldestPending are finished, and those from
 	// nextUnsent on have not been sent on the current stream.
 	oldestPending, nextUnsent, nextSequence uint64
+	// batchEnds has, for each unanswered batch of the current stream, the
+	// sequence that follows it.
+	batchEnds []uint64
 }
 
 func newWriteLane(client *Client, maxPendingCount int) *writeLane {
@@ -106,11 +115,21 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	l.nextSequence++
 	l.pending[pending.request.Sequence] = pending
 	l.pendingBytes += pending.sizeBytes
-	select {
-	case l.hasUnsent <- struct{}{}:
-	default:
-	}
+	l.wakeSenderLocked()
 	return true
+}
+
+func (l *writeLane) canSendLocked() bool {
+	return l.nextUnsent < l.nextSequence && len(l.batchEnds) < maxUnansweredBatchCount
+}
+
+func (l *writeLane) wakeSenderLocked() {
+	if l.canSendLocked() {
+		select {
+		case l.hasUnsent <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // failWriteLocked reports notSavedError only if no attempt can have been proposed.
@@ -128,7 +147,9 @@ func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 	for l.oldestPending < l.nextSequence && l.pending[l.oldestPending] == nil {
 		l.oldestPending++
 	}
+	l.batchEnds = slices.DeleteFunc(l.batchEnds, func(end uint64) bool { return end <= l.oldestPending })
 	close(pending.done)
+	l.wakeSenderLocked()
 }
 
 // run opens one stream after another until the client is closed. A lane that is
@@ -157,7 +178,7 @@ func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error 
 		return err
 	}
 	l.mutex.Lock()
-	l.nextUnsent = l.oldestPending
+	l.nextUnsent, l.batchEnds = l.oldestPending, nil
 	l.mutex.Unlock()
 	group.Go(func() error { return l.receiveReplies(stream) })
 	group.Go(func() error { return l.sendBatches(ctx, stream) })
@@ -183,12 +204,15 @@ func (l *writeLane) takeBatch() *wire.WriteRequests {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	batch := &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}
-	for sizeBytes := 0; l.nextUnsent < l.nextSequence && sizeBytes < maxBatchBytes; l.nextUnsent++ {
+	for sizeBytes := 0; l.canSendLocked() && sizeBytes < maxBatchBytes; l.nextUnsent++ {
 		if pending := l.pending[l.nextUnsent]; pending != nil {
 			pending.attemptCount++
 			sizeBytes += pending.sizeBytes
 			batch.Requests = append(batch.Requests, &pending.request)
 		}
+	}
+	if len(batch.Requests) > 0 {
+		l.batchEnds = append(l.batchEnds, l.nextUnsent)
 	}
 	return batch
 }
