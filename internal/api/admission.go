@@ -3,8 +3,12 @@ package api
 import (
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 const (
@@ -17,19 +21,34 @@ const (
 	tokenBudgetBytes = 256 << 20
 	// readCostBytes allows a token 1,024 reads or waits at a time.
 	readCostBytes = 256 << 10
+	// maxUnqueuedBytes is the size of a batch that is decoded in about 0.1 ms.
+	maxUnqueuedBytes = 4 << 10
 )
 
 // admission limits what clients can hold. Budgets are per token, so a client
 // that stalls or floods gets 429 and other clients do not.
 type admission struct {
 	connectionCount atomic.Int64
+	// decoderSlots has an element for each large batch that is being decoded.
+	decoderSlots chan struct{}
 
 	mutex         sync.Mutex
 	reservedBytes map[string]int64 // by token id
 }
 
 func newAdmission() *admission {
-	return &admission{reservedBytes: map[string]int64{}}
+	return &admission{decoderSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), reservedBytes: map[string]int64{}}
+}
+
+// runDecoder calls decode for a batch. Large ones are decoded in order of arrival,
+// on half of the processors. The first of a burst then reaches the store early,
+// and the runtime has an idle processor with which to notice a safety write.
+func (a *admission) runDecoder(caller *wire.Token, bodyBytes int, decode func() error) error {
+	if bodyBytes > maxUnqueuedBytes && caller.Role != token.RoleSafety {
+		a.decoderSlots <- struct{}{}
+		defer func() { <-a.decoderSlots }()
+	}
+	return decode()
 }
 
 // estimateCost is 0 for a small write: the store's lanes limit those, and only

@@ -107,10 +107,13 @@ type ruleBatchInput struct {
 
 func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {
 	var batch client.RuleBatch
-	if err := document.DecodeJSON(input.RawBody, &batch); err != nil {
-		return nil, err
-	}
-	operations, err := encodeBatch(&batch)
+	var operations []*wire.RuleOperation
+	err := s.admission.runDecoder(caller, len(input.RawBody), func() (err error) {
+		if err = document.DecodeJSON(input.RawBody, &batch); err == nil {
+			operations, err = encodeBatch(&batch)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

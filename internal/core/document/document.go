@@ -34,7 +34,7 @@ const (
 	// maxAliasedValues is how many values YAML aliases may add to a document.
 	maxAliasedValues = 1_000_000
 	// maxPooledBytes keeps the trees of large documents out of jsonReaders.
-	maxPooledBytes = 4 << 10
+	maxPooledBytes = 256 << 10
 )
 
 // Parse decodes a YAML or JSON file into the struct that target points to and

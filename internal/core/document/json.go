@@ -21,28 +21,29 @@ const (
 	minBytesPerNode = 4
 )
 
-// jsonReaders lets a document of the size of one rule reuse all of its tree.
+// jsonReaders lets a request reuse the tree of an earlier one.
 var jsonReaders = sync.Pool{New: func() any { return new(jsonReader) }}
 
 // jsonReader builds the tree that the YAML parser would build.
 type jsonReader struct {
-	tokens         jsontext.Decoder
-	text           []byte
+	tokens jsontext.Decoder
+	// text is a copy of the document. Values share its memory.
+	text           string
 	remainingNodes int
 	// line is the line that contains text[lineOffset].
 	line       int
 	lineOffset int64
-	// spareNodes are the first nodes of the tree.
-	spareNodes     [32]yaml.Node
-	usedSpareCount int
+	// nodes has the tree's nodes up to usedNodeCount, and then those of earlier trees.
+	nodes         []*yaml.Node
+	usedNodeCount int
 }
 
 // readDocument returns a tree that is valid until the next call.
 func (r *jsonReader) readDocument(text []byte) (*yaml.Node, error) {
 	// The decoder reports duplicates itself, with their path.
 	r.tokens.Reset(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
-	r.text, r.line, r.lineOffset = text, 1, 0
-	r.remainingNodes, r.usedSpareCount = minNodeLimit+len(text)/minBytesPerNode, 0
+	r.text, r.line, r.lineOffset = string(text), 1, 0
+	r.remainingNodes, r.usedNodeCount = minNodeLimit+len(text)/minBytesPerNode, 0
 	root, err := r.readNode(0)
 	if err != nil {
 		return nil, err
@@ -54,6 +55,7 @@ func (r *jsonReader) readDocument(text []byte) (*yaml.Node, error) {
 }
 
 func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
+	startOffset := r.tokens.InputOffset()
 	token, err := r.tokens.ReadToken()
 	if err != nil {
 		return nil, r.convertError(err)
@@ -75,16 +77,28 @@ func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
 	case 'n':
 		node.Tag = nullTag
 	}
-	node.Value = token.String()
+	node.Value = getScalarText(token, r.text[startOffset:r.tokens.InputOffset()])
 	return node, nil
 }
 
-func (r *jsonReader) newNode() *yaml.Node {
-	if r.usedSpareCount == len(r.spareNodes) {
-		return new(yaml.Node)
+// getScalarText is token.String without its allocation, unless the token has an
+// escape sequence. source is the token and the delimiters before it.
+func getScalarText(token jsontext.Token, source string) string {
+	if token.Kind() != '"' {
+		return strings.TrimLeft(source, ",: \t\r\n")
 	}
-	node := &r.spareNodes[r.usedSpareCount]
-	r.usedSpareCount++
+	if strings.IndexByte(source, '\\') >= 0 {
+		return token.String()
+	}
+	return source[strings.IndexByte(source, '"')+1 : len(source)-1]
+}
+
+func (r *jsonReader) newNode() *yaml.Node {
+	if r.usedNodeCount == len(r.nodes) {
+		r.nodes = append(r.nodes, new(yaml.Node))
+	}
+	node := r.nodes[r.usedNodeCount]
+	r.usedNodeCount++
 	*node = yaml.Node{Content: node.Content[:0]}
 	return node
 }
@@ -109,7 +123,7 @@ func (r *jsonReader) readChildren(parent *yaml.Node, closer jsontext.Kind, depth
 
 func (r *jsonReader) advanceLine(offset int64) int {
 	if offset > r.lineOffset {
-		r.line += bytes.Count(r.text[r.lineOffset:offset], []byte{'\n'})
+		r.line += strings.Count(r.text[r.lineOffset:offset], "\n")
 		r.lineOffset = offset
 	}
 	return r.line
