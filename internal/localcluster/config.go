@@ -40,7 +40,7 @@ const (
 
 // threadCounts is each role's GOMAXPROCS. With the default, every process on a
 // large machine wakes idle threads that spin in search of work.
-var threadCounts = map[Role]int{RoleStore: 4, RoleController: 4, RoleAPI: 4, RoleGateway: 4, RoleSimulator: 2}
+var threadCounts = map[Role]int{RoleStore: 4, RoleController: 4, RoleAPI: 4, RoleGateway: 4, RoleSimulator: 4}
 
 // Config describes a local cluster. Only Directory and Fleet are required.
 type Config struct {

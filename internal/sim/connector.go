@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
@@ -145,13 +146,18 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*tls.Conn, err
 	}
 	ctx, cancel := context.WithTimeout(c.device.ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := c.fleet.config.Node.DialTCP(ctx, gateway.address)
+	plain, err := c.fleet.config.Node.DialTCP(ctx, gateway.address)
 	if err != nil {
 		return nil, err
 	}
-	connection := tls.Client(socket, c.tlsConfig)
+	wrapped, err := socket.Wrap(plain)
+	if err != nil {
+		plain.Close()
+		return nil, err
+	}
+	connection := tls.Client(wrapped, c.tlsConfig)
 	if err := c.sendHello(ctx, connection); err != nil {
-		socket.Close()
+		plain.Close()
 		return nil, err
 	}
 	result := "full"
