@@ -37,7 +37,7 @@ type Allocator struct {
 	// counters holds every charger's layout.Charger.Counters. Neighbors with
 	// equal lists share one.
 	counters []int32
-	order    admissionOrder
+	order    []admissionKey
 
 	headroom        layout.Counters
 	idle            []int32
@@ -59,7 +59,7 @@ func New(depot *layout.Layout) *Allocator {
 	a := &Allocator{
 		layout:          depot,
 		chargers:        make([]charger, len(depot.Chargers)),
-		order:           newAdmissionOrder(len(depot.Chargers)),
+		order:           make([]admissionKey, len(depot.Chargers)),
 		headroom:        depot.NewCounters(),
 		bitset:          make([]uint64, len(depot.Chargers)/64+1),
 		candidateCounts: depot.NewCounters(),
@@ -73,6 +73,7 @@ func New(depot *layout.Layout) *Allocator {
 			config.MinAmps, config.FallbackAmps = math.MaxInt32, 0
 		}
 		a.chargers[index] = charger{config.MinAmps, config.FallbackAmps, uint32(counterStart), uint32(len(a.counters))}
+		a.order[index] = admissionKey(index)
 	}
 	return a
 }
@@ -92,7 +93,7 @@ func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps,
 			a.idle = append(a.idle, int32(index))
 		}
 	}
-	a.order.update(limits.Chargers, demands)
+	a.sortAdmissionOrder(limits.Chargers, demands)
 	a.admit(limits, demands, fixedAmps, targets)
 	if a.layout.ReserveStandby {
 		a.giveStandby(limits, targets)
@@ -109,7 +110,7 @@ func isFixed(fixedAmps []int32, index int) bool {
 
 func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
 	admitted := a.admitted[:0]
-	for _, key := range a.order.keys {
+	for _, key := range a.order {
 		index := key.getIndex()
 		limit, demand := &limits.Chargers[index], &demands[index]
 		if demand.MaxAmps == 0 || isFixed(fixedAmps, index) {

@@ -28,37 +28,12 @@ func (k admissionKey) hasSamePriority(other admissionKey) bool {
 	return (k^other)>>(indexBits+energyBits) == 0
 }
 
-// admissionOrder stays sorted between calls, because few keys change at a time.
-type admissionOrder struct {
-	keys    []admissionKey
-	changed []admissionKey // Scratch space of update.
-}
-
-func newAdmissionOrder(chargerCount int) admissionOrder {
-	keys := make([]admissionKey, chargerCount)
-	for index := range keys {
-		keys[index] = admissionKey(index)
-	}
-	return admissionOrder{keys: keys}
-}
-
-// update sorts only the keys that changed, and merges them into the others.
-func (o *admissionOrder) update(limits []policy.Charger, demands []Demand) {
-	keys, changed, keptCount := o.keys, o.changed[:0], 0
-	for _, key := range keys {
+// sortAdmissionOrder starts from the previous order. Few keys change at a time,
+// which makes the sort nearly linear.
+func (a *Allocator) sortAdmissionOrder(limits []policy.Charger, demands []Demand) {
+	for position, key := range a.order {
 		index := key.getIndex()
-		if current := newAdmissionKey(limits[index].Priority, demands[index].EnergyWh, index); current != key {
-			changed = append(changed, current)
-		} else {
-			keys[keptCount] = key
-			keptCount++
-		}
+		a.order[position] = newAdmissionKey(limits[index].Priority, demands[index].EnergyWh, index)
 	}
-	o.changed = changed
-	slices.Sort(changed)
-	for count := len(changed); count > 0; count-- {
-		position, _ := slices.BinarySearch(keys[:keptCount], changed[count-1])
-		copy(keys[position+count:], keys[position:keptCount])
-		keys[position+count-1], keptCount = changed[count-1], position
-	}
+	slices.Sort(a.order)
 }
