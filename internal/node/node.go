@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -95,6 +96,10 @@ func (n *Node) loadCredentials(directory string) error {
 		return fmt.Errorf("--name %q differs from the name %q in the certificate in %q", n.Name, credentials.Name, directory)
 	}
 	n.Name, n.Credentials = credentials.Name, credentials
+	promauto.With(n.Registry).NewGauge(prometheus.GaugeOpts{
+		Name: "ampgrant_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the first of this node's and the CAs' certificates expires.",
+	}).Set(float64(credentials.GetExpiryTime().Unix()))
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"time"
 	"slices"
 )
 
@@ -18,6 +19,11 @@ type Credentials struct {
 	keyPair   keyPair
 	nodeCA    *x509.Certificate
 	chargerCA *x509.Certificate
+}
+
+// GetExpiryTime returns when the first of the node's and the CAs' certificates expires.
+func (c *Credentials) GetExpiryTime() time.Time {
+	return slices.MinFunc([]time.Time{c.keyPair.certificate.NotAfter, c.nodeCA.NotAfter, c.chargerCA.NotAfter}, time.Time.Compare)
 }
 
 // Load reads the credentials that Save wrote, and verifies that the certificate

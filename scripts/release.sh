@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Builds the archives of the current commit and their SHA256SUMS. The version is
+# the commit's vX.Y.Z tag, or else Go's pseudo-version. The same commit and Go
+# version give the same bytes.
+#
+# usage: scripts/release.sh [OUTPUT_DIRECTORY]    (default: dist in the checkout)
+set -euo pipefail
+
+readonly architectures=(amd64 arm64)
+
+root_directory="$(realpath "$(dirname "$0")/..")"
+output_directory="$(realpath -m "${1:-$root_directory/dist}")"
+cd "$root_directory"
+if [[ -n $(git status --porcelain) ]]; then
+  echo "release.sh: $root_directory has uncommitted changes; see git status" >&2
+  exit 1
+fi
+
+staging_directory="$(mktemp -d)"
+trap 'rm -rf "$staging_directory"' EXIT
+mkdir "$staging_directory/output"
+
+for architecture in "${architectures[@]}"; do
+  binary="$staging_directory/ampgrant"
+  CGO_ENABLED=0 GOOS=linux GOARCH="$architecture" go build -trimpath -buildvcs=true -o "$binary" ./cmd/ampgrant
+  name="ampgrant_$(go version -m "$binary" | awk '$1 == "mod" { print $3 }')_linux_$architecture"
+  git archive --prefix="$name/" HEAD README.md CHANGELOG.md docs deploy | tar -x -C "$staging_directory"
+  mv "$binary" "$staging_directory/$name/"
+  tar -c -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \
+    --mtime="@$(git log -1 --format=%ct)" "$name" | gzip --no-name >"$staging_directory/output/$name.tar.gz"
+done
+
+cd "$staging_directory/output"
+sha256sum -- *.tar.gz | tee SHA256SUMS
+mkdir -p "$output_directory"
+mv -- * "$output_directory/"
