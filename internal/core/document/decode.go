@@ -199,7 +199,8 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 }
 
 func decodeTime(node *yaml.Node, target reflect.Value) error {
-	instant, err := time.Parse(time.RFC3339, node.Value)
+	// RFC 3339 permits a space in place of the T.
+	instant, err := time.Parse(time.RFC3339, strings.Replace(node.Value, " ", "T", 1))
 	if err != nil {
 		return newError(node, "must be an RFC 3339 time with an offset, such as 2027-03-01T22:00:00+01:00")
 	}

@@ -120,7 +120,21 @@ func convertYAMLError(err error, text []byte) error {
 	if start := loadError.ContextMark.Line; start != 0 && start != syntaxError.Line {
 		syntaxError.Message += fmt.Sprintf(" (%s that starts on line %d)", loadError.ContextMsg, start)
 	}
+	// Quoting makes a tab or a no-break space visible.
+	if line := getLine(text, syntaxError.Line); len(line) > 0 {
+		syntaxError.Message += fmt.Sprintf("; the line starts with %.40q", line)
+	}
 	return syntaxError
+}
+
+// getLine returns the line with the 1-based number, without its terminator.
+func getLine(text []byte, number int) []byte {
+	for line := range bytes.Lines(text) {
+		if number--; number == 0 {
+			return bytes.TrimRight(line, "\r\n")
+		}
+	}
+	return nil
 }
 
 // findLine returns the line of the value at path, or of its nearest ancestor

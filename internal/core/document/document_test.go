@@ -29,7 +29,7 @@ func TestParseRefusesMalformedDocuments(t *testing.T) {
 		line                int
 	}{
 		{"empty", "# nothing\n", "empty", 1},
-		{"tab indentation", "name: a\nnumbers:\n\t- 1\n", "syntax error", 3},
+		{"tab indentation", "name: a\nnumbers:\n\t- 1\n", `the line starts with "\t- 1"`, 3},
 		{"error on the first line", "name: a: b\n", "syntax error", 1},
 		{"unknown alias", "name: a\n\nnumbers: *x\n", "syntax error", 3},
 		{"wrong indentation", "name: a\nnumbers:\n  - []\n  - []\n x: 1\n", "syntax error", 5},

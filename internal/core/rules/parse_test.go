@@ -114,3 +114,9 @@ func FuzzParse(f *testing.F) {
 		require.Equal(t, exported, reexported)
 	})
 }
+
+func TestParseAcceptsASpaceBetweenDateAndTime(t *testing.T) {
+	file, err := rules.Parse([]byte("rules: [{id: r, tier: utility, scope: {fleet: true}, max_amps: 1, end_time: 2027-03-01 22:00:00+01:00}]"))
+	require.NoError(t, err)
+	assert.Equal(t, "2027-03-01 21:00:00 +0000 UTC", file.Rules[0].EndTime.UTC().String())
+}
