@@ -71,6 +71,7 @@ outcome unknown, 5 saved but not enforced.`,
 	addCommandGroup(root, "Operate:", operator.NewCommands()...)
 	addCommandGroup(root, "Run a node:", newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
 	addCommandGroup(root, "Test:", newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
+	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
 		visitCommands(command, refuseUnknownSubcommands)
 	}

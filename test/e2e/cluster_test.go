@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -56,12 +55,27 @@ func newDepot(id string, ratingAmps int32, chargerIDs ...string) topology.Depot 
 // startCluster starts a cluster with all chargers unplugged.
 func startCluster(t *testing.T, depots ...topology.Depot) *testCluster {
 	t.Helper()
-	directory := t.TempDir()
-	c := &testCluster{t: t, historyDirectory: filepath.Join(directory, "history")}
+	c := startClusterWithHistory(t, t.TempDir(), depots)
+	var err error
+	c.recorder, err = history.Create(c.historyDirectory, "test")
+	require.NoError(t, err)
+	return c
+}
+
+// startUnverifiedCluster is startCluster without a history. A history has one
+// topology, and would lack the writes of the CLI.
+func startUnverifiedCluster(t *testing.T, depots ...topology.Depot) *testCluster {
+	t.Helper()
+	return startClusterWithHistory(t, "", depots)
+}
+
+func startClusterWithHistory(t *testing.T, historyDirectory string, depots []topology.Depot) *testCluster {
+	t.Helper()
+	c := &testCluster{t: t, historyDirectory: historyDirectory}
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), localcluster.Config{
 		Binary:           binary,
-		Directory:        directory,
+		Directory:        t.TempDir(),
 		Fleet:            &topology.Fleet{Depots: depots},
 		HistoryDirectory: c.historyDirectory,
 		OnUnexpectedExit: func(node *localcluster.Node, err error) { t.Errorf("%s exited: %v", node.Name, err) },
@@ -69,25 +83,19 @@ func startCluster(t *testing.T, depots ...topology.Depot) *testCluster {
 	require.NoError(t, err)
 	c.apiClient = &apiClient{t: t, url: c.APIURL, bearer: c.Tokens[token.RoleAdmin]}
 	t.Cleanup(c.stopAndVerify)
-	c.recorder, err = history.Create(c.historyDirectory, "test")
-	require.NoError(t, err)
 	return c
 }
 
 // stopAndVerify requires a clean shutdown, no data race, and no violation of a
 // safety promise at any event. P4 is a latency, which benchmarks check.
 func (c *testCluster) stopAndVerify() {
-	if !c.t.Failed() {
+	if c.recorder != nil && !c.t.Failed() {
 		c.listRuleVersions()
 	}
 	assert.NoError(c.t, c.recorder.Close())
 	assert.NoError(c.t, c.Stop())
-	report, err := verify.Check(c.historyDirectory, verify.Options{})
-	if assert.NoError(c.t, err) {
-		assert.Positive(c.t, report.Promises["P1"].CheckedCount)
-		for _, promise := range []string{"P1", "P2", "P3", "P5"} {
-			assert.Zero(c.t, report.Promises[promise].ViolationCount, "%s is violated:\n%s", promise, report.FormatPromises())
-		}
+	if c.historyDirectory != "" {
+		c.verifyHistory()
 	}
 	for _, node := range c.GetNodes() {
 		log, err := os.ReadFile(node.LogFile)
@@ -99,6 +107,16 @@ func (c *testCluster) stopAndVerify() {
 		}
 		if c.t.Failed() {
 			c.t.Logf("end of the log of %s:\n%s", node.Name, node.ReadLogTail(15))
+		}
+	}
+}
+
+func (c *testCluster) verifyHistory() {
+	report, err := verify.Check(c.historyDirectory, verify.Options{})
+	if assert.NoError(c.t, err) {
+		assert.Positive(c.t, report.Promises["P1"].CheckedCount)
+		for _, promise := range []string{"P1", "P2", "P3", "P5"} {
+			assert.Zero(c.t, report.Promises[promise].ViolationCount, "%s is violated:\n%s", promise, report.FormatPromises())
 		}
 	}
 }

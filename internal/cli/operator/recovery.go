@@ -53,7 +53,7 @@ func newClusterRestoreCommand() *cobra.Command {
 		Use:   "restore FILE --member NAME=ADDRESS=DIR... --confirm-stopped",
 		Short: "Create a cluster from a backup, offline",
 		Long: `Create a cluster from a backup. Later writes are lost, token revocations included.
-If the topology changed after the backup, see docs/cli.md first.` + recoveryHelp,
+Topology changes after the backup are not accounted for; docs/cli.md says what to do.` + recoveryHelp,
 		Example: "  ampgrant cluster restore ampgrant.backup --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
 	}, func(path string, members []store.RecoveredMember) (store.Recovery, error) {
 		file, err := os.Open(path)

@@ -65,7 +65,7 @@ func (s *session) watchStatus(ctx context.Context, arguments []string, interval 
 		result, render, err := s.fetchStatus(ctx, arguments)
 		switch {
 		case ctx.Err() != nil:
-			return nil //nolint:nilerr // An interrupt is the ordinary end of a watch.
+			return nil // An interrupt is the ordinary end of a watch.
 		case err == nil:
 			s.startFrame()
 			if err := s.printResult(result, render); err != nil {

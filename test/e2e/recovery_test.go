@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
+	"github.com/veltra-depots/ampgrant/internal/localcluster"
+)
+
+// startAddedStore starts a store with an empty disk, and waits until it votes.
+func (c *testCluster) startAddedStore(name, address string) {
+	c.t.Helper()
+	nodesDirectory := filepath.Join(filepath.Dir(c.GetManifestPath()), "nodes")
+	c.runCLI("init node store", name, "--output-dir", nodesDirectory)
+	startProcess(c.t, exec.Command(binary, "store", "--listen", address, "--metrics-listen", "127.0.0.1:0",
+		"--credentials", filepath.Join(nodesDirectory, name, "credentials"), "--data-dir", c.t.TempDir(), "--runtime-dir", c.t.TempDir()))
+	c.waitForOutput("cluster status", name+` +\S+ +(voter|leader) +yes`)
+}
+
+func TestStoreMembersAreAddedRemovedAndReplaced(t *testing.T) {
+	t.Parallel()
+	basePort, reservation, err := localcluster.ReservePorts()
+	require.NoError(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	fourthAddress, fifthAddress := fmt.Sprintf("127.0.0.1:%d", basePort), fmt.Sprintf("127.0.0.1:%d", basePort+1)
+	c := startUnverifiedCluster(t, newDepot("north", 64, "a"))
+	stores := c.GetNodes(localcluster.RoleStore)
+	c.plug("a")
+	firstVersion := c.putRule("first", newChargerCap("a", 20))
+
+	c.runCLI("cluster add store-4", fourthAddress)
+	c.startAddedStore("store-4", fourthAddress)
+	c.runCLI("cluster remove store-1")
+	require.NoError(t, stores[0].Kill())
+
+	require.NoError(t, stores[1].Kill())
+	c.putRule("first", newChargerCap("a", 20))
+	assert.Contains(t, c.runRefusedCLI("cluster replace store-2 store-5", fourthAddress), "already")
+	c.runCLI("cluster replace store-2 store-5", fifthAddress)
+	c.startAddedStore("store-5", fifthAddress)
+	assert.NotRegexp(t, "store-[12]", c.runCLI("cluster list"))
+
+	// Only members that no node was configured with remain.
+	require.NoError(t, stores[2].Kill())
+	assert.Greater(t, c.putRule("second", newChargerCap("a", 10)), firstVersion)
+	c.waitForLimits(limits{"a": 10})
+	assert.Len(t, c.listRuleVersions(), 2)
+}
+
+// recoverStores stops all stores, runs a recovery command for members, and starts those.
+func (c *testCluster) recoverStores(commandLine, source string, members []*localcluster.Node) {
+	c.t.Helper()
+	arguments := []string{source}
+	for _, member := range members {
+		arguments = append(arguments, "--member", member.Name+"="+member.Address+"="+member.DataDirectory)
+	}
+	c.runCLIExpecting(operator.ExitFailure, commandLine+" --confirm-stopped", arguments...)
+	for _, store := range c.GetNodes(localcluster.RoleStore) {
+		require.NoError(c.t, store.Kill())
+	}
+	c.runRefusedCLI(commandLine, arguments...)
+	c.runCLI(commandLine+" --confirm-stopped", arguments...)
+	for _, member := range members {
+		require.NoError(c.t, member.Start())
+	}
+}
+
+func TestRestoreOverdrawsNothingAndLocksNoChargerOut(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a", "b"))
+	load := circuitLoad{40, []string{"a", "b"}}
+	c.plug("a", "b")
+	c.putRule("slow-b", newChargerCap("b", 8))
+	c.waitForLimits(limits{"a": 32, "b": 8})
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	info, err := os.Stat(backupFile)
+	require.NoError(t, err)
+	assert.EqualValues(t, 0o600, info.Mode())
+
+	// The backup knows neither the later epoch nor that b holds 32 A.
+	c.applyTopology(newDepot("north", 40, "a", "b"), newDepot("south", 10))
+	for _, controller := range c.GetNodes(localcluster.RoleController) {
+		require.NoError(t, controller.Terminate())
+		require.NoError(t, controller.Start())
+		require.NoError(t, controller.WaitUntilReady(newWaitContext(t)))
+	}
+	c.putRule("slow-a", newChargerCap("a", 8))
+	c.deleteRule("slow-b")
+	c.waitForLimits(limits{"a": 8, "b": 32})
+	oldEpoch := c.getCharger("a").Epoch
+	c.setLinkLoss("b", 1)
+
+	c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	waitUntil(t, func() error {
+		if epoch := c.getCharger("a").Epoch; epoch <= oldEpoch {
+			return fmt.Errorf("expected an epoch above %d, actual %d", oldEpoch, epoch)
+		}
+		return nil
+	})
+	c.watchRating(load)
+	c.setLinkLoss("b", 0)
+	c.waitWithinRating(limits{"a": 32, "b": 8}, load)
+	assert.Equal(t, []string{"slow-b"}, slices.Collect(maps.Keys(c.listRuleVersions())))
+	c.waitForOutput("status", `^DEPOT.*\nnorth +ok.*\n$`)
+}
+
+func TestOverrideResumesFromOneMember(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 64, "a"))
+	c.plug("a")
+	leader, err := c.FindStoreLeader(newWaitContext(t))
+	require.NoError(t, err)
+	version := c.putRule("before", newChargerCap("a", 20))
+
+	c.recoverStores("cluster override", leader.DataDirectory, []*localcluster.Node{leader})
+	c.putRule("after", newChargerCap("a", 10))
+	c.waitForLimits(limits{"a": 10})
+	assert.Equal(t, version, c.listRuleVersions()["before"])
+}

@@ -1,0 +1,192 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/topology"
+)
+
+// circuitLoad is a set of chargers whose limits may add up to ratingAmps.
+type circuitLoad struct {
+	ratingAmps int32
+	chargerIDs []string
+}
+
+// waitWithinRating is waitForLimits that also samples the sum at the chargers.
+func (c *testCluster) waitWithinRating(expected limits, load circuitLoad) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		// The reads are not simultaneous, so a handover could count twice. The
+		// lower of two reads of each charger cannot.
+		lowestAmps := limits{}
+		for pass := range 2 {
+			for _, chargerID := range load.chargerIDs {
+				if amps := c.getCharger(chargerID).ActiveAmps; pass == 0 || amps < lowestAmps[chargerID] {
+					lowestAmps[chargerID] = amps
+				}
+			}
+		}
+		var sumAmps int32
+		for _, amps := range lowestAmps {
+			sumAmps += amps
+		}
+		require.LessOrEqual(c.t, sumAmps, load.ratingAmps, "limits: %v", lowestAmps)
+		return c.checkLimits(expected)
+	})
+}
+
+// watchRating samples the sum at the chargers for 1.5 s, which exceeds the time
+// after which a charger counts as unresponsive.
+func (c *testCluster) watchRating(load circuitLoad) {
+	c.t.Helper()
+	for start := time.Now(); time.Since(start) < 1500*time.Millisecond; time.Sleep(pollInterval) {
+		c.waitWithinRating(nil, load)
+	}
+}
+
+func (c *testCluster) waitForFallback(chargerID string, expectedAmps int32) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		if actual := c.getCharger(chargerID); actual.FallbackAmps != expectedAmps {
+			return fmt.Errorf("expected a fallback of %d A, actual %+v", expectedAmps, actual)
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) callCharger(method, chargerID, action string) {
+	c.t.Helper()
+	require.NoError(c.t, c.Request(c.t.Context(), method, c.GetChargerURL(chargerID)+action, nil, nil))
+}
+
+func writeTopology(t *testing.T, depots ...topology.Depot) (path string) {
+	t.Helper()
+	content, err := json.Marshal(topology.Fleet{Depots: depots})
+	require.NoError(t, err)
+	return writeFile(t, "topology.json", string(content))
+}
+
+func (c *testCluster) applyTopology(depots ...topology.Depot) (output string) {
+	c.t.Helper()
+	return c.runCLI("topology apply --allow-removal -f", writeTopology(c.t, depots...))
+}
+
+func TestTopologyChangesWhileCharging(t *testing.T) {
+	t.Parallel()
+	south := newDepot("south", 20, "c")
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a", "b"), south)
+	c.plug("a", "b", "c")
+	c.waitForLimits(limits{"a": 20, "b": 20, "c": 20})
+	assert.Equal(t, "No changes.\n", c.runCLI("topology diff -f", writeFile(t, "export.yaml", c.runCLI("topology export"))))
+
+	t.Log("add d")
+	north := newDepot("north", 40, "a", "b", "d")
+	c.applyTopology(north, south)
+	c.callCharger(http.MethodPut, "d", "")
+	c.plug("d")
+	c.waitWithinRating(limits{"a": 14, "b": 13, "d": 13}, circuitLoad{40, []string{"a", "b", "d"}})
+
+	t.Log("move d to a new circuit")
+	north.Circuits = append(north.Circuits, topology.Circuit{ID: "panel", Parent: "main", RatingAmps: 8})
+	north.Chargers[2].Circuit = "panel"
+	assert.Regexp(t, `move +charger +north +d +yes`, c.applyTopology(north, south))
+	c.waitWithinRating(limits{"a": 16, "b": 16, "d": 8}, circuitLoad{40, []string{"a", "b", "d"}})
+
+	t.Log("move b to south")
+	north.Chargers, south = slices.Delete(north.Chargers, 1, 2), newDepot("south", 20, "b", "c")
+	c.applyTopology(north, south)
+	c.waitWithinRating(limits{"a": 32, "d": 8, "b": 10, "c": 10}, circuitLoad{60, []string{"a", "b", "c", "d"}})
+
+	t.Log("put b and c on separate phases")
+	south.Chargers[0].Phases, south.Chargers[1].Phases = []int{1}, []int{2}
+	c.applyTopology(north, south)
+	c.waitForLimits(limits{"b": 20, "c": 20})
+
+	t.Log("lower the rating of north, and raise the fallback of a")
+	north.Circuits[0].RatingAmps, north.Chargers[0].FallbackAmps = 20, 10
+	c.applyTopology(north, south)
+	c.waitForLimits(limits{"a": 12, "d": 8})
+	c.waitForFallback("a", 10)
+
+	t.Log("replace the device of c")
+	c.runCLI("topology retire c")
+	c.waitForLimits(limits{"c": 0})
+	c.waitForOutput("explain c", `State +disconnected`)
+	c.callCharger(http.MethodPost, "c", "/replace")
+	c.plug("c")
+	c.waitForLimits(limits{"c": 20})
+
+	t.Log("remove d and south")
+	north.Chargers = north.Chargers[:1]
+	assert.Contains(t, c.runRefusedCLI("topology apply -f", writeTopology(t, north)), "--allow-removal")
+	c.applyTopology(north)
+	c.waitWithinRating(limits{"a": 20, "b": 0, "c": 0, "d": 0}, circuitLoad{20, []string{"a", "d"}})
+}
+
+func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
+	t.Parallel()
+	rephased := newDepot("north", 40, "a", "b")
+	rephased.Chargers[0].Phases, rephased.Chargers[1].Phases = []int{2}, []int{1}
+	for name, test := range map[string]struct {
+		depots   []topology.Depot
+		expected limits
+	}{
+		"move":    {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "a", "c")}, limits{"a": 16, "b": 32, "c": 16}},
+		"remove":  {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "c")}, limits{"a": 0, "b": 32, "c": 32}},
+		"rephase": {[]topology.Depot{rephased, newDepot("south", 32, "c")}, limits{"a": 32, "b": 32, "c": 32}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startUnverifiedCluster(t, newDepot("north", 40, "a", "b"), newDepot("south", 32, "c"))
+			c.plug("a", "b", "c")
+			c.waitForLimits(limits{"a": 20, "b": 20, "c": 32})
+			c.setLinkLoss("a", 1)
+			c.applyTopology(test.depots...)
+			c.waitForOutput("status north", `a +main +draining`)
+			c.watchRating(circuitLoad{40, []string{"a", "b"}})
+			assert.NoError(t, c.checkLimits(limits{"c": 32}))
+			c.setLinkLoss("a", 0)
+			c.waitForLimits(test.expected)
+		})
+	}
+}
+
+func TestDeadDeviceIsReplacedOnlyAfterItsIsolation(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a", "b"))
+	c.plug("a", "b")
+	c.waitForLimits(limits{"a": 20, "b": 20})
+	assert.Contains(t, c.runRefusedCLI("topology isolate a --confirm-disconnected"), "not draining")
+
+	c.callCharger(http.MethodPost, "a", "/replace")
+	c.plug("a")
+	c.runCLI("topology retire a")
+	c.watchRating(circuitLoad{0, []string{"a"}})
+	c.runCLI("topology isolate a --confirm-disconnected")
+	c.waitWithinRating(limits{"a": 20, "b": 20}, circuitLoad{40, []string{"a", "b"}})
+}
+
+func TestLoweredRatingAndFallbackReachACutOffChargerWhenItReturns(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 64, "a", "b"))
+	c.plug("a", "b")
+	c.waitForLimits(limits{"a": 32, "b": 32})
+	c.setLinkLoss("a", 1)
+	north := newDepot("north", 20, "a", "b")
+	north.Chargers[0].FallbackAmps = 0
+	c.applyTopology(north)
+	c.waitForLimits(limits{"a": 32, "b": 0})
+	c.waitForOutput("status", `north +over_cap`)
+
+	c.setLinkLoss("a", 0)
+	c.waitForLimits(limits{"a": 10, "b": 10})
+	c.waitForFallback("a", 0)
+}
