@@ -42,7 +42,8 @@ func TestEveryRuleChangeIsDelivered(t *testing.T) {
 	trace, directory := generateWorkload(t), t.TempDir()
 	require.NoError(t, trace.WriteTrace(directory))
 	expectedCount := 0
-	for event := range trace.Events {
+	for event, err := range trace.Events {
+		require.NoError(t, err)
 		if event.Put != nil {
 			expectedCount++
 		}

@@ -4,8 +4,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"time"
 	"slices"
+	"time"
 )
 
 // Credentials identify one node and let it verify its peers.
