@@ -29,7 +29,8 @@ type Config struct {
 	// ResendDelay is the shortest interval at which a message is resent.
 	ResendDelay time.Duration
 	// CeilingSlackAmps is added to a responsive charger's stored ceiling, so
-	// that an increase within it waits for no write.
+	// that an increase within it waits for no write. A charger that is silent
+	// after a takeover withholds that much more. See journal/ceilings.md.
 	CeilingSlackAmps int32
 	// WriteBehindDelay is how long a changed record may stay unwritten if no
 	// increase waits for it.
@@ -40,6 +41,8 @@ type Config struct {
 var DefaultConfig = Config{
 	AcknowledgementTimeout: time.Second,
 	ResendDelay:            100 * time.Millisecond,
+	CeilingSlackAmps:       4,
+	WriteBehindDelay:       time.Second,
 }
 
 // Output is what the caller must do after a Step.
