@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
@@ -190,7 +191,7 @@ func (r *replay) recordDeliveries(watch clientv3.WatchChan) error {
 // compactPeriodically discards only revisions that the watch has delivered.
 func (r *replay) compactPeriodically(ctx context.Context, client *clientv3.Client) error {
 	var compactedRevision int64
-	for load.Sleep(ctx, r.options.CompactionInterval) == nil {
+	for wait.Sleep(ctx, r.options.CompactionInterval) == nil {
 		if revision := r.deliveredRevision.Load(); revision > compactedRevision {
 			if _, err := client.Compact(ctx, revision); err == nil { // An overloaded etcd may refuse.
 				compactedRevision = revision
@@ -203,7 +204,7 @@ func (r *replay) compactPeriodically(ctx context.Context, client *clientv3.Clien
 
 func (r *replay) measureUsage(ctx context.Context) (err error) {
 	for index, sample := range []*usage{&r.startUsage, &r.endUsage} {
-		if err := load.Sleep(ctx, time.Until(r.start.Add(time.Duration(index)*r.header.GetDuration()))); err != nil {
+		if err := wait.Sleep(ctx, time.Until(r.start.Add(time.Duration(index)*r.header.GetDuration()))); err != nil {
 			return err
 		}
 		if *sample, err = r.members.getUsage(); err != nil {

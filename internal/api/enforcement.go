@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -104,9 +105,7 @@ func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tra
 		if !tracker.isPending() || remaining <= 0 || s.isDraining() {
 			return tracker.status
 		}
-		select {
-		case <-time.After(min(intervals.NextBackOff(), remaining)):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, min(intervals.NextBackOff(), remaining)) != nil {
 			return tracker.status
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
@@ -65,7 +66,7 @@ func (f *faultInjector) injectFault(ctx context.Context, generator *load.Generat
 	if err := ForEachNode(nodes, begin); err != nil {
 		return err
 	}
-	if err := load.Sleep(ctx, downtime); err != nil {
+	if err := wait.Sleep(ctx, downtime); err != nil {
 		return err
 	}
 	if err := ForEachNode(nodes, end); err != nil {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -34,7 +34,7 @@ func measureResources(ctx context.Context, getUsage func() (usageByRole, error),
 	resources := make(map[localcluster.Role]Resources)
 	var previous usageByRole
 	for elapsed := time.Duration(0); ; elapsed = min(elapsed+sampleInterval, duration) {
-		if err := load.Sleep(ctx, time.Until(start.Add(elapsed))); err != nil {
+		if err := wait.Sleep(ctx, time.Until(start.Add(elapsed))); err != nil {
 			return nil, err
 		}
 		current, err := getUsage()

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/sim"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -86,5 +86,5 @@ func (i *injection) rebootChargers(ctx context.Context) error {
 			return err
 		}
 	}
-	return load.Sleep(ctx, longestDowntime)
+	return wait.Sleep(ctx, longestDowntime)
 }

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
@@ -27,7 +27,7 @@ const (
 // readRules reads the rule that changes most often, where a stale read shows
 // soonest, and the same rule of other depots.
 func (r *run) readRules(ctx, loadContext context.Context, random *rand.Rand) {
-	for load.Sleep(loadContext, readInterval) == nil {
+	for wait.Sleep(loadContext, readInterval) == nil {
 		depotID := r.config.Workload.HottestDepot
 		if random.IntN(4) == 0 {
 			depotID = drawElement(r.getBusyDepots(), random).ID
@@ -40,7 +40,7 @@ func (r *run) readRules(ctx, loadContext context.Context, random *rand.Rand) {
 // is enforced, keeps it for a while and deletes it.
 func (r *run) enforceCuts(ctx, loadContext context.Context, random *rand.Rand, clientIndex int) {
 	id := fmt.Sprintf("enforced.%d", clientIndex)
-	for load.Sleep(loadContext, time.Second) == nil {
+	for wait.Sleep(loadContext, time.Second) == nil {
 		depot := drawElement(r.getBusyDepots(), random)
 		put := &workload.RulePut{ID: id, Rule: rules.Rule{
 			Tier:    rules.TierSafety,
@@ -48,7 +48,7 @@ func (r *run) enforceCuts(ctx, loadContext context.Context, random *rand.Rand, c
 			MaxAmps: new(random.Int32N(6 * int32(len(depot.Chargers)))),
 		}}
 		_ = r.generator.WriteRule(ctx, workload.Event{Put: put}, "?wait=enforced&timeout=2s")
-		_ = load.Sleep(loadContext, time.Duration(random.Int64N(int64(maxEnforcedDuration))))
+		_ = wait.Sleep(loadContext, time.Duration(random.Int64N(int64(maxEnforcedDuration))))
 		_ = r.generator.WriteRule(ctx, workload.Event{Delete: &workload.RuleDelete{ID: id, Tier: put.Tier}}, "")
 	}
 }

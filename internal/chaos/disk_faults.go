@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const corruptByteCount = 16
@@ -111,7 +111,7 @@ func (i *injection) killAndRollBack(ctx context.Context, store *node) (err error
 	if err := errors.Join(os.CopyFS(copyDirectory, os.DirFS(store.DataDirectory)), store.Resume()); err != nil {
 		return err
 	}
-	if err := load.Sleep(ctx, i.drawDuration(time.Second, maxBriefDuration)); err != nil {
+	if err := wait.Sleep(ctx, i.drawDuration(time.Second, maxBriefDuration)); err != nil {
 		return err
 	}
 	if err := i.apply("kill and roll back", (*node).Kill, store); err != nil {
@@ -150,7 +150,7 @@ func (i *injection) fillDisk(ctx context.Context) error {
 	if err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: original.Max}, nil); err != nil {
 		return fmt.Errorf("set the file size limit of %s: %w", store.Name, err)
 	}
-	if err := load.Sleep(ctx, i.drawDuration(time.Second, maxBriefDuration)); err != nil {
+	if err := wait.Sleep(ctx, i.drawDuration(time.Second, maxBriefDuration)); err != nil {
 		return err
 	}
 	if store.IsRunning() {
@@ -173,7 +173,7 @@ func (i *injection) slowDisk(ctx context.Context) error {
 	}
 	i.logStep("stall the disk of %s %d times for %v", store.Name, stallCount, stallDuration)
 	for range stallCount {
-		if err := errors.Join(freezeFileSystem(ctx, store.DataDirectory, stallDuration), load.Sleep(ctx, 5*time.Millisecond)); err != nil {
+		if err := errors.Join(freezeFileSystem(ctx, store.DataDirectory, stallDuration), wait.Sleep(ctx, 5*time.Millisecond)); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/bench"
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -150,7 +150,7 @@ func (i *injection) disruptServer(ctx context.Context, disrupt disruption, durat
 }
 
 func undoAfter(ctx context.Context, duration time.Duration, undo func() error) error {
-	if err := load.Sleep(ctx, duration); err != nil {
+	if err := wait.Sleep(ctx, duration); err != nil {
 		return err
 	}
 	return undo()

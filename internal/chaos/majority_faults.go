@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -31,7 +32,7 @@ func (i *injection) loseMajorityPastLease(ctx context.Context) error {
 	}
 	lossTime := time.Now()
 	i.checkWritesAreRefused(ctx, leaseDuration-2*refusalTimeout)
-	if err := load.Sleep(ctx, time.Until(lossTime.Add(leaseDuration))); err != nil {
+	if err := wait.Sleep(ctx, time.Until(lossTime.Add(leaseDuration))); err != nil {
 		return err
 	}
 	i.check(expectFallback, i.checkFleetIsAtFallbacks(ctx))
@@ -96,7 +97,7 @@ func (i *injection) checkWritesAreRefused(ctx context.Context, duration time.Dur
 	defer probes.Wait()
 	for range duration / probeInterval {
 		probes.Go(func() { i.check(expectRefusal, checkRefusal(i.generator.ProbeWrite(ctx))) })
-		if load.Sleep(ctx, probeInterval) != nil {
+		if wait.Sleep(ctx, probeInterval) != nil {
 			return
 		}
 	}
@@ -117,7 +118,7 @@ func (i *injection) waitUntilWritable(ctx context.Context) error {
 		if reply.StatusCode == http.StatusNotFound {
 			return nil
 		}
-		if time.Now().After(deadline) || load.Sleep(ctx, probeInterval) != nil {
+		if time.Now().After(deadline) || wait.Sleep(ctx, probeInterval) != nil {
 			return fmt.Errorf("a write still gets status %d, %v after a majority of the stores returned", reply.StatusCode, recoveryTimeout)
 		}
 	}

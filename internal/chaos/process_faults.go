@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 func (i *injection) killServer(ctx context.Context) error {
@@ -74,7 +74,7 @@ func (i *injection) failSeveralRoles(ctx context.Context) error {
 			disrupt = i.drawDisruption()
 		}
 		undo, err := disrupt(nodes[index])
-		if err := errors.Join(err, load.Sleep(ctx, i.drawDuration(0, time.Second))); err != nil {
+		if err := errors.Join(err, wait.Sleep(ctx, i.drawDuration(0, time.Second))); err != nil {
 			return err
 		}
 		undos = append(undos, undo)

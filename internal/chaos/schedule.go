@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/history"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -56,7 +56,7 @@ func (r *run) runLoadAndFaults(ctx context.Context) error {
 // would exceed what it must tolerate.
 func (r *run) injectFaults(ctx context.Context) error {
 	deadline := time.Now().Add(r.faultPeriod)
-	if err := load.Sleep(ctx, healthyInterval); err != nil {
+	if err := wait.Sleep(ctx, healthyInterval); err != nil {
 		return err
 	}
 	for len(r.faults) == 0 || time.Now().Before(deadline) {
@@ -73,7 +73,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 			break
 		}
 	}
-	return load.Sleep(ctx, finalInterval)
+	return wait.Sleep(ctx, finalInterval)
 }
 
 func (i *injection) runFault(ctx context.Context) (hasRecovered bool, err error) {
@@ -95,7 +95,7 @@ func (i *injection) runFault(ctx context.Context) (hasRecovered bool, err error)
 	} else {
 		i.logStep("recovered after %d ms", i.record.RecoveryMs)
 	}
-	if err := load.Sleep(ctx, healthyInterval); err != nil {
+	if err := wait.Sleep(ctx, healthyInterval); err != nil {
 		return false, err
 	}
 	crashErr := i.takeCrashes()
@@ -123,7 +123,7 @@ func (i *injection) waitForRecovery(ctx context.Context) error {
 		return err
 	}
 	for i.sender.HasBacklog() {
-		if err := load.Sleep(ctx, 10*time.Millisecond); err != nil {
+		if err := wait.Sleep(ctx, 10*time.Millisecond); err != nil {
 			return fmt.Errorf("writes still wait in the load generator: %w", err)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 // volumeSize is that of a sparse file.
@@ -69,6 +69,6 @@ func freezeFileSystem(ctx context.Context, directory string, duration time.Durat
 	if err := unix.IoctlSetInt(int(file.Fd()), ioctlFreeze, 0); err != nil {
 		return fmt.Errorf("freeze %s: %w", directory, err)
 	}
-	sleepErr := load.Sleep(ctx, duration)
+	sleepErr := wait.Sleep(ctx, duration)
 	return errors.Join(sleepErr, unix.IoctlSetInt(int(file.Fd()), ioctlThaw, 0))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/lanes"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -36,7 +37,7 @@ func (o *outbox) putClaim(claim *wire.Claim) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.claims[claim.DepotId] = claim
-	signal(o.wakeSender)
+	wait.Notify(o.wakeSender)
 }
 
 func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.Downlink) {
@@ -45,7 +46,7 @@ func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.
 	if o.frames.Put(connectionID, lane, frame) {
 		o.metrics.supersededDeliveries.Inc()
 	} else if o.frames.Len() == 1 {
-		signal(o.wakeSender)
+		wait.Notify(o.wakeSender)
 	}
 }
 
@@ -88,7 +89,7 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 		o.metrics.deliveries[delivery.Lane].Inc()
 	}
 	if o.frames.Len() > 0 {
-		signal(o.wakeSender)
+		wait.Notify(o.wakeSender)
 	}
 	return batch
 }

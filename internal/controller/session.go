@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -73,12 +74,10 @@ func newSession(controller *Controller, store sessionOpener) *session {
 func (s *session) run(ctx context.Context) {
 	for {
 		err := s.runStream(ctx)
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, reopenDelay) != nil {
 			return
-		case <-time.After(reopenDelay):
-			s.controller.config.Node.Logger.Info("store session interrupted", "error", err)
 		}
+		s.controller.config.Node.Logger.Info("store session interrupted", "error", err)
 	}
 }
 
@@ -188,7 +187,7 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	s.confirmedAt = s.confirmations[position].startedAt
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
 	if s.needsConfirmation {
-		signal(s.wakeSender)
+		wait.Notify(s.wakeSender)
 	}
 	return s.confirmedAt, true
 }
@@ -197,14 +196,14 @@ func (s *session) queueWrite(write *wire.DepotWrite) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.writes[write.DepotId] = write
-	signal(s.wakeSender)
+	wait.Notify(s.wakeSender)
 }
 
 func (s *session) requestConfirmation() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.needsConfirmation = true
-	signal(s.wakeSender)
+	wait.Notify(s.wakeSender)
 }
 
 func (s *session) requestDrain() {
@@ -218,12 +217,4 @@ func (s *session) getConfirmationAge() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.controller.readClock() - s.confirmedAt
-}
-
-// signal wakes the receiver of a channel with a buffer of one.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

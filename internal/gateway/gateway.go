@@ -20,6 +20,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -145,24 +146,16 @@ func getWorkerCount(reservedCount int) int {
 // router, and wakes the goroutines that have work.
 func (g *gateway) unlockAndSignal() {
 	if g.router.QueuedFrameCount() > 0 {
-		signal(g.frameSignal)
+		wait.Notify(g.frameSignal)
 	}
 	for _, stream := range g.streams {
 		if stream.routed.IsClosed() {
 			stream.cancel(errStreamTimeout)
 		} else if stream.routed.HasUplink() {
-			signal(stream.uplinkSignal)
+			wait.Notify(stream.uplinkSignal)
 		}
 	}
 	g.mutex.Unlock()
-}
-
-// signal wakes the receiver of a channel with capacity 1, without blocking.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 func (g *gateway) runTicker(ctx context.Context) {

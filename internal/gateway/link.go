@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
@@ -75,10 +76,7 @@ func (g *gateway) runLink(ctx context.Context, controller controllerKey) {
 		}
 		g.metrics.brokenStreams.Inc()
 		g.logger.Warn("relay stream failed", "controller", controller.name, "address", controller.address, "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(reopenDelay):
-		}
+		_ = wait.Sleep(ctx, reopenDelay)
 	}
 }
 

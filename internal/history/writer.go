@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -142,10 +143,7 @@ func (w *Writer) appendLocked(event *historypb.Event, eventBytes int) error {
 	w.committedBytes = end
 	binary.LittleEndian.PutUint64(w.mapping[committedOffset:], uint64(end))
 	if w.fileBytes.Load()-end < reserveBytes {
-		select {
-		case w.growthWake <- struct{}{}:
-		default:
-		}
+		wait.Notify(w.growthWake)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -88,10 +89,8 @@ func poll(ctx context.Context, interval time.Duration, check func() error) error
 		if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastErr)
-		case <-time.After(interval):
+		if err := wait.Sleep(ctx, interval); err != nil {
+			return fmt.Errorf("%w: %w", err, lastErr)
 		}
 	}
 }

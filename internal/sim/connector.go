@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/socket"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
@@ -68,7 +69,7 @@ func newConnector(d *device, deviceIndex int) *connector {
 }
 
 func (c *connector) run() {
-	for delay := time.Duration(0); sleep(c.device.ctx, delay); {
+	for delay := time.Duration(0); wait.Sleep(c.device.ctx, delay) == nil; {
 		var record stateRecord
 		var downtime time.Duration
 		c.device.update(func(now time.Time) { record, downtime = *c.device.record, c.device.offlineUntil.Sub(now) })
@@ -219,13 +220,4 @@ func (c *connector) readFrames(connection *tls.Conn) error {
 			c.device.receive(connection, payload)
 		}
 	}
-}
-
-// sleep reports whether delay passed before ctx ended.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

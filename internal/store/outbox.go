@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 var errOutboxOverflow = status.Error(codes.ResourceExhausted, "the client reads its stream too slowly")
@@ -38,10 +40,7 @@ func (o *outbox[T]) pushItems(weight int, items ...T) {
 	}
 	o.items = append(o.items, items...)
 	o.weight += weight
-	select {
-	case o.hasItems <- struct{}{}:
-	default:
-	}
+	wait.Notify(o.hasItems)
 }
 
 // sendItems calls send with all that has accumulated, again and again, until it

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/core/state"
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
@@ -138,10 +139,7 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 	s.term.liveness.recordRequest(s.id, time.Now())
 	if request.ConfirmationNumber != 0 {
 		s.requestedConfirmation.Store(request.ConfirmationNumber)
-		select {
-		case s.hasConfirmationRequest <- struct{}{}:
-		default:
-		}
+		wait.Notify(s.hasConfirmationRequest)
 	}
 	if len(request.Writes) > 0 {
 		s.term.metrics.depotWrites.Add(float64(len(request.Writes)))

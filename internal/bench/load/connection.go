@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 const (
@@ -142,7 +143,7 @@ func (c *connection) send(ctx context.Context, request *Request) Reply {
 		if mayHaveApplied && request.IdempotencyKey != "" {
 			deadline = deadline.Add(resolveTimeout)
 		}
-		if !isRetryable || reply.Received.After(deadline) || Sleep(ctx, delay+rand.N(delay+1)) != nil {
+		if !isRetryable || reply.Received.After(deadline) || wait.Sleep(ctx, delay+rand.N(delay+1)) != nil {
 			break
 		}
 	}

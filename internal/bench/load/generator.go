@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -208,7 +209,7 @@ func (g *Generator) ProbeWrite(ctx context.Context) *Reply {
 // ReadBackRules waits for the last changes to converge. Then it lists all rules
 // and records the requests, so that the verifier can find every acknowledged write.
 func (g *Generator) ReadBackRules(ctx context.Context) error {
-	if err := Sleep(ctx, settleTime); err != nil || !g.isCoordinator() {
+	if err := wait.Sleep(ctx, settleTime); err != nil || !g.isCoordinator() {
 		return err
 	}
 	g.config.Progress.Print("reading the rules back")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/sim"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -161,7 +162,7 @@ func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline t
 	hasConverged := make(map[string]bool)
 	for ctx.Err() == nil {
 		err := g.checkDepotConvergence(ctx, depotID, hasConverged)
-		if err == nil || time.Now().After(deadline) || Sleep(ctx, pollInterval) != nil {
+		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
 			return err
 		}
 	}

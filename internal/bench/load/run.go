@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/sim"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
@@ -87,7 +88,7 @@ func (s *Sender) Run(ctx context.Context, start time.Time, handleFault func(work
 
 func (s *Sender) reportProgress(ctx context.Context, duration time.Duration) error {
 	for elapsed := progressInterval; elapsed <= duration; elapsed += progressInterval {
-		if err := Sleep(ctx, time.Until(s.start.Add(elapsed))); err != nil {
+		if err := wait.Sleep(ctx, time.Until(s.start.Add(elapsed))); err != nil {
 			return err
 		}
 		statistics := s.generator.GetStatistics()
@@ -97,7 +98,7 @@ func (s *Sender) reportProgress(ctx context.Context, duration time.Duration) err
 }
 
 func (s *Sender) recordMarkerAt(ctx context.Context, at time.Time, kind string) error {
-	err := Sleep(ctx, time.Until(at))
+	err := wait.Sleep(ctx, time.Until(at))
 	if err != nil {
 		at = time.Now()
 	}

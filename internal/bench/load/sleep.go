@@ -5,24 +5,16 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-)
 
-// Sleep waits for duration, or returns the error of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
+	"github.com/veltra-depots/ampgrant/internal/wait"
+)
 
 // SleepPrecisely returns within about 0.1 ms of deadline. The runtime's timers
 // fire up to 1 ms late in an idle process, so the last part is a system call.
 func SleepPrecisely(ctx context.Context, deadline time.Time) error {
 	const timerError = 2 * time.Millisecond
 	if remaining := time.Until(deadline); remaining > timerError {
-		if err := Sleep(ctx, remaining-timerError); err != nil {
+		if err := wait.Sleep(ctx, remaining-timerError); err != nil {
 			return err
 		}
 	}

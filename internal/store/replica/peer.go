@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/pki"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
 
@@ -115,10 +116,7 @@ func (p *peer) run(connection *grpc.ClientConn) {
 			<-p.queue
 			p.replica.metrics.droppedMessages.Inc()
 		}
-		select {
-		case <-p.lifetime.Done():
-		case <-time.After(p.replica.coreConfig.HeartbeatInterval):
-		}
+		_ = wait.Sleep(p.lifetime, p.replica.coreConfig.HeartbeatInterval)
 	}
 }
 

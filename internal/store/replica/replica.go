@@ -19,6 +19,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/disk"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
 
@@ -201,10 +202,10 @@ func (r *Replica) update(change func()) {
 	change()
 	r.sendMessages(r.core.TakeMessages())
 	if r.core.HasWrite() {
-		signal(r.writeSignal)
+		wait.Notify(r.writeSignal)
 	}
 	if r.core.HasTasks() {
-		signal(r.taskSignal)
+		wait.Notify(r.taskSignal)
 	}
 	for _, result := range r.core.TakeReadResults() {
 		r.finishReads(result)
@@ -217,12 +218,5 @@ func (r *Replica) finishReads(result consensus.ReadResult) {
 		r.readRounds[0].err = result.Err
 		close(r.readRounds[0].done)
 		r.readRounds = r.readRounds[1:]
-	}
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

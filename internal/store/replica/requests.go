@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 // Propose queues data for the log without blocking and takes ownership of it.
@@ -94,10 +94,8 @@ func (r *Replica) changeMembers(ctx context.Context, attempt func() error) error
 		if !errors.Is(err, consensus.ErrChangePending) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, r.coreConfig.GetTickInterval()) != nil {
 			return ctx.Err()
-		case <-time.After(r.coreConfig.GetTickInterval()):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 // minBatchInterval limits the rate of group commits on a fast disk, since each
@@ -63,7 +64,7 @@ func (r *Replica) persist(write *consensus.Write) error {
 		return err
 	}
 	if write.SnapshotIndex != 0 {
-		signal(r.pruneSignal)
+		wait.Notify(r.pruneSignal)
 	}
 	r.metrics.writeSeconds.Observe(time.Since(start).Seconds())
 	r.metrics.writtenEntries.Add(float64(len(write.Entries)))
@@ -81,7 +82,7 @@ func (r *Replica) runTasks() error {
 			}
 			r.update(func() { r.core.FinishTask(task) })
 			if task.Restore != nil {
-				signal(r.pruneSignal)
+				wait.Notify(r.pruneSignal)
 			}
 		}
 	}

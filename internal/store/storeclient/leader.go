@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
@@ -110,10 +111,7 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 			err := t.watchMember(ctx, member)
 			t.node.Logger.Debug("watch of store member ended", "address", address, "error", err)
 			t.setStatus(member, nil)
-			select {
-			case <-ctx.Done():
-			case <-time.After(retryInterval):
-			}
+			_ = wait.Sleep(ctx, retryInterval)
 		}
 	})
 	return nil

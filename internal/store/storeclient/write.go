@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
@@ -125,10 +126,7 @@ func (l *writeLane) canSendLocked() bool {
 
 func (l *writeLane) wakeSenderLocked() {
 	if l.canSendLocked() {
-		select {
-		case l.hasUnsent <- struct{}{}:
-		default:
-		}
+		wait.Notify(l.hasUnsent)
 	}
 }
 
