@@ -5,8 +5,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 )
@@ -41,7 +39,9 @@ func measureResources(ctx context.Context, getUsage func() (usageByRole, error),
 		if err != nil {
 			return nil, err
 		}
-		current[roleLoad] = readProcessUsage(os.Getpid())
+		if current[roleLoad], err = localcluster.ReadProcessUsage(os.Getpid()); err != nil {
+			return nil, err
+		}
 		for role, usage := range current {
 			total := resources[role]
 			if previous != nil {
@@ -71,21 +71,8 @@ func getClusterUsage(cluster *localcluster.Cluster) (usageByRole, error) {
 func getProcessUsage(nodes []localcluster.ManifestNode) usageByRole {
 	usage := make(usageByRole)
 	for _, node := range nodes {
-		total, own := usage[node.Role], readProcessUsage(node.PID)
-		usage[node.Role] = localcluster.Usage{CPUSeconds: total.CPUSeconds + own.CPUSeconds, RSSBytes: total.RSSBytes + own.RSSBytes}
+		own, _ := localcluster.ReadProcessUsage(node.PID) // A process that has exited counts as zero.
+		usage[node.Role] = usage[node.Role].Add(own)
 	}
 	return usage
-}
-
-// readProcessUsage returns zero for a process that has exited.
-func readProcessUsage(pid int) localcluster.Usage {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return localcluster.Usage{}
-	}
-	stat, err := process.Stat()
-	if err != nil {
-		return localcluster.Usage{}
-	}
-	return localcluster.Usage{CPUSeconds: stat.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}
 }

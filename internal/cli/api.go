@@ -29,10 +29,9 @@ func newAPICommand() *cobra.Command {
 	flags := command.Flags()
 	options.AddFlags(flags)
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7400", "`address` to which clients connect; without TLS, a loopback address")
-	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "`addresses` of the store nodes")
+	addStoresFlag(command, &config.StoreAddresses)
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `file` with the certificate chain for HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key for HTTPS")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	cobra.CheckErr(command.MarkFlagRequired("stores"))
 	return command
 }

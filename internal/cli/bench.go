@@ -118,33 +118,3 @@ func reportRun(command *cobra.Command, options *benchOptions) error {
 	options.run.Progress.Print("verifying the history")
 	return printBenchResult(command, options.run.HistoryDirectory, options.verify, options.isJSON)
 }
-
-func printBenchResult(command *cobra.Command, historyDirectory string, options verify.Options, isJSON bool) error {
-	result, err := bench.Evaluate(historyDirectory, options)
-	if err != nil {
-		return err
-	}
-	return printRunResult(command, result, isJSON)
-}
-
-func addReportFlags(command *cobra.Command, options *verify.Options, isJSON *bool) {
-	command.Flags().BoolVar(isJSON, "json", false, "print one JSON object")
-	command.Flags().DurationVar(&options.SeriesInterval, "series", 0, "add a latency time series with this `interval` to the JSON object")
-}
-
-func newBenchReportCommand() *cobra.Command {
-	var options verify.Options
-	var isJSON bool
-	command := &cobra.Command{
-		Use:     "report HISTORY_DIR",
-		Short:   "Verify the history of an earlier benchmark and report its figures",
-		Long:    "Verify the history of an earlier benchmark and report its figures. The files of several machines may be in subdirectories.",
-		Example: "  ampgrant bench report history --json --series 100ms",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return printBenchResult(command, arguments[0], options, isJSON)
-		},
-	}
-	addReportFlags(command, &options, &isJSON)
-	return command
-}

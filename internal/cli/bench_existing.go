@@ -2,24 +2,19 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/veltra-depots/ampgrant/internal/bench"
 	"github.com/veltra-depots/ampgrant/internal/bench/load"
-	"github.com/veltra-depots/ampgrant/internal/history"
-	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/sim"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
@@ -58,11 +53,9 @@ func runOnExistingCluster(ctx context.Context, options *benchOptions) error {
 		target.APIURLs = []string{manifest.APIURL}
 	}
 	if existing.shard != "" {
-		shard, err := sim.ParseShard(existing.shard)
-		if err != nil {
+		if run.ShardIndex, run.ShardCount, err = parseShard(existing.shard); err != nil {
 			return err
 		}
-		run.ShardIndex, run.ShardCount = shard.Index, shard.Count
 	}
 	if existing.startUnixSeconds != 0 {
 		// Now's monotonic reading keeps a step of the wall clock out of the schedule.
@@ -84,20 +77,17 @@ func runOnExistingCluster(ctx context.Context, options *benchOptions) error {
 func (o *existingClusterOptions) readManifest() (*localcluster.Manifest, error) {
 	manifest := &localcluster.Manifest{}
 	if o.manifestFile != "" {
-		data, err := os.ReadFile(o.manifestFile)
-		if err != nil {
+		var err error
+		if manifest, err = localcluster.ReadManifest(o.manifestFile); err != nil {
 			return nil, err
-		}
-		if err := json.Unmarshal(data, manifest); err != nil {
-			return nil, fmt.Errorf("%s: %w", o.manifestFile, err)
 		}
 	}
 	if o.tokenFile != "" {
-		data, err := os.ReadFile(o.tokenFile)
+		bearer, err := operator.ReadTokenFile(o.tokenFile)
 		if err != nil {
 			return nil, err
 		}
-		manifest.Tokens = map[string]string{token.RoleAdmin: strings.TrimSpace(string(data))}
+		manifest.Tokens = map[string]string{token.RoleAdmin: bearer}
 	}
 	if manifest.Tokens[token.RoleAdmin] == "" {
 		return nil, errors.New("a running cluster requires an admin token, from --cluster or --token-file")
@@ -112,25 +102,4 @@ func (o *existingClusterOptions) readManifest() (*localcluster.Manifest, error) 
 		manifest.Nodes = append(manifest.Nodes, localcluster.ManifestNode{Role: localcluster.Role(role), PID: pid})
 	}
 	return manifest, nil
-}
-
-func newBenchMarkCommand() *cobra.Command {
-	kinds := []string{history.MarkerFaultStart, history.MarkerFaultEnd}
-	return &cobra.Command{
-		Use:     "mark HISTORY_DIR " + strings.Join(kinds, "|") + " DESCRIPTION",
-		Short:   "Record the start or the end of a fault that you inject yourself",
-		Example: `  ampgrant bench mark history fault_start "power off store-2"`,
-		Args:    cobra.ExactArgs(3),
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			if !slices.Contains(kinds, arguments[1]) {
-				return fmt.Errorf("marker kind %q is not one of %v", arguments[1], kinds)
-			}
-			writer, err := history.Create(arguments[0], "marker")
-			if err != nil {
-				return err
-			}
-			writer.Record(&historypb.Event{Marker: &historypb.Marker{Kind: arguments[1], Description: arguments[2]}})
-			return writer.Close()
-		},
-	}
 }

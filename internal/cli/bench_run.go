@@ -7,35 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
-
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
-// This file has what the bench and chaos commands share.
-
-func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config, defaultScale float64) {
-	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the fleet, the events and the faults")
-	flags.Float64Var(&config.Scale, "scale", defaultScale, "`factor` of the depot count and the rates; 1 is 60,000 chargers")
-	flags.Float64Var(&config.ChangesPerSecond, "rate", 0, "rule `changes` per second (default: 5,000 times the scale)")
-	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the run, without start and warm-up")
-}
-
-func addLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config, historyDirectory *string) {
-	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
-	flags.StringVar(historyDirectory, "history-dir", "", "keep the history in this `directory`")
-	flags.StringVar(&config.Directory, "data-dir", "", "keep the cluster's data and logs in this `directory`")
-	flags.IntVar(&config.BasePort, "base-port", 0, "first `port` of the cluster (default: any free range)")
-	flags.IntVar(&config.StoreCount, "stores", 3, "`count` of store nodes")
-	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
-	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size)")
-	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: 1 for bench, 2 for chaos)")
-	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
-}
+// This file has the directories and the result of a run of bench or chaos.
 
 // withRunDirectory sets the directories that the user left empty to temporary
 // ones, which it keeps if run fails.

@@ -35,12 +35,10 @@ func newControllerCommand() *cobra.Command {
 	options.AddFlags(flags)
 	flags.StringVar(&config.ListenAddress, "listen", "", "`address` to which gateways and api nodes connect")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`address` at which other nodes reach --listen (default: the same)")
-	flags.StringSliceVar(&config.StoreAddresses, "stores", nil, "`addresses` of the store nodes")
+	addStoresFlag(command, &config.StoreAddresses)
 	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
 	flags.DurationVar(&config.Reconciler.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.AcknowledgementTimeout,
 		"time after which a charger that has not answered counts as a fixed load")
-	for _, name := range []string{"listen", "stores"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
+	requireFlags(command, "listen")
 	return command
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/fleetfile"
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/token"
 )
@@ -81,22 +81,14 @@ func runDev(command *cobra.Command, options devOptions) error {
 }
 
 func loadDevFleet(options devOptions) (*topology.Fleet, error) {
-	path := options.topologyFile
-	if path == "" {
-		path = filepath.Join(options.cluster.Directory, localcluster.TopologyFileName)
+	if options.topologyFile != "" {
+		return fleetfile.Read(options.topologyFile)
 	}
-	content, err := os.ReadFile(path)
-	if options.topologyFile == "" && errors.Is(err, fs.ErrNotExist) {
+	fleet, err := fleetfile.Read(filepath.Join(options.cluster.Directory, localcluster.TopologyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
 		return localcluster.NewDemoFleet(), nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read topology: %w", err)
-	}
-	fleet, err := topology.Parse(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return fleet, nil
+	return fleet, err
 }
 
 // printDevSummary names the token files instead of printing secrets.

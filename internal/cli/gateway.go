@@ -31,11 +31,9 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	options.node.AddFlags(flags)
 	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which chargers connect")
-	flags.StringSliceVar(&options.storeAddresses, "stores", nil, "`addresses` of the store nodes")
+	addStoresFlag(command, &options.storeAddresses)
 	flags.IntVar(&options.maxConnections, "max-connections", 0, "most connections of chargers (default: just under the open-file limit)")
-	for _, name := range []string{"listen", "stores"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
+	requireFlags(command, "listen")
 	return command
 }
 

@@ -48,11 +48,10 @@ store that has lost its disk starts with an empty directory and --peers.`,
 	}
 	command.PersistentFlags().StringVar(&directory, "output-dir", defaultInitDirectory, "`directory` of the cluster's files")
 	flags := command.Flags()
-	flags.StringSliceVar(&stores, "stores", nil, "the 3 or 5 stores, each as `NAME=HOST:PORT` where other nodes reach it")
+	addStoresFlag(command, &stores)
 	flags.StringSliceVar(&controllers, "controllers", []string{"controller-1", "controller-2"}, "`names` of the controllers")
 	flags.StringSliceVar(&gateways, "gateways", []string{"gateway-1", "gateway-2"}, "`names` of the gateways")
 	flags.StringSliceVar(&apis, "apis", []string{"api-1"}, "`names` of the api nodes")
-	cobra.CheckErr(command.MarkFlagRequired("stores"))
 	command.AddCommand(newInitNodeCommand(&directory), newInitChargerCommand(&directory))
 	return command
 }

@@ -19,10 +19,11 @@ func TestErrorsHaveTheirExitCodeAndNameTheCause(t *testing.T) {
 		code    int
 		message string
 	}{
-		"rules":                                  {operator.ExitUsage, `unknown command "rules"`},
-		"rule remove":                            {operator.ExitUsage, `unknown command "remove"`},
-		"completion tcsh":                        {operator.ExitUsage, `unknown command "tcsh"`},
-		"explain":                                {operator.ExitUsage, "accepts 1 arg"},
+		"rules":           {operator.ExitUsage, `unknown command "rules"`},
+		"rule remove":     {operator.ExitUsage, `unknown command "remove"`},
+		"completion tcsh": {operator.ExitUsage, `unknown command "tcsh"`},
+		"explain":         {operator.ExitUsage, "accepts 1 arg"},
+		"bench --scale 0.01 --token-file id.secret": {operator.ExitFailure, "read the token file: no such file"},
 		"topology apply":                         {operator.ExitUsage, `"file" not set`},
 		"status --api-url ftp://127.0.0.1":       {operator.ExitUsage, "https://HOST:PORT"},
 		"token create t --role viewer --depots=": {operator.ExitUsage, "--depots is empty"},

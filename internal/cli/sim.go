@@ -2,13 +2,12 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/fleetfile"
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/pki"
 	"github.com/veltra-depots/ampgrant/internal/sim"
@@ -48,9 +47,7 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&options.network, "network", "none", "network `profile`: none, cellular or lossy")
 	flags.Uint64Var(&options.config.Seed, "seed", 1, "seed of delays, losses and churn")
 	flags.BoolVar(&options.config.Churn, "churn", false, "make vehicles arrive, charge and leave")
-	for _, name := range []string{"topology", "gateways", "listen", "token-file", "data-dir"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
+	requireFlags(command, "topology", "gateways", "listen", "token-file", "data-dir")
 	return command
 }
 
@@ -62,11 +59,9 @@ func runSim(ctx context.Context, options simOptions) (err error) {
 	if config.Network, err = sim.GetNetworkProfile(options.network); err != nil {
 		return err
 	}
-	token, err := os.ReadFile(options.tokenPath)
-	if err != nil {
-		return fmt.Errorf("--token-file: %w", err)
+	if config.AdminToken, err = operator.ReadTokenFile(options.tokenPath); err != nil {
+		return err
 	}
-	config.AdminToken = strings.TrimSpace(string(token))
 	if config.Issuer, err = pki.LoadChargerIssuer(options.node.CredentialsDirectory); err != nil {
 		return err
 	}
@@ -80,17 +75,13 @@ func runSim(ctx context.Context, options simOptions) (err error) {
 }
 
 func loadShard(topologyPath, shardText string) ([]topology.Charger, error) {
-	shard, err := sim.ParseShard(shardText)
+	index, count, err := parseShard(shardText)
 	if err != nil {
 		return nil, err
 	}
-	content, err := os.ReadFile(topologyPath)
+	fleet, err := fleetfile.Read(topologyPath)
 	if err != nil {
-		return nil, fmt.Errorf("--topology: %w", err)
+		return nil, err
 	}
-	fleet, err := topology.Parse(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", topologyPath, err)
-	}
-	return shard.SelectChargers(fleet), nil
+	return sim.Shard{Index: index, Count: count}.SelectChargers(fleet), nil
 }

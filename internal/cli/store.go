@@ -43,9 +43,7 @@ func newStoreCommand() *cobra.Command {
 		"interval of the leader's heartbeats; the same on all members")
 	flags.DurationVar(&options.config.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout,
 		"silence after which the leader is replaced; the same on all members")
-	for _, name := range []string{"listen", "data-dir", "runtime-dir"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
+	requireFlags(command, "listen", "data-dir", "runtime-dir")
 	return command
 }
 

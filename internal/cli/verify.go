@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/sim"
 	"github.com/veltra-depots/ampgrant/internal/verify"
 )
 
@@ -25,11 +24,10 @@ benchmark figures. Exits with 1 if a promise is violated or the history is inval
   ampgrant verify history --shard 0/10 --export small && ampgrant verify small --shard 0/10`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			selected, err := sim.ParseShard(shard)
-			if err != nil {
+			var err error
+			if options.Shard.Index, options.Shard.Count, err = parseShard(shard); err != nil {
 				return err
 			}
-			options.Shard = verify.Shard(selected)
 			if exportDirectory != "" {
 				return verify.Export(arguments[0], exportDirectory, options.Shard)
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/fleetfile"
 	"github.com/veltra-depots/ampgrant/internal/sim"
 )
 
@@ -43,17 +43,12 @@ func assignSimulators(fleet *topology.Fleet, simulatorCount int) map[string]int 
 // checkSimulatorsKeepChargers refuses to move a charger of the previous run to
 // another simulator. It would have another key there, and be refused (S12).
 func (c *Cluster) checkSimulatorsKeepChargers(previous layout) error {
-	path := filepath.Join(c.config.Directory, TopologyFileName)
-	content, err := os.ReadFile(path)
+	previousFleet, err := fleetfile.Read(filepath.Join(c.config.Directory, TopologyFileName))
 	if !c.isResumed || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
-	}
-	previousFleet, err := topology.Parse(content)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 	for chargerID, previousIndex := range assignSimulators(previousFleet, previous.SimulatorCount) {
 		if index, ok := c.simulatorIndexes[chargerID]; ok && index != previousIndex {

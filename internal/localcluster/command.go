@@ -27,11 +27,11 @@ func (c *Cluster) setCommand(node *Node) {
 		"--metrics-listen", formatAddress(node.monitorPort),
 	}
 	command = appendFlag(command, "--source-address", node.SourceAddress)
-	node.Command = slices.Concat(command, c.getRoleArguments(node), c.config.ExtraArguments[node.Role])
+	node.Command = slices.Concat(command, c.getRoleArguments(node))
 
 	// The last value of a variable wins.
 	threadCount := fmt.Sprintf("GOMAXPROCS=%d", min(threadCounts[node.Role], runtime.NumCPU()))
-	node.environment = slices.Concat([]string{threadCount}, os.Environ(), c.config.Environment[node.Role])
+	node.environment = append([]string{threadCount}, os.Environ()...)
 }
 
 func (c *Cluster) getRoleArguments(node *Node) []string {

@@ -69,11 +69,6 @@ type Config struct {
 	// controllers and simulators.
 	HistoryDirectory string
 
-	// ExtraArguments are appended to the command line of each node of a role.
-	ExtraArguments map[Role][]string
-	// Environment adds NAME=VALUE entries, and can override GOMAXPROCS.
-	Environment map[Role][]string
-
 	// DistinctSourceAddresses gives each node its own source address in
 	// 127.1.0.0/16, by which a proxy can tell its clients apart.
 	DistinctSourceAddresses bool

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/google/renameio/v2"
 )
 
 // Entries of Config.Directory.
@@ -33,45 +35,6 @@ type layout struct {
 	SimulatorCount int   `json:"simulator_count"`
 }
 
-// Manifest is the content of ManifestFileName.
-type Manifest struct {
-	APIURL        string            `json:"api_url"`
-	SimulatorURLs []string          `json:"sim_urls"`
-	Tokens        map[string]string `json:"tokens"`
-	Nodes         []ManifestNode    `json:"nodes"`
-}
-
-// ManifestNode describes one process of the cluster.
-type ManifestNode struct {
-	Name          string `json:"name"`
-	Role          Role   `json:"role"`
-	PID           int    `json:"pid"`
-	DataDirectory string `json:"data_dir"`
-	// Command restarts the node.
-	Command    []string `json:"command"`
-	Address    string   `json:"address"`
-	MetricsURL string   `json:"metrics_url"`
-	LogFile    string   `json:"log_file"`
-}
-
-// GetManifest describes the cluster as it is now.
-func (c *Cluster) GetManifest() Manifest {
-	manifest := Manifest{APIURL: c.APIURL, SimulatorURLs: c.SimulatorURLs, Tokens: c.Tokens}
-	for _, node := range c.GetNodes() {
-		manifest.Nodes = append(manifest.Nodes, ManifestNode{
-			Name:          node.Name,
-			Role:          node.Role,
-			PID:           node.GetPID(),
-			DataDirectory: node.DataDirectory,
-			Command:       node.Command,
-			Address:       node.Address,
-			MetricsURL:    node.MetricsURL,
-			LogFile:       node.LogFile,
-		})
-	}
-	return manifest
-}
-
 // lockDirectory creates directory and excludes other clusters from it until the
 // returned file is closed.
 func lockDirectory(directory string) (*os.File, error) {
@@ -92,21 +55,29 @@ func lockDirectory(directory string) (*os.File, error) {
 // readLayout returns the zero layout if directory holds no cluster.
 func readLayout(directory string) (layout, error) {
 	path := filepath.Join(directory, layoutFileName)
-	content, err := os.ReadFile(path)
+	var saved layout
+	err := readJSON(path, &saved)
 	if errors.Is(err, fs.ErrNotExist) {
 		return layout{}, nil
 	}
 	if err != nil {
 		return layout{}, err
 	}
-	var saved layout
-	if err := json.Unmarshal(content, &saved); err != nil {
-		return layout{}, fmt.Errorf("parse %s: %w", path, err)
-	}
 	if saved.Version != layoutVersion {
 		return layout{}, fmt.Errorf("%s has version %d, expected %d", path, saved.Version, layoutVersion)
 	}
 	return saved, nil
+}
+
+func readJSON(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 func writeJSON(path string, value any) error {
@@ -117,13 +88,9 @@ func writeJSON(path string, value any) error {
 	return replaceFile(path, append(content, '\n'))
 }
 
-// replaceFile writes path with mode 0600. A reader never sees part of content.
+// replaceFile gives a new file mode 0600. A reader never sees part of content.
 func replaceFile(path string, content []byte) error {
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, path)
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 func removeIfExists(path string) error {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -29,7 +30,11 @@ func startShellNode(t *testing.T, script string) (*Node, <-chan error) {
 func waitForState(t *testing.T, node *Node, expectedState string) {
 	t.Helper()
 	require.Eventually(t, func() bool {
-		stat, err := readProcessStat(node.GetPID())
+		process, err := procfs.NewProc(node.GetPID())
+		if err != nil {
+			return false
+		}
+		stat, err := process.Stat()
 		return err == nil && stat.State == expectedState
 	}, waitTimeout, time.Millisecond)
 }

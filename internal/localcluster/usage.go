@@ -16,6 +16,11 @@ type Usage struct {
 	RSSBytes int64
 }
 
+// Add returns the sum of u and other.
+func (u Usage) Add(other Usage) Usage {
+	return Usage{CPUSeconds: u.CPUSeconds + other.CPUSeconds, RSSBytes: u.RSSBytes + other.RSSBytes}
+}
+
 // GetUsage returns the node's consumption.
 func (n *Node) GetUsage() (Usage, error) {
 	n.mutex.Lock()
@@ -30,9 +35,9 @@ func (n *Node) GetUsage() (Usage, error) {
 }
 
 func (p *process) getUsage() (Usage, error) {
-	stat, err := readProcessStat(p.command.Process.Pid)
+	usage, err := ReadProcessUsage(p.command.Process.Pid)
 	if err == nil && !p.hasExited() {
-		return Usage{CPUSeconds: stat.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}, nil
+		return usage, nil
 	}
 	// A child's entry in /proc disappears just before runProcess closes exited.
 	select {
@@ -43,12 +48,17 @@ func (p *process) getUsage() (Usage, error) {
 	}
 }
 
-func readProcessStat(pid int) (procfs.ProcStat, error) {
+// ReadProcessUsage returns the consumption of one running process.
+func ReadProcessUsage(pid int) (Usage, error) {
 	entry, err := procfs.NewProc(pid)
 	if err != nil {
-		return procfs.ProcStat{}, err
+		return Usage{}, err
 	}
-	return entry.Stat()
+	stat, err := entry.Stat()
+	if err != nil {
+		return Usage{}, err
+	}
+	return Usage{CPUSeconds: stat.CPUTime(), RSSBytes: int64(stat.ResidentMemory())}, nil
 }
 
 // GetUsage returns the sum over the nodes that have one of the roles, or over all
@@ -60,8 +70,7 @@ func (c *Cluster) GetUsage(roles ...Role) (Usage, error) {
 		if err != nil {
 			return Usage{}, fmt.Errorf("read usage of %s: %w", node.Name, err)
 		}
-		total.CPUSeconds += usage.CPUSeconds
-		total.RSSBytes += usage.RSSBytes
+		total = total.Add(usage)
 	}
 	return total, nil
 }

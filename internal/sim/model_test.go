@@ -37,16 +37,6 @@ func TestShardsPartitionTheFleetEvenly(t *testing.T) {
 	})
 }
 
-func TestParseShard(t *testing.T) {
-	shard, err := ParseShard("3/4")
-	require.NoError(t, err)
-	require.Equal(t, Shard{3, 4}, shard)
-	for _, text := range []string{"", "1", "4/4", "-1/4", "0/0", "0/1/2"} {
-		_, err := ParseShard(text)
-		require.ErrorContains(t, err, fmt.Sprintf("%q", text))
-	}
-}
-
 func TestLossyProfileHasItsDelayAndLoss(t *testing.T) {
 	profile, err := GetNetworkProfile("lossy")
 	require.NoError(t, err)

@@ -2,10 +2,7 @@ package sim
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/core/topology"
 )
@@ -18,17 +15,6 @@ const maxImbalancePercent = 5
 type Shard struct {
 	Index int
 	Count int
-}
-
-// ParseShard parses "INDEX/COUNT".
-func ParseShard(text string) (Shard, error) {
-	indexText, countText, _ := strings.Cut(text, "/")
-	index, indexErr := strconv.Atoi(indexText)
-	count, countErr := strconv.Atoi(countText)
-	if indexErr != nil || countErr != nil || index < 0 || index >= count {
-		return Shard{}, fmt.Errorf("shard %q is not INDEX/COUNT with 0 <= INDEX < COUNT", text)
-	}
-	return Shard{Index: index, Count: count}, nil
 }
 
 // SelectChargers returns the shard's chargers. Shards take whole depots if that

@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/veltra-depots/ampgrant/internal/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/fleetfile"
 )
 
 const (
@@ -78,15 +78,11 @@ func (w *Workload) encodeEvents(encoder *json.Encoder) error {
 // ReadTrace opens a trace. It checks every line first, so that a run does not
 // fail halfway.
 func ReadTrace(directory string) (*Workload, error) {
-	topologyPath, eventPath := filepath.Join(directory, topologyFileName), filepath.Join(directory, eventFileName)
-	data, err := os.ReadFile(topologyPath)
+	fleet, err := fleetfile.Read(filepath.Join(directory, topologyFileName))
 	if err != nil {
 		return nil, err
 	}
-	workload := &Workload{}
-	if workload.Fleet, err = topology.Parse(data); err != nil {
-		return nil, fmt.Errorf("%s: %w", topologyPath, err)
-	}
+	workload, eventPath := &Workload{Fleet: fleet}, filepath.Join(directory, eventFileName)
 	for line, err := range readTraceLines(eventPath, &workload.Header) {
 		if err != nil {
 			return nil, err

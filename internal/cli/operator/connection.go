@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -81,14 +80,9 @@ func (o *connectionOptions) resolveEndpoint() (apiURL, bearer string, err error)
 		apiURL, bearer = manifest.APIURL, manifest.Tokens[token.RoleAdmin]
 	}
 	if tokenFile != "" {
-		content, err := os.ReadFile(tokenFile)
-		if pathError, ok := errors.AsType[*fs.PathError](err); ok {
-			// The path is omitted because it may be a token that was passed by mistake.
-			return "", "", fmt.Errorf("read the token file: %w", pathError.Err)
-		}
-		bearer = string(content)
+		bearer, err = ReadTokenFile(tokenFile)
 	}
-	return apiURL, strings.TrimSpace(bearer), nil
+	return apiURL, strings.TrimSpace(bearer), err
 }
 
 func (o *connectionOptions) readManifest() (*localcluster.Manifest, error) {
@@ -99,15 +93,11 @@ func (o *connectionOptions) readManifest() (*localcluster.Manifest, error) {
 		}
 		path = filepath.Join(DefaultDevDirectory, localcluster.ManifestFileName)
 	}
-	content, err := os.ReadFile(path)
-	if err != nil {
+	manifest, err := localcluster.ReadManifest(path)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
 		return nil, fmt.Errorf("%w; run 'ampgrant dev' in this directory, or set --api-url and --token-file", err)
 	}
-	manifest := new(localcluster.Manifest)
-	if err := json.Unmarshal(content, manifest); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return manifest, nil
+	return manifest, err
 }
 
 func validateAPIURL(apiURL string) error {
@@ -135,4 +125,14 @@ func loadAuthorities(caFile string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("CA file %q has no PEM certificate", caFile)
 	}
 	return authorities, nil
+}
+
+// ReadTokenFile returns the bearer token in the file that --token-file names. An
+// error omits path, which may be a token that was passed by mistake.
+func ReadTokenFile(path string) (bearer string, err error) {
+	content, err := os.ReadFile(path)
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		return "", fmt.Errorf("read the token file: %w", pathError.Err)
+	}
+	return strings.TrimSpace(string(content)), err
 }

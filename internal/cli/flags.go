@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/workload"
+)
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func addStoresFlag(command *cobra.Command, addresses *[]string) {
+	command.Flags().StringSliceVar(addresses, "stores", nil, "`addresses` of the store nodes")
+	requireFlags(command, "stores")
+}
+
+// parseShard parses the value of --shard, "INDEX/COUNT".
+func parseShard(text string) (index, count int, err error) {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count {
+		return 0, 0, fmt.Errorf("shard %q is not INDEX/COUNT with 0 <= INDEX < COUNT", text)
+	}
+	return index, count, nil
+}
+
+func addReportFlags(command *cobra.Command, options *verify.Options, isJSON *bool) {
+	command.Flags().BoolVar(isJSON, "json", false, "print one JSON object")
+	command.Flags().DurationVar(&options.SeriesInterval, "series", 0, "add a latency time series with this `interval` to the JSON object")
+}
+
+func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config, defaultScale float64) {
+	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the fleet, the events and the faults")
+	flags.Float64Var(&config.Scale, "scale", defaultScale, "`factor` of the depot count and the rates; 1 is 60,000 chargers")
+	flags.Float64Var(&config.ChangesPerSecond, "rate", 0, "rule `changes` per second (default: 5,000 times the scale)")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "length of the run, without start and warm-up")
+}
+
+func addLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config, historyDirectory *string) {
+	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
+	flags.StringVar(historyDirectory, "history-dir", "", "keep the history in this `directory`")
+	flags.StringVar(&config.Directory, "data-dir", "", "keep the cluster's data and logs in this `directory`")
+	flags.IntVar(&config.BasePort, "base-port", 0, "first `port` of the cluster (default: any free range)")
+	flags.IntVar(&config.StoreCount, "stores", 3, "`count` of store nodes")
+	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
+	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size)")
+	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: 1 for bench, 2 for chaos)")
+	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
+}
