@@ -41,6 +41,8 @@ type schedule struct {
 	// damaged holds the machines that have lost data and do not vote again yet.
 	damaged map[*machine]bool
 	counts  map[string]int
+	// ignoresRejoins lets further disks be lost while a member with intact data rejoins.
+	ignoresRejoins bool
 }
 
 type fault struct {
@@ -206,7 +208,7 @@ func (s *schedule) rollBack(m *machine) {
 func (s *schedule) damage(target *machine, image diskImage) {
 	failedCount := 0
 	for _, m := range s.machines {
-		if m == target || s.damaged[m] || s.isRejoining(m) {
+		if m == target || s.damaged[m] || !s.ignoresRejoins && s.isRejoining(m) {
 			failedCount++
 		}
 	}
@@ -293,6 +295,23 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 	require.NoError(t, group.Wait())
 	t.Log(totals)
 	assert.Positive(t, totals["acknowledged writes"])
+}
+
+// With a member in the middle of a rejoin, the loss of a further minority of disks
+// may stop the cluster. It must not lose a write, or make a replica diverge.
+func TestDiskLossDuringARejoinCostsOnlyProgress(t *testing.T) {
+	// These seeds ended without progress when the test was written.
+	seeds := []uint64{162, 474, 635, 660}
+	for seed := range *seedCount / 4 {
+		seeds = append(seeds, *firstSeed+seed)
+	}
+	for _, seed := range seeds {
+		s := newSchedule(seed)
+		s.ignoresRejoins = true
+		if err := s.run(); !errors.Is(err, errNoProgress) {
+			assert.NoError(t, err, "seed %d", seed)
+		}
+	}
 }
 
 func TestRandomFaultsLoseWritesWithoutRecovery(t *testing.T) {
