@@ -58,6 +58,11 @@ type Router struct {
 	claimsByDepot   map[string]*claim
 	claimsByCharger map[string]*claim
 
+	// isolatedSince is the time from which the gateway has reached none of the
+	// owners, or noIsolation. ShedTimeout runs from then for new connections too,
+	// or a charger would spend its lease at one isolated gateway after another.
+	isolatedSince time.Duration
+
 	lastConnectionID ConnectionID
 	// connections, connectionsByID and connectionsByCharger hold the same open
 	// connections. A closed one remains only as a Close in frames.
@@ -92,6 +97,7 @@ type Counters struct {
 // New returns a Router without connections, streams or directory, at time 0.
 func New() *Router {
 	return &Router{
+		isolatedSince:        noIsolation,
 		claimsByDepot:        make(map[string]*claim),
 		claimsByCharger:      make(map[string]*claim),
 		connectionsByID:      make(map[ConnectionID]*connection),

@@ -52,6 +52,7 @@ func (s *Stream) markDetached(id ConnectionID) {
 func (r *Router) OpenStream() *Stream {
 	stream := &Stream{lastReceivedAt: r.now, sentClaims: make(map[ConnectionID]*claim)}
 	r.streams = append(r.streams, stream)
+	r.isolatedSince = noIsolation
 	return stream
 }
 

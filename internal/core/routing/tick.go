@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
+
+const noIsolation = time.Duration(math.MaxInt64)
 
 var heartbeat = &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{}}
 
@@ -23,6 +26,11 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 		if now-stream.lastReceivedAt >= StreamTimeout {
 			r.CloseStream(stream)
 		}
+	}
+	if len(r.streams) > 0 || r.getUnclaimedReachability() != ownerUnreachable {
+		r.isolatedSince = noIsolation
+	} else {
+		r.isolatedSince = min(r.isolatedSince, now)
 	}
 	if r.isDraining {
 		for range getDueCount(len(r.connections), previous, now, r.drainDeadline) {
@@ -81,7 +89,7 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonHelloTimeout, fmt.Sprintf("no hello within %v", HelloTimeout))
 	case r.now-c.lastReceivedAt >= IdleTimeout:
 		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v", IdleTimeout))
-	case current == ownerUnreachable && r.now-c.reachabilitySince >= ShedTimeout:
+	case current == ownerUnreachable && r.now-min(c.reachabilitySince, r.isolatedSince) >= ShedTimeout:
 		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
 	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))

@@ -87,6 +87,17 @@ func TestSilentStreamCountsAsBroken(t *testing.T) {
 	require.EqualValues(t, 1, h.Counters().Closes[routing.ReasonOwnerUnreachable])
 }
 
+func TestIsolatedGatewayShedsANewConnectionWithinOneSweep(t *testing.T) {
+	h, stream := newServingHarness(t)
+	h.CloseStream(stream)
+	h.advanceTime(routing.ShedTimeout + sweepSlack)
+	require.Zero(t, h.ConnectionCount())
+
+	h.connectCharger("a")
+	h.advanceTime(routing.SweepInterval)
+	require.EqualValues(t, 2, h.Counters().Closes[routing.ReasonOwnerUnreachable])
+}
+
 func TestUnclaimedCharger(t *testing.T) {
 	for _, test := range []struct {
 		name           string
