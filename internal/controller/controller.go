@@ -60,6 +60,8 @@ type Controller struct {
 	history   *history.Writer
 	metrics   *metrics
 	session   *session
+	// wakeTimers announces deadlines that have passed.
+	wakeTimers chan struct{}
 
 	mutex        sync.RWMutex
 	depots       map[string]*depot
@@ -97,6 +99,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func newController(config Config, store sessionOpener) *Controller {
 	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[uint64]*relay{}}
+	c.wakeTimers = make(chan struct{}, 1)
 	c.session = newSession(c, store)
 	c.metrics = newMetrics(c)
 	config.Node.SetReadinessCheck(c.checkReadiness)
@@ -154,6 +157,7 @@ func (c *Controller) runTimers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		case <-c.wakeTimers:
 		}
 		now := c.readClock()
 		c.mutex.RLock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -18,6 +19,9 @@ const (
 	// parallelStepCount is the number of depots from which a batch is worth
 	// spreading over several goroutines.
 	parallelStepCount = 64
+	// backgroundStepCount is the number of depots whose steps take about 2 ms if
+	// all their targets change.
+	backgroundStepCount = 8
 )
 
 // depot is one epoch of one depot. A new epoch is a new depot value.
@@ -71,6 +75,19 @@ func (b *depotBatch) reset() {
 	b.depots = slices.Delete(b.depots, 0, len(b.depots))
 }
 
+// stepDepotsSoon leaves a large batch to runTimers, so that the caller can
+// receive its next message, which may hold a safety rule.
+func (c *Controller) stepDepotsSoon(depots []*depot) {
+	if len(depots) < backgroundStepCount {
+		c.stepDepots(depots)
+		return
+	}
+	for _, d := range depots {
+		d.deadline.Store(0)
+	}
+	wait.Notify(c.wakeTimers)
+}
+
 // stepDepots steps the depots, starting them in order.
 func (c *Controller) stepDepots(depots []*depot) {
 	if len(depots) < parallelStepCount {
@@ -81,7 +98,8 @@ func (c *Controller) stepDepots(depots []*depot) {
 	}
 	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
+	// The runtime polls the network only while a processor is idle.
+	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(len(depots)); index = nextIndex.Add(1) - 1 {
 				c.stepDepot(depots[index])

@@ -39,10 +39,10 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 			routine.add(d)
 		}
 	}
-	for _, batch := range []*depotBatch{urgent, routine} {
-		c.stepDepots(batch.depots)
-		batch.reset()
-	}
+	c.stepDepots(urgent.depots)
+	c.stepDepotsSoon(routine.depots)
+	urgent.reset()
+	routine.reset()
 }
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6).
