@@ -1,22 +1,33 @@
 package reconciler
 
 import (
+	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
-// scanPeriod is the resolution of all timers but resends.
-const scanPeriod = 100 * time.Millisecond
+const (
+	// scanPeriod is the resolution of all timers but resends.
+	scanPeriod = 100 * time.Millisecond
+	// congestedResendDelay is the least age of a grant that is resent while
+	// isCongested. See journal/flip.md.
+	congestedResendDelay = 400 * time.Millisecond
+	minCongestedCount    = 8
+)
 
 // scanTimers marks the chargers whose deadlines have passed.
 func (r *Reconciler) scanTimers(now time.Duration) {
 	r.scanAt = now + scanPeriod
+	isCongested := sync.OnceValue(r.isCongested)
 	for index := range r.chargers {
 		c := &r.chargers[index]
 		if now >= c.overdueAt {
 			c.overdueAt = noDeadline
 			r.setResponsive(index, false)
+		}
+		if now >= c.resendAt && c.isAwaiting() && now-c.unacknowledged[0].sentAt < congestedResendDelay && isCongested() {
+			c.resendAt = now + r.config.ResendDelay/2
 		}
 		if now >= c.resendAt {
 			c.resendAt, c.needsResend = noDeadline, true
@@ -34,6 +45,18 @@ func (r *Reconciler) scanTimers(now time.Duration) {
 		r.output.ExpiryCount++
 		r.noteExposureChange(index)
 	}
+}
+
+// isCongested reports whether more grants are unacknowledged than loss explains.
+// They are then most likely in a queue, which resends would only lengthen.
+func (r *Reconciler) isCongested() bool {
+	awaitingCount := 0
+	for index := range r.chargers {
+		if r.chargers[index].isAwaiting() {
+			awaitingCount++
+		}
+	}
+	return awaitingCount >= max(len(r.chargers)/8, minCongestedCount)
 }
 
 // canRenew reports whether a grant now would make the lease usefully longer.
