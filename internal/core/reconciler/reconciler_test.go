@@ -182,6 +182,19 @@ func TestResendsSlowDownWithTheRoundTrip(t *testing.T) {
 	require.Len(t, f.deliveries, 1, "an answer after 500 ms has become normal")
 }
 
+func TestResendsWaitWhileManyGrantsAreUnacknowledged(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 320, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j")
+	for _, d := range f.devices {
+		d.dropsDownlink = true
+	}
+	f.clearLogs()
+	f.putCap("utility", 100)
+	f.run(350 * time.Millisecond)
+	require.Len(t, f.deliveries, 10)
+	f.run(150 * time.Millisecond)
+	require.Len(t, f.deliveries, 20)
+}
+
 func TestChangesBetweenStepsAreMerged(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
 	f.clearLogs()
