@@ -50,6 +50,9 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	if clusterConfig.GatewayCount == 0 && config.Workload.Name == workload.Storm {
 		clusterConfig.GatewayCount = getStormGatewayCount(config.Workload.CountChargers())
 	}
+	if clusterConfig.APICount == 0 {
+		clusterConfig.APICount = getDefaultAPICount(config.Workload)
+	}
 	cluster, err := StartCluster(ctx, config, clusterConfig)
 	if err != nil {
 		return err
@@ -61,6 +64,16 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 		getUsage:    func() (usageByRole, error) { return getClusterUsage(cluster) },
 		injectFault: injector.injectFault,
 	})
+}
+
+// getDefaultAPICount leaves each api node some slack. The batches of a flip are
+// decoded in half the time by two. See journal/write-throughput.md.
+func getDefaultAPICount(w *workload.Workload) int {
+	const requestsPerSecondPerNode, maxCount = 20_000, 4
+	if w.Name == workload.Flip {
+		return 2
+	}
+	return min(1+w.EstimateEventRate()/requestsPerSecondPerNode, maxCount)
 }
 
 // StartCluster starts a local cluster for the workload that records its history.

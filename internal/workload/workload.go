@@ -82,6 +82,18 @@ type Workload struct {
 	Events iter.Seq2[Event, error]
 }
 
+// EstimateEventRate returns the number of events in the workload's first second.
+func (w *Workload) EstimateEventRate() int {
+	eventCount := 0
+	for event, err := range w.Events {
+		if err != nil || event.GetOffset() >= time.Second-w.GetWarmUp() {
+			break
+		}
+		eventCount++
+	}
+	return eventCount
+}
+
 // CountChargers returns the number of chargers in the fleet.
 func (w *Workload) CountChargers() int {
 	count := 0

@@ -93,15 +93,9 @@ func NewGenerator(config Config) (*Generator, error) {
 // getDefaultConnectionCount allows for 100 ms of writes in flight, at the rate of
 // the workload's first second, and for one write in flight for each depot.
 func getDefaultConnectionCount(w *workload.Workload, shardCount int) int {
-	const minCount, maxCount = 32, 2048
-	eventCount := 0
-	for event, err := range w.Events {
-		if err != nil || event.GetOffset() >= time.Second-w.GetWarmUp() {
-			break
-		}
-		eventCount++
-	}
-	return min(max(max(eventCount/10, len(w.Fleet.Depots))/shardCount, minCount), maxCount)
+	// With the safety connections, maxCount fits a limit of 20,000 open files.
+	const minCount, maxCount = 32, 12_000
+	return min(max(max(w.EstimateEventRate()/10, len(w.Fleet.Depots))/shardCount, minCount), maxCount)
 }
 
 // GetStatistics returns the counts so far. It may be called at any time.
