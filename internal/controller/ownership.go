@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -33,7 +32,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 			// that this incarnation has applied, so none is started twice (S10).
 			d = c.startEpoch(change)
 		}
-		if slices.ContainsFunc(change.PutRules, policy.IsSafetyRule) {
+		if slices.ContainsFunc(change.PutRules, (*wire.Rule).IsSafety) {
 			urgent.add(d)
 		} else {
 			routine.add(d)

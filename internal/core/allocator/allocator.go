@@ -8,10 +8,12 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/core/policy"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
-// EnergyStepWh is the granularity at which delivered energy orders admission.
-const EnergyStepWh = 2000
+// EnergyStepWh is the granularity at which delivered energy orders admission. It
+// is part of the protocol, since a charger reports each step at once.
+const EnergyStepWh = charger.EnergyStepWh
 
 // NotFixed marks a charger that is not a fixed load.
 const NotFixed = -1
@@ -33,7 +35,7 @@ func (d Demand) IsEquivalent(other Demand) bool {
 // earlier calls.
 type Allocator struct {
 	layout   *layout.Layout
-	chargers []charger
+	chargers []compactCharger
 	// counters holds every charger's layout.Charger.Counters. Neighbors with
 	// equal lists share one.
 	counters []int32
@@ -47,9 +49,9 @@ type Allocator struct {
 	candidateCounts []int32 // By counter; all 0 between two priorities.
 }
 
-// charger is the part of layout.Charger that allocation reads. A depot is rarely
+// compactCharger is the part of layout.Charger that allocation reads. A depot is rarely
 // in the CPU's cache, so this is compact and has no pointers.
-type charger struct {
+type compactCharger struct {
 	minAmps, fallbackAmps    int32
 	counterStart, counterEnd uint32
 }
@@ -58,7 +60,7 @@ type charger struct {
 func New(depot *layout.Layout) *Allocator {
 	a := &Allocator{
 		layout:          depot,
-		chargers:        make([]charger, len(depot.Chargers)),
+		chargers:        make([]compactCharger, len(depot.Chargers)),
 		order:           make([]admissionKey, len(depot.Chargers)),
 		headroom:        depot.NewCounters(),
 		bitset:          make([]uint64, len(depot.Chargers)/64+1),
@@ -72,7 +74,7 @@ func New(depot *layout.Layout) *Allocator {
 		if config.Draining { // It is never admitted, and its standby current is 0.
 			config.MinAmps, config.FallbackAmps = math.MaxInt32, 0
 		}
-		a.chargers[index] = charger{config.MinAmps, config.FallbackAmps, uint32(counterStart), uint32(len(a.counters))}
+		a.chargers[index] = compactCharger{config.MinAmps, config.FallbackAmps, uint32(counterStart), uint32(len(a.counters))}
 		a.order[index] = admissionKey(index)
 	}
 	return a

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -165,7 +164,7 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 	for rule := range p.iterateCircuitRules(circuit) {
 		amps := GetSumCap(rule, ratingAmps)
 		capAmps = min(capAmps, amps)
-		if IsSafetyRule(rule) {
+		if rule.IsSafety() {
 			safetyCapAmps = min(safetyCapAmps, amps)
 		}
 	}
@@ -184,7 +183,7 @@ func (p *Policy) updateCharger(charger int) (changed bool) {
 	for width, rule := range p.iterateChargerRules(charger) {
 		amps := GetChargerCap(rule, maxAmps)
 		result.CapAmps = min(result.CapAmps, amps)
-		if IsSafetyRule(rule) {
+		if rule.IsSafety() {
 			result.SafetyCapAmps = min(result.SafetyCapAmps, amps)
 		}
 		priority.offer(width, rule.Priority)
@@ -207,11 +206,6 @@ func (n *narrowest) offer(width int, value *int32) {
 	if value != nil && (!n.isSet || width < n.width || width == n.width && *value > n.value) {
 		*n = narrowest{isSet: true, width: width, value: *value}
 	}
-}
-
-// IsSafetyRule reports whether the rule is of the safety tier.
-func IsSafetyRule(rule *wire.Rule) bool {
-	return rule.Tier == string(rules.TierSafety)
 }
 
 // GetSumCap returns the rule's cap on the sum in a scope with this rating, or NoCap.

@@ -184,7 +184,7 @@ func (r *Reconciler) HandleUpdate(update *wire.DepotUpdate) {
 	for _, rule := range update.PutRules {
 		if r.policy.Put(rule) {
 			r.needsAllocation = true
-			r.hasNewSafetyRule = r.hasNewSafetyRule || policy.IsSafetyRule(rule)
+			r.hasNewSafetyRule = r.hasNewSafetyRule || rule.IsSafety()
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,6 +73,8 @@ type testMember struct {
 	runtimeDirectory string
 	// listener outlives restarts, so that no other test can take the port.
 	listener *net.TCPListener
+	// leadership points to a new value after each call of Config.OnLeadership.
+	leadership atomic.Pointer[Leadership]
 
 	// The other fields are nil while the member is stopped.
 	replica *Replica
@@ -152,10 +155,22 @@ func (c *testCluster) buildConfig(member *testMember) Config {
 	return config
 }
 
+func (m *testMember) observeLeadership(config *Config) {
+	m.leadership.Store(&Leadership{})
+	onLeadership := config.OnLeadership
+	config.OnLeadership = func(leadership Leadership) {
+		if onLeadership != nil {
+			onLeadership(leadership)
+		}
+		m.leadership.Store(&leadership)
+	}
+}
+
 func (c *testCluster) start(members ...*testMember) {
 	for _, member := range members {
 		member.machine = &listMachine{}
 		config := c.buildConfig(member)
+		member.observeLeadership(&config)
 		replica, err := Open(config)
 		require.NoError(c.t, err)
 		server := config.Node.NewGRPCServer(pki.RoleStore, pki.RoleAPI)
@@ -222,7 +237,7 @@ func (c *testCluster) getRunning() []*testMember {
 
 func (c *testCluster) findLeader() *testMember {
 	for _, member := range c.getRunning() {
-		if leadership, _ := member.replica.WatchLeadership(); leadership.IsLeader {
+		if member.leadership.Load().IsLeader {
 			return member
 		}
 	}
@@ -266,16 +281,15 @@ func (c *testCluster) write(count int) {
 }
 
 func (m *testMember) commit(value string) bool {
-	_, changed := m.replica.WatchLeadership()
+	leadership := m.leadership.Load()
 	if m.replica.Propose([]byte(value)) != nil {
 		return false
 	}
 	for !slices.Contains(m.machine.getValues(), value) {
-		select {
-		case <-changed:
+		if m.leadership.Load() != leadership {
 			return false
-		case <-time.After(pollInterval / 10):
 		}
+		time.Sleep(pollInterval / 10)
 	}
 	return true
 }

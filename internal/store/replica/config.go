@@ -54,8 +54,6 @@ type Config struct {
 	StateMachine StateMachine
 	// OnLeadership, if set, is called whenever Leadership changes.
 	OnLeadership func(Leadership)
-	// AfterApply, if set, is called after each batch of Apply calls.
-	AfterApply func()
 
 	// HeartbeatInterval defaults to 25 ms.
 	HeartbeatInterval time.Duration

@@ -62,15 +62,15 @@ type Replica struct {
 	// lifetime ends when the replica stops; its cause is the failure, if any.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
-	// transfers counts the goroutines that talk to peers.
+	// transfers counts the goroutines that send to peers.
 	transfers sync.WaitGroup
+	// leadership is the last one published. It belongs to runTasks, and then to Run.
+	leadership Leadership
 
-	mutex             sync.Mutex
-	core              *consensus.Node
-	peers             map[string]*peer
-	readRounds        []*readRound
-	leadership        Leadership
-	leadershipChanged chan struct{}
+	mutex      sync.Mutex
+	core       *consensus.Node
+	peers      map[string]*peer
+	readRounds []*readRound
 }
 
 // readRound is shared by the reads that one quorum round answers.
@@ -89,14 +89,13 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		config:            config,
-		coreConfig:        coreConfig,
-		writeSignal:       make(chan struct{}, 1),
-		taskSignal:        make(chan struct{}, 1),
-		pruneSignal:       make(chan struct{}, 1),
-		snapshots:         make(chan snapshotJob, 1),
-		peers:             map[string]*peer{},
-		leadershipChanged: make(chan struct{}),
+		config:      config,
+		coreConfig:  coreConfig,
+		writeSignal: make(chan struct{}, 1),
+		taskSignal:  make(chan struct{}, 1),
+		pruneSignal: make(chan struct{}, 1),
+		snapshots:   make(chan snapshotJob, 1),
+		peers:       map[string]*peer{},
 	}
 	if r.directory, err = disk.Lock(config.DataDirectory); err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ func TestOnlyTheLeaderAcceptsRequests(t *testing.T) {
 	c.waitUntil("a leader and a follower answer in one term", func() bool {
 		leader, followers := c.waitForLeader()
 		proposeErr, readErr := followers[0].replica.Propose([]byte("x")), followers[0].replica.ReadIndex(t.Context())
-		leadership, _ := followers[0].replica.WatchLeadership()
+		leadership := followers[0].leadership.Load()
 		if leader.replica.ReadIndex(t.Context()) != nil || leadership.Name != leader.name {
 			return false
 		}

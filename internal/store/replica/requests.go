@@ -43,14 +43,6 @@ func (r *Replica) ReadIndex(ctx context.Context) error {
 	}
 }
 
-// WatchLeadership returns the current leadership and a channel that is closed
-// when it changes.
-func (r *Replica) WatchLeadership() (Leadership, <-chan struct{}) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.leadership, r.leadershipChanged
-}
-
 // CheckReady returns nil if this node is a voter that knows a leader, and otherwise says why not.
 func (r *Replica) CheckReady() error {
 	if problem := r.GetStatus().Problem; problem != "" {

@@ -103,9 +103,6 @@ func (r *Replica) runTask(task consensus.Task) error {
 		r.publishLeadership(*task.Leadership)
 	default:
 		applyEntries(machine, task.Entries)
-		if r.config.AfterApply != nil {
-			r.config.AfterApply()
-		}
 	}
 	return nil
 }
@@ -118,10 +115,7 @@ func (r *Replica) publishLeadership(leadership Leadership) {
 	if r.config.OnLeadership != nil {
 		r.config.OnLeadership(leadership)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	close(r.leadershipChanged)
-	r.leadership, r.leadershipChanged = leadership, make(chan struct{})
+	r.leadership = leadership
 }
 
 // runSnapshots stores new snapshots and deletes old ones.
