@@ -43,7 +43,7 @@ func (s *server) listMembers() []*wire.Member {
 		members = append(members, &wire.Member{
 			Name:       member.Name,
 			Address:    member.Address,
-			Voter:      member.State != "learner",
+			Voter:      (member.Healthy && member.State != "learner") || (member.State == "unreachable" && member.RaftID != 0),
 			Leader:     member.Name == cluster.Leader,
 			State:      member.State,
 			LagEntries: member.LagEntries,

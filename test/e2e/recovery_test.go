@@ -19,6 +19,7 @@ import (
 // startAddedStore starts a store with an empty disk, and waits until it votes.
 func (c *testCluster) startAddedStore(name, address string) {
 	c.t.Helper()
+	c.waitForOutput("cluster status", name+` +\S+ +learner +no`)
 	nodesDirectory := filepath.Join(filepath.Dir(c.GetManifestPath()), "nodes")
 	c.runCLI("init node store", name, "--output-dir", nodesDirectory)
 	startProcess(c.t, exec.Command(binary, "store", "--listen", address, "--metrics-listen", "127.0.0.1:0",
