@@ -9,6 +9,7 @@ const (
 	outboundFile    = "internal/core/reconciler/outbound.go"
 	recordsFile     = "internal/core/reconciler/records.go"
 	timersFile      = "internal/core/reconciler/timers.go"
+	reconcilerFile  = "internal/core/reconciler/reconciler.go"
 	controllersFile = "internal/core/state/controllers.go"
 	depotFile       = "internal/core/state/depot.go"
 	drainFile       = "internal/core/state/drain.go"
@@ -64,6 +65,8 @@ var mutations = []mutation{
 	}},
 	{"S6 expiry is judged by the current time", []edit{
 		{timersFile, "r.ledger.Expire(r.confirmedAt)", "r.ledger.Expire(now)"},
+		{timersFile, "expireLeases()", "expireLeases(now time.Duration)"},
+		{reconcilerFile, "r.expireLeases()", "r.expireLeases(now)"},
 	}},
 	{"S7 grant exceeds the stored ceiling", []edit{
 		{grantsFile, "min(targetAmps, r.writer.usable[index].limitAmps, ", "min(targetAmps, "},

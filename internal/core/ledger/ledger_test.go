@@ -37,6 +37,15 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 				acknowledged = rapid.Uint64Range(acknowledged, uint64(len(grants))).Draw(t, "sequence")
 				subject.Acknowledge(0, acknowledged)
 			},
+			"report": func(t *rapid.T) {
+				limitAmps := rapid.Int32Range(0, 9).Draw(t, "limit")
+				if acknowledged > 0 {
+					subject.RecordLimit(0, acknowledged, limitAmps)
+					if grant := &grants[acknowledged-1]; limitAmps <= grant.FallbackAmps {
+						grant.LimitAmps = grant.FallbackAmps
+					}
+				}
+			},
 			"expire": func(t *rapid.T) {
 				confirmedAt += time.Duration(rapid.IntRange(0, 3).Draw(t, "elapsed"))
 				subject.Expire(confirmedAt)

@@ -213,6 +213,7 @@ func (r *Reconciler) Step(now time.Duration) Output {
 	if now >= r.scanAt {
 		r.scanTimers(now)
 	}
+	r.expireLeases()
 	if r.needsAllocation {
 		r.reallocate()
 	}

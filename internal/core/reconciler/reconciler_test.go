@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -114,13 +115,51 @@ func TestWithoutConfirmationsLeasesRunOutAndOnlyAReportReleasesThem(t *testing.T
 	f.dropsConfirmations = true
 	f.run(30 * time.Second)
 	f.requireLimits(6, 6)
+	f.clearLogs()
 	f.run(time.Minute)
+	require.Equal(t, []int32{6}, f.devices["b"].limits, "no anchor is confirmed")
 	require.Equal(t, int32(20), f.getReport("a").ExposureAmps, "a successor may have renewed the lease")
 	require.Equal(t, int32(6), f.getReport("b").ExposureAmps, "b reports its fallback under this owner's epoch")
 	f.dropsConfirmations = false
 	f.perform(silent, silent.HandleConnect(f.now.Microseconds()))
 	f.run(3 * time.Second)
 	f.requireLimits(20, 20)
+}
+
+func TestAReportFromALaterEpochReleasesNothing(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	f.dropsConfirmations = true
+	f.deliver(f.devices["a"], &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: f.revision + 1}})
+	f.run(time.Minute)
+	f.requireLimits(6, 6)
+	require.Equal(t, int32(20), f.getReport("a").ExposureAmps, "the successor may grant 20 A again at any time")
+}
+
+func TestAGrantAfterAnExpiryNeedsHeadroomUnderACapLoweredDuringAnOutage(t *testing.T) {
+	// Within both drift margins of a's expiry, only its report shows the expiry.
+	const marginDuration = 2*charger.DriftMargin + stepDuration
+	for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 30 * time.Millisecond {
+		f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+		f.run(5 * time.Second)
+		for _, amps := range []int32{31, 30} { // The second grant has a newer anchor than a's.
+			f.setDemand("b", amps)
+			f.run(settleDuration)
+		}
+		f.dropsConfirmations = true
+		for f.devices["a"].GetLimit().ActiveAmps == 20 {
+			f.run(stepDuration)
+		}
+		if delay <= marginDuration {
+			f.setDemand("a", 31)
+		}
+		f.run(delay)
+		f.requireLimits(6, 20)
+
+		f.dropsConfirmations, f.devices["b"].dropsDownlink = false, true
+		f.putCap("safety", 30)
+		f.run(settleDuration)
+		f.requireLimits(10, 20)
+	}
 }
 
 func TestATakeoverChangesNoLimit(t *testing.T) {

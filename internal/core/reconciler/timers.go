@@ -39,8 +39,12 @@ func (r *Reconciler) scanTimers(now time.Duration) {
 			r.dirty.add(index)
 		}
 	}
-	// Expiry is judged by the latest confirmation, not by now: a successor may
-	// have renewed the lease since (S6).
+}
+
+// expireLeases precedes every grant, or one below an expired limit would pass for
+// a cut (S5). Expiry is judged by the latest confirmation, not by now: a successor
+// may have renewed the lease since (S6).
+func (r *Reconciler) expireLeases() {
 	for _, index := range r.ledger.Expire(r.confirmedAt) {
 		r.output.ExpiryCount++
 		r.noteExposureChange(index)
