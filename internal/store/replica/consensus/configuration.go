@@ -63,6 +63,11 @@ func (n *Node) applyConfiguration(entry *raftpb.Entry) {
 	applyChanges(raftpb.ConfChangeAddLearnerNode, after.Learners, before.Learners)
 	applyChanges(raftpb.ConfChangeRemoveNode, slices.Concat(before.Voters, before.Learners), slices.Concat(after.Voters, after.Learners))
 	n.applier.configuration = next
+	// Raft counts a read's quorum only when a heartbeat is answered. After the
+	// removal of the last follower, the round in progress would never end.
+	if n.raft.BasicStatus().RaftState == raft.StateLeader {
+		n.submitReadRound()
+	}
 }
 
 func buildConfState(configuration *replicapb.Configuration) *raftpb.ConfState {

@@ -46,3 +46,17 @@ func TestProposalsPastTheLimitAreRefused(t *testing.T) {
 	require.NoError(t, s.leader.process.Propose(make([]byte, maxUnappliedBytes)))
 	assert.ErrorIs(t, s.leader.process.Propose([]byte("x")), ErrOverloaded)
 }
+
+func TestReadInProgressEndsWhenTheLastFollowerIsRemoved(t *testing.T) {
+	s := newScenario(t, 2)
+	leader, follower := s.leader.process, s.followers[0]
+	require.ErrorIs(t, leader.RemoveMember(follower.name), ErrChangePending)
+	s.waitUntil("the follower holds the change", func() bool { return follower.process.log.hasUncommittedConfiguration() && follower.process.isWriterIdle() })
+	// The follower's acknowledgement is on its way, and it gets no later heartbeat.
+	s.blockLinks([]*machine{s.leader}, []*machine{follower})
+	round, err := leader.RequestRead()
+	require.NoError(t, err)
+	require.Len(t, leader.applier.configuration.GetMembers(), 2)
+	s.waitUntil("the read is confirmed", func() bool { return leader.Node.reads.confirmedRound >= round })
+	assert.Len(t, leader.applier.configuration.GetMembers(), 1)
+}

@@ -55,8 +55,15 @@ func (n *Node) startReadRound() bool {
 		return false
 	}
 	r.startedRound++
-	n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.startedRound))
+	n.submitReadRound()
 	return true
+}
+
+// submitReadRound gives Raft the round in progress, if any.
+func (n *Node) submitReadRound() {
+	if r := &n.reads; r.confirmedRound < r.startedRound {
+		n.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.startedRound))
+	}
 }
 
 func (n *Node) confirmReads(states []raft.ReadState) {
