@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
@@ -199,4 +200,31 @@ func TestMarkIsVoidAfterARebootOrDamage(t *testing.T) {
 	_, err = file.file.WriteAt([]byte("x"), 10)
 	require.NoError(t, err)
 	assert.Nil(t, file.Read())
+}
+
+func TestLockedWALIsNotCorruptAndKeepsTheOlderCheckpoint(t *testing.T) {
+	d := createDirectory(t)
+	d.saveSnapshot(5, "second")
+	require.NoError(t, d.Write(&consensus.Write{SnapshotIndex: 5, HardState: buildHardState(1, 5)}))
+	_, err := d.reload(func() {
+		lock, err := fileutil.TryLockFile(d.getFirstSegmentPath(5), os.O_RDWR, 0o600)
+		require.NoError(t, err)
+		t.Cleanup(func() { assert.NoError(t, lock.Close()) })
+	})
+	require.ErrorIs(t, err, fileutil.ErrLocked)
+	assert.NotErrorIs(t, err, ErrCorrupt)
+	assert.FileExists(t, d.getSnapshotPath(1), "the newer WAL has not been synced")
+}
+
+func TestFailedRepairOfATornWriteIsNotCorruption(t *testing.T) {
+	d := createDirectory(t)
+	torn := buildEntries(1, 10, 10)
+	require.NoError(t, d.Write(&consensus.Write{Entries: torn, HardState: buildHardState(1, 10)}))
+	_, err := d.reload(func() {
+		d.editFile(d.getFirstSegmentPath(1), func(data []byte) []byte { return data[:bytes.Index(data, torn[0].GetData())+100] })
+		// wal.Repair cannot write its copy of the segment, as on a full disk.
+		require.NoError(t, os.Mkdir(d.getFirstSegmentPath(1)+".broken", 0o700))
+	})
+	require.ErrorContains(t, err, "cannot cut off the torn write")
+	assert.NotErrorIs(t, err, ErrCorrupt)
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
@@ -58,18 +59,35 @@ func (d *Directory) Load() (consensus.Stored, error) {
 		return stored, err
 	}
 	index := stored.Snapshot.GetLast().GetIndex()
-	if err := d.removeAllExcept(identityName, formatIndex(index)); err != nil || stored.Snapshot == nil {
-		return stored, err
+	if stored.Snapshot != nil {
+		log, err := d.repairAndOpenWAL(stored)
+		if err != nil {
+			return stored, err
+		}
+		d.checkpoints[index], d.active, d.activeIndex = log, log, index
+		// After a kill, the write that activated this checkpoint may be in the page
+		// cache only. Until it is durable, the previous checkpoint is needed.
+		if err := log.Sync(); err != nil {
+			return stored, err
+		}
 	}
+	return stored, d.removeAllExcept(identityName, formatIndex(index))
+}
+
+func (d *Directory) repairAndOpenWAL(stored consensus.Stored) (*wal.WAL, error) {
+	path := d.getWALPath(stored.Snapshot.GetLast().GetIndex())
 	log, err := d.openWAL(stored)
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), d.getWALPath(index)) {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		// Repair returns no reason. It first copies the segment, so it fails on a full disk.
+		if !wal.Repair(zap.NewNop(), path) {
+			return nil, fmt.Errorf("cannot cut off the torn write in %s, which needs %d free bytes: %w", path, wal.SegmentSizeBytes, err)
+		}
 		log, err = d.openWAL(stored)
 	}
 	if err != nil {
-		return stored, classifyError(fmt.Errorf("open %s: %w", d.getWALPath(index), err))
+		return nil, classifyError(fmt.Errorf("open %s: %w", path, err))
 	}
-	d.checkpoints[index], d.active, d.activeIndex = log, log, index
-	return stored, nil
+	return log, nil
 }
 
 func (d *Directory) readCheckpoint(index uint64) (stored consensus.Stored, err error) {
@@ -121,9 +139,10 @@ func (d *Directory) removeAllExcept(keptNames ...string) error {
 }
 
 // classifyError takes every error for corruption except the operating system's,
-// since a node must not discard its data over a wrong permission.
+// since a node must not discard its data over a wrong permission or a lock.
 func classifyError(err error) error {
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if isSystemError && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, fileutil.ErrLocked) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
