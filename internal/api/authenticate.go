@@ -41,7 +41,7 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 	if !ok || !strings.EqualFold(scheme, "Bearer") || len(id) > topology.MaxIDLength {
 		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "must be \"Bearer\" followed by a token")
 	}
-	current := a.directory.get()
+	current := a.directory.getLatest()
 	if current.tokens[id] == nil {
 		current = a.waitForToken(ctx, id)
 	}
@@ -66,7 +66,7 @@ func (a *authenticator) waitForToken(ctx context.Context, id string) *directory 
 	// Any query will do: the store checks the token first.
 	result, err := a.store.Read(ctx, &wire.Read{TokenId: id, Query: &wire.Read_RuleId{RuleId: id}})
 	if err != nil || result.GetRefusal().GetCode() == wire.Refusal_CODE_UNAUTHENTICATED {
-		return a.directory.get()
+		return a.directory.getLatest()
 	}
 	return a.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[id] != nil })
 }

@@ -32,7 +32,7 @@ func (s *server) registerClusterOperations(r *router) {
 }
 
 func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.ClusterStatus], error) {
-	d := s.directory.get()
+	d := s.directory.getLatest()
 	status := client.ClusterStatus{APINode: s.node.Name, HasQuorum: s.store.IsDirectoryFresh()}
 	var calls sync.WaitGroup
 	calls.Go(func() { status.Stores = s.listStores(ctx) })

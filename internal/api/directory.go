@@ -43,7 +43,7 @@ func newDirectoryCache(localNode *node.Node) *directoryCache {
 	return cache
 }
 
-func (c *directoryCache) get() *directory {
+func (c *directoryCache) getLatest() *directory {
 	return c.current.Load()
 }
 
@@ -51,14 +51,14 @@ func (c *directoryCache) get() *directory {
 // one when ctx ends.
 func (c *directoryCache) waitUntil(ctx context.Context, condition func(*directory) bool) *directory {
 	for {
-		current := c.get()
+		current := c.getLatest()
 		if condition(current) {
 			return current
 		}
 		select {
 		case <-current.replaced:
 		case <-ctx.Done():
-			return c.get()
+			return c.getLatest()
 		}
 	}
 }

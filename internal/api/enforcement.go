@@ -77,7 +77,7 @@ func (s *server) getRuleStatus(ctx context.Context, caller *wire.Token, input *r
 		status := s.waitForEnforcement(ctx, caller, tracker, waitTimeout)
 		return &ruleStatusOutput{Status: getWaitStatusCode(status), Body: status}, nil
 	}
-	// "saved" also covers an owner that is changing, so it is worth a retry.
+	// "saved" also covers an owner that is changing, so the query is retried.
 	_, _ = retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) (struct{}, error) {
 		if tracker.update(ctx, d, result); tracker.status.Status == client.RuleSaved {
 			return struct{}{}, errOwnerUnavailable
@@ -97,7 +97,7 @@ func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tra
 	for intervals := newPollBackOff(); ; {
 		result, err := s.readRule(ctx, caller, tracker.status.ID)
 		if err == nil {
-			tracker.update(ctx, s.directory.get(), result)
+			tracker.update(ctx, s.directory.getLatest(), result)
 		} else if hasRefusalCode(err, wire.Refusal_CODE_NOT_FOUND) {
 			tracker.finish(client.RuleSuperseded)
 		}

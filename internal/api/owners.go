@@ -40,7 +40,7 @@ func newPollBackOff() *backoff.ExponentialBackOff {
 // retryAcrossOwners repeats query on the latest directory until it succeeds,
 // which covers a change of owner or epoch. Its error wraps errOwnerUnavailable.
 func retryAcrossOwners[T any](ctx context.Context, cache *directoryCache, query func(context.Context, *directory) (T, error)) (T, error) {
-	result, err := backoff.Retry(ctx, func() (T, error) { return query(ctx, cache.get()) },
+	result, err := backoff.Retry(ctx, func() (T, error) { return query(ctx, cache.getLatest()) },
 		backoff.WithBackOff(newPollBackOff()), backoff.WithMaxElapsedTime(ownerRetryTimeout))
 	if err != nil {
 		return result, fmt.Errorf("%w: %w", errOwnerUnavailable, err)

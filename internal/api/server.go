@@ -156,7 +156,7 @@ func (s *server) checkReadiness() error {
 	case s.isDraining():
 		return errors.New("the node is draining")
 	case !s.store.IsDirectoryFresh():
-		return errors.New("the node has not heard from a store leader in the last 2 s")
+		return errors.New("the node has received no message from a store leader in the last 2 s")
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func fetchSummaries(ctx context.Context, d *directory) map[string]*wire.ListDepo
 }
 
 func (s *server) listDepots(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.DepotList], error) {
-	d := s.directory.get()
+	d := s.directory.getLatest()
 	reported := make(map[string]client.DepotSummary, len(d.depots))
 	for name, response := range fetchSummaries(ctx, d) {
 		for _, summary := range response.Depots {
@@ -92,7 +92,7 @@ func classifyDepot(summary *wire.DepotSummary) client.Condition {
 }
 
 func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.DepotStatus], error) {
-	if entry := s.directory.get().depots[input.ID]; entry == nil || !caller.CanAccessDepot(entry.Id, entry.Labels) {
+	if entry := s.directory.getLatest().depots[input.ID]; entry == nil || !caller.CanAccessDepot(entry.Id, entry.Labels) {
 		// The directory may lag behind the depot's creation, so the store decides.
 		if _, err := s.getDepot(ctx, caller, input); err != nil {
 			return nil, err

@@ -83,7 +83,7 @@ func (s *server) waitForDirectory(ctx context.Context, condition func(*directory
 }
 
 func (s *server) listTokens(context.Context, *wire.Token, *struct{}) (*output[client.TokenList], error) {
-	tokens := convertAll(s.directory.get().entries.Tokens, convertToken)
+	tokens := convertAll(s.directory.getLatest().entries.Tokens, convertToken)
 	slices.SortFunc(tokens, func(a, b client.Token) int { return strings.Compare(a.ID, b.ID) })
 	return &output[client.TokenList]{client.TokenList{Tokens: tokens}}, nil
 }

@@ -13,7 +13,7 @@ import (
 
 // These clients run beside the workload. They stop when loadContext ends, but
 // finish a request in flight unless ctx ends. Their requests may fail during a
-// fault; the verifier judges each recorded reply.
+// fault; the verifier checks each recorded reply.
 
 const (
 	readerCount  = 4

@@ -31,8 +31,8 @@ type expectationLog struct {
 	failures []string
 }
 
-// count records a check, which has failed unless err is nil.
-func (l *expectationLog) count(expectation string, fault *FaultRecord, err error) {
+// countCheck records a check, which has failed unless err is nil.
+func (l *expectationLog) countCheck(expectation string, fault *FaultRecord, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	counts := l.counts[expectation]
@@ -92,10 +92,10 @@ func checkChargerHistory(directory string, idleDepots []topology.Depot, faults [
 	}
 	for index, fault := range faults {
 		if !fault.kind.isOutage {
-			log.count(expectNoLeaseExpiry, fault, checker.expiries[index].getError("leases of healthy chargers expired"))
+			log.countCheck(expectNoLeaseExpiry, fault, checker.expiries[index].getError("leases of healthy chargers expired"))
 		}
 		if fault.kind.keepsLimits {
-			log.count(expectNoLimitChange, fault, checker.limitChanges[index].getError("limits changed in idle depots"))
+			log.countCheck(expectNoLimitChange, fault, checker.limitChanges[index].getError("limits changed in idle depots"))
 		}
 	}
 	return err

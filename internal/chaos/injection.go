@@ -57,7 +57,7 @@ func joinNames(nodes []*node) string {
 
 // check counts an expectation, which has failed unless err is nil.
 func (i *injection) check(expectation string, err error) {
-	i.expectations.count(expectation, i.record, err)
+	i.expectations.countCheck(expectation, i.record, err)
 }
 
 func (i *injection) drawDuration(shortest, longest time.Duration) time.Duration {

@@ -106,7 +106,7 @@ func (i *injection) checkWritesAreRefused(ctx context.Context, duration time.Dur
 func checkRefusal(reply *load.Reply) error {
 	elapsed := reply.Received.Sub(reply.Sent)
 	if reply.StatusCode != http.StatusServiceUnavailable && reply.StatusCode != http.StatusGatewayTimeout || elapsed > refusalTimeout {
-		return fmt.Errorf("a write got status %d after %v, expected 503 or 504 within %v", reply.StatusCode, elapsed, refusalTimeout)
+		return fmt.Errorf("a write returned status %d after %v, expected 503 or 504 within %v", reply.StatusCode, elapsed, refusalTimeout)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ const (
 	// after settleTime.
 	healthyInterval = settleTime + 1500*time.Millisecond
 	// finalInterval gives the verifier the 5 healthy seconds that it needs to
-	// judge the final limits.
+	// check the final limits.
 	finalInterval   = 2 * time.Second
 	recoveryTimeout = time.Minute
 	faultTimeout    = 5 * time.Minute

@@ -80,7 +80,7 @@ func newInitChargerCommand(directory *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "charger ID FILE",
 		Short: "Issue a charger's certificate for a key generated on the device",
-		Long: `Print a PEM certificate that lets one device speak for the charger ID.
+		Long: `Print a PEM certificate that lets one device authenticate as the charger ID.
 
 FILE is the device's Ed25519 public key or certificate signing request, in PEM.
 The private key stays on the device. The command needs only the subdirectory

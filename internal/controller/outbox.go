@@ -18,8 +18,8 @@ const (
 )
 
 // outbox holds what is to be sent to one gateway: the latest claim of each
-// depot and the latest frame of each connection. A stuck gateway therefore costs
-// bounded memory and delays nobody else.
+// depot and the latest frame of each connection. A stalled gateway therefore costs
+// bounded memory and delays no other.
 type outbox struct {
 	metrics    *metrics
 	wakeSender chan struct{}

@@ -209,10 +209,10 @@ func TestSessionResumesAtAnotherGatewayWithTheSameIdentity(t *testing.T) {
 
 	other := startGateway(t, f.authority, 0)
 	other.directory <- newDirectory(f.controller.address, 1)
-	impostor := other.dial(config)
-	require.True(t, impostor.ConnectionState().DidResume)
-	require.NoError(t, impostor.sendFrames(newHello("b")))
-	requireClose(t, impostor, routing.ReasonHelloMismatch)
+	mismatched := other.dial(config)
+	require.True(t, mismatched.ConnectionState().DidResume)
+	require.NoError(t, mismatched.sendFrames(newHello("b")))
+	requireClose(t, mismatched, routing.ReasonHelloMismatch)
 
 	require.NoError(t, other.dial(config).sendFrames(newHello("a")))
 	require.Equal(t, original.DeviceId, receiveValue(t, f.attachments).DeviceId)

@@ -160,7 +160,7 @@ func newDelivery(connectionID uint64, lane wire.Lane, sequence uint64) *wire.Del
 	}}}
 }
 
-// testCharger speaks the frame protocol and nothing more.
+// testCharger implements the frame protocol and nothing more.
 type testCharger struct {
 	*tls.Conn
 	reader  *frame.Reader

@@ -129,7 +129,7 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		}
 		g.mutex.Lock()
 		g.router.HandleDownlink(stream.routed, message)
-		// Writing a few frames here spares most messages the wakeup of a writer.
+		// Writing a few frames here avoids the wakeup of a writer for most messages.
 		// Behind many, the next message may hold a safety cut and must not wait.
 		if g.router.QueuedFrameCount() <= writeBatchSize {
 			w.popBatchLocked()

@@ -87,7 +87,7 @@ func (c *Cluster) WaitUntilConnected(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, simulator := range c.GetNodes(RoleSimulator) {
 		group.Go(func() error {
-			return poll(ctx, chargerPollInterval, func() error { return c.checkConnected(ctx, simulator) })
+			return pollUntilSuccess(ctx, chargerPollInterval, func() error { return c.checkConnected(ctx, simulator) })
 		})
 	}
 	return group.Wait()

@@ -19,7 +19,7 @@ func (c *Cluster) planNodes(previous layout) error {
 	// The ports that users and the Raft membership depend on come first.
 	for index, port := range previous.StorePorts {
 		store := c.GetNodes(RoleStore)[index]
-		if err := c.ports.claim(port); err != nil {
+		if err := c.ports.claimPort(port); err != nil {
 			return fmt.Errorf("%s keeps the port of its first run: %w", store.Name, err)
 		}
 		store.port = port

@@ -60,15 +60,15 @@ func (a *portAllocator) allocate(firstPort int) (int, error) {
 		if a.allocated[port] {
 			continue
 		}
-		err := a.claim(port)
+		err := a.claimPort(port)
 		if err == nil || a.reservation == nil || port >= a.basePort+rangeSize-1 {
 			return port, err
 		}
 	}
 }
 
-// claim allocates port if it is free.
-func (a *portAllocator) claim(port int) error {
+// claimPort allocates port if it is free.
+func (a *portAllocator) claimPort(port int) error {
 	if port < 1 || port > maxPort {
 		return fmt.Errorf("port %d is not between 1 and %d", port, maxPort)
 	}

@@ -27,8 +27,8 @@ const (
 // errExited marks a failure that is permanent, so polling stops.
 var errExited = errors.New("has exited")
 
-// probe reads one of the monitoring endpoints.
-func probe(ctx context.Context, url string) ([]byte, error) {
+// probeEndpoint reads one of the monitoring endpoints.
+func probeEndpoint(ctx context.Context, url string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -38,9 +38,9 @@ func probe(ctx context.Context, url string) ([]byte, error) {
 	return sendRequest(request)
 }
 
-// poll calls check until it succeeds or fails with errExited. If ctx ends first,
+// pollUntilSuccess calls check until it succeeds or fails with errExited. If ctx ends first,
 // the error includes the last failure.
-func poll(ctx context.Context, interval time.Duration, check func() error) error {
+func pollUntilSuccess(ctx context.Context, interval time.Duration, check func() error) error {
 	var lastErr error
 	for {
 		err := check()
@@ -76,11 +76,11 @@ func (n *Node) ReadLogTail(lineCount int) string {
 
 // WaitUntilReady polls /readyz until it succeeds. It fails if the node exits.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	return poll(ctx, pollInterval, func() error {
+	return pollUntilSuccess(ctx, pollInterval, func() error {
 		if err := n.checkRunning(); err != nil {
 			return err
 		}
-		if _, err := probe(ctx, n.MonitorURL+"/readyz"); err != nil {
+		if _, err := probeEndpoint(ctx, n.MonitorURL+"/readyz"); err != nil {
 			return fmt.Errorf("%s is not ready: %w", n.Name, err)
 		}
 		return nil
@@ -104,7 +104,7 @@ func waitUntilReady(ctx context.Context, nodes []*Node) error {
 // that it is the leader, and returns it.
 func (c *Cluster) FindStoreLeader(ctx context.Context) (*Node, error) {
 	var leaders []*Node
-	err := poll(ctx, pollInterval, func() error {
+	err := pollUntilSuccess(ctx, pollInterval, func() error {
 		leaders = slices.DeleteFunc(c.GetNodes(RoleStore), func(store *Node) bool { return !store.isLeader(ctx) })
 		if len(leaders) != 1 {
 			return fmt.Errorf("%d stores report that they are the leader", len(leaders))
@@ -121,6 +121,6 @@ func (n *Node) isLeader(ctx context.Context) bool {
 	if !n.IsRunning() || n.IsPaused() {
 		return false
 	}
-	metrics, err := probe(ctx, n.MetricsURL)
+	metrics, err := probeEndpoint(ctx, n.MetricsURL)
 	return err == nil && bytes.Contains(metrics, []byte(leaderSample))
 }

@@ -78,7 +78,7 @@ func (n *Node) DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return n.dialer.DialContext(ctx, "tcp", address)
 }
 
-// GetPeer returns the identity of the caller of the gRPC handler that got ctx.
+// GetPeer returns the identity of the caller of the gRPC handler that received ctx.
 // Its error is a gRPC status.
 func GetPeer(ctx context.Context) (pki.Peer, error) {
 	var tlsInfo credentials.TLSInfo

@@ -11,17 +11,17 @@ import (
 // Visits are compressed to minutes, so that a small fleet shows an event every
 // few seconds. The two ranges leave 85% of the chargers occupied.
 const (
-	minVisit       = time.Minute
-	maxVisit       = 5 * time.Minute
-	minVacancy     = 4 * time.Second
-	maxVacancy     = time.Minute
-	occupancy      = 0.85
-	energySpeedup  = 30
-	meterInterval  = 5 * time.Second
-	minBatteryWh   = 30_000
-	maxBatteryWh   = 90_000
-	voltsPerPhase  = 230
-	vehicleMinAmps = 6
+	minVisit             = time.Minute
+	maxVisit             = 5 * time.Minute
+	minUnpluggedDuration = 4 * time.Second
+	maxUnpluggedDuration = time.Minute
+	occupancy            = 0.85
+	energySpeedup        = 30
+	meterInterval        = 5 * time.Second
+	minBatteryWh         = 30_000
+	maxBatteryWh         = 90_000
+	voltsPerPhase        = 230
+	vehicleMinAmps       = 6
 )
 
 // churn generates the vehicles of one charger.
@@ -68,6 +68,6 @@ func (c *churn) setOccupied(now time.Time, isOccupied bool, random *rand.Rand) {
 		c.changeAt = now.Add(drawDuration(random, minVisit, maxVisit))
 	} else {
 		c.demand = charger.Demand{}
-		c.changeAt = now.Add(drawDuration(random, minVacancy, maxVacancy))
+		c.changeAt = now.Add(drawDuration(random, minUnpluggedDuration, maxUnpluggedDuration))
 	}
 }

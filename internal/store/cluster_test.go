@@ -42,8 +42,8 @@ type member struct {
 
 	mutex   sync.Mutex
 	backend string
-	// thawed is open while the proxy forwards nothing, as for a paused process.
-	thawed chan struct{}
+	// resumed is open while the proxy forwards nothing, as for a paused process.
+	resumed chan struct{}
 }
 
 // newCluster has the depots north and south.
@@ -76,9 +76,9 @@ func listenOnLoopback(t testing.TB) net.Listener {
 func (c *cluster) addMember(name string) *member {
 	added := &member{
 		name: name, dataDirectory: c.t.TempDir(), runtimeDirectory: c.t.TempDir(),
-		proxy: listenOnLoopback(c.t), thawed: make(chan struct{}),
+		proxy: listenOnLoopback(c.t), resumed: make(chan struct{}),
 	}
-	close(added.thawed)
+	close(added.resumed)
 	c.members[name] = added
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
@@ -128,23 +128,23 @@ type freezableWriter struct {
 
 func (w *freezableWriter) Write(data []byte) (int, error) {
 	w.member.mutex.Lock()
-	thawed := w.member.thawed
+	resumed := w.member.resumed
 	w.member.mutex.Unlock()
 	select {
-	case <-thawed:
+	case <-resumed:
 		return w.output.Write(data)
 	case <-w.ctx.Done():
 		return 0, w.ctx.Err()
 	}
 }
 
-// freezeProxy stalls all connections to the member without closing them.
-func (m *member) freezeProxy() (thaw func()) {
+// pauseProxy stalls all connections to the member without closing them.
+func (m *member) pauseProxy() (resume func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	thawed := make(chan struct{})
-	m.thawed = thawed
-	return func() { close(thawed) }
+	resumed := make(chan struct{})
+	m.resumed = resumed
+	return func() { close(resumed) }
 }
 
 func (m *member) setBackend(address string) {

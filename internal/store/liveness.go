@@ -14,21 +14,21 @@ const (
 	// has broken, which usually means that its process has ended.
 	reconnectTimeout = 50 * time.Millisecond
 	// pauseThreshold is the gap between two checks that shows that the leader
-	// itself did not run, and so could not hear anyone.
+	// itself did not run, and so could not receive any request.
 	pauseThreshold = 5 * timerInterval
 )
 
 type controllerLiveness struct {
 	deadline time.Time
-	// isHeard is false until a request arrives in this term, and again after a
+	// hasSentRequest is false until a request arrives in this term, and again after a
 	// broken stream or a timeout.
-	isHeard bool
+	hasSentRequest bool
 	// isOverdue is set while the controller is spared for lack of a successor.
 	isOverdue bool
 }
 
 func (c *controllerLiveness) isLive(now time.Time) bool {
-	return c.isHeard && now.Before(c.deadline)
+	return c.hasSentRequest && now.Before(c.deadline)
 }
 
 // livenessTable holds the timeouts of the registered controllers. Each term has
@@ -62,7 +62,7 @@ func (l *livenessTable) recordRequest(id state.ControllerID, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if controller := l.controllers[id]; controller != nil {
-		*controller = controllerLiveness{deadline: now.Add(l.timeout), isHeard: true}
+		*controller = controllerLiveness{deadline: now.Add(l.timeout), hasSentRequest: true}
 	}
 }
 
@@ -74,8 +74,8 @@ func (l *livenessTable) recordBrokenStream(id state.ControllerID, now time.Time)
 	}
 }
 
-// hasLiveRival reports whether another incarnation with the same name is live.
-func (l *livenessTable) hasLiveRival(id state.ControllerID, now time.Time) bool {
+// hasOtherLiveIncarnation reports whether another incarnation with the same name is live.
+func (l *livenessTable) hasOtherLiveIncarnation(id state.ControllerID, now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for other, controller := range l.controllers {
@@ -113,7 +113,7 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 			expired = append(expired, id)
 			*controller = controllerLiveness{deadline: now.Add(l.timeout)}
 		} else {
-			// When a stall of all streams ends, the first controller to be heard must
+			// When a stall of all streams ends, the first controller to send a request must
 			// not take the depots of the others.
 			*controller = controllerLiveness{deadline: now.Add(reconnectTimeout), isOverdue: true}
 		}

@@ -24,11 +24,11 @@ func newLivenessTest() *livenessTest {
 	return test
 }
 
-// runFor returns the controllers that expire while those in heard send requests.
-func (l *livenessTest) runFor(duration time.Duration, heard ...state.ControllerID) (expired []state.ControllerID) {
+// runFor returns the controllers that expire while those in senders send requests.
+func (l *livenessTest) runFor(duration time.Duration, senders ...state.ControllerID) (expired []state.ControllerID) {
 	for range duration / timerInterval {
 		l.now = l.now.Add(timerInterval)
-		for _, id := range heard {
+		for _, id := range senders {
 			l.recordRequest(id, l.now)
 		}
 		expired = append(expired, l.takeExpired(l.now)...)

@@ -63,17 +63,17 @@ func (s *server) AddMember(ctx context.Context, request *wire.AddMemberRequest) 
 	if _, err := s.requireLeader(ctx, pki.RoleAPI); err != nil {
 		return nil, err
 	}
-	return &wire.AddMemberResponse{}, toMembershipStatus(s.replica.AddMember(ctx, request.Name, request.Address))
+	return &wire.AddMemberResponse{}, convertMembershipError(s.replica.AddMember(ctx, request.Name, request.Address))
 }
 
 func (s *server) RemoveMember(ctx context.Context, request *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
 	if _, err := s.requireLeader(ctx, pki.RoleAPI); err != nil {
 		return nil, err
 	}
-	return &wire.RemoveMemberResponse{}, toMembershipStatus(s.replica.RemoveMember(ctx, request.Name))
+	return &wire.RemoveMemberResponse{}, convertMembershipError(s.replica.RemoveMember(ctx, request.Name))
 }
 
-func toMembershipStatus(err error) error {
+func convertMembershipError(err error) error {
 	switch {
 	case err == nil:
 		return nil

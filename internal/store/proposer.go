@@ -39,7 +39,7 @@ const (
 	// They count toward maxPendingBytes with routineWindowBytes each, so that one
 	// large batch does not get all other routine writes refused.
 	maxQueuedEntryBytes = 4 * wire.MaxWriteBytes
-	// headerBytes is room for the header of an entry without zone offsets.
+	// headerBytes is the capacity for the header of an entry without zone offsets.
 	headerBytes = 16
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
 
-// watchHeartbeatInterval lets a client tell a quiet member from a paused one.
+// watchHeartbeatInterval lets a client distinguish an idle member from a paused one.
 const watchHeartbeatInterval = 500 * time.Millisecond
 
 // requireLeader checks the caller's role and returns the current term.

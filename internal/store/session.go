@@ -75,7 +75,7 @@ func (t *leaderTerm) openSession(stream rpc.Store_SessionServer, open *wire.Sess
 		return nil, err
 	case id.Name != peer.Name:
 		return nil, status.Errorf(codes.PermissionDenied, "open.name %q differs from the certificate's name %q", id.Name, peer.Name)
-	case t.liveness.hasLiveRival(id, time.Now()):
+	case t.liveness.hasOtherLiveIncarnation(id, time.Now()):
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}
 	ctx, cancel := t.bindContext(stream.Context())

@@ -104,7 +104,7 @@ func TestSessionResumesAtTheNextLeader(t *testing.T) {
 	session.confirmEpochs(&wire.SessionRequest{Writes: []*wire.DepotWrite{{DepotId: "north", Epoch: epoch, Number: 3}}})
 	session.waitForUpdate(func(update *wire.DepotUpdate) bool { return update.CommittedWriteNumber == 3 })
 
-	defer leader.freezeProxy()()
+	defer leader.pauseProxy()()
 	_, err := session.stream.Recv()
 	require.Equal(t, codes.Canceled, status.Code(err))
 	version := c.saveWrite(newCreateWrite("cut", "safety"))

@@ -58,9 +58,9 @@ func TestWritesApplyExactlyOnceAcrossLeaderChanges(t *testing.T) {
 		c.waitUntil(func() bool { return savedCount.Load() >= expected }, "further saved writes")
 	}
 	for range 2 {
-		thaw := c.findLeader().freezeProxy()
+		resume := c.findLeader().pauseProxy()
 		waitForProgress()
-		thaw()
+		resume()
 		leader := c.findLeader()
 		leader.stop()
 		waitForProgress()
@@ -96,7 +96,7 @@ func TestWriteWithoutMajorityIsNotSaved(t *testing.T) {
 
 func TestUnansweredWriteHasUnknownOutcome(t *testing.T) {
 	c := newCluster(t, 1)
-	defer c.findLeader().freezeProxy()()
+	defer c.findLeader().pauseProxy()()
 	_, err := c.api.Write(t.Context(), newCreateWrite("cap", "utility"))
 	assert.ErrorIs(t, err, storeclient.ErrOutcomeUnknown)
 }
@@ -171,7 +171,7 @@ func TestDirectoryHasTokensForAPINodesOnly(t *testing.T) {
 	c.waitUntil(func() bool { return len(getForGateway().GetDepots()) == 3 && len(getForAPI().GetDepots()) == 3 }, "the new depot")
 	assert.Empty(t, getForGateway().Tokens)
 	assert.Len(t, getForAPI().Tokens, 1)
-	defer c.members["store-1"].freezeProxy()()
+	defer c.members["store-1"].pauseProxy()()
 	c.waitUntil(func() bool { return !gateway.IsDirectoryFresh() }, "a stale directory")
 }
 

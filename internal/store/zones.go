@@ -8,7 +8,7 @@ import (
 
 // zoneOffsets decides which entries carry the UTC offsets of the depots' time
 // zones. Offsets change on a full minute only, so the first entry of each minute
-// carries them, and no entry's time is ever judged by an outdated offset.
+// carries them, and no entry's time is ever evaluated with an outdated offset.
 type zoneOffsets struct {
 	locations map[string]*time.Location
 	// proposedMinute is zero if the next entry must carry the offsets.

@@ -197,7 +197,7 @@ func (r *referenceReplay) compareLimit(index int, now int64) {
 	matchesNewest := s.activeAmps == tracked.target || s.isImpaired
 	if matchesNewest {
 		tracked.mismatchStart = never
-		r.recoveries[index].noteMatch(now)
+		r.recoveries[index].recordMatch(now)
 	} else {
 		tracked.mismatchStart = min(tracked.mismatchStart, now)
 	}
@@ -257,14 +257,14 @@ func (r *referenceReplay) checkEnd() {
 		// Simulators outlive the controllers at shutdown, so only the time until
 		// the last request or marker counts.
 		lastSeconds := interval{r.run.clientEnd - maxFinalMismatch, r.run.span.end}
-		if tracked.state != nil && r.isJudgeable(lastSeconds) && r.countCheck(checkFinalLimits, tracked.mismatchStart < lastSeconds.start) {
+		if tracked.state != nil && r.isCheckable(lastSeconds) && r.countCheck(checkFinalLimits, tracked.mismatchStart < lastSeconds.start) {
 			r.addViolation(checkFinalLimits, tracked.mismatchStart, "charger %s stayed away from its reference target until the end, where it holds %d A instead of %d A",
 				r.depot.chargers[index].id, tracked.state.activeAmps, tracked.target)
 		}
 	}
-	canJudge := r.isJudgeable(interval{r.run.span.end - convergenceLimit, r.run.span.end})
+	canCheck := r.isCheckable(interval{r.run.span.end - convergenceLimit, r.run.span.end})
 	for _, c := range r.changes {
-		if c.affectedCount == 0 || c.end == never && (!canJudge || !r.run.isLongBeforeEnd(c)) {
+		if c.affectedCount == 0 || c.end == never && (!canCheck || !r.run.isLongBeforeEnd(c)) {
 			continue
 		}
 		if index := unconverged[c]; r.countCheck(checkConvergence, c.end == never) {
@@ -281,8 +281,8 @@ func (c *change) String() string {
 	return "the arrival of a vehicle"
 }
 
-// isJudgeable reports whether the network was healthy and the reference
+// isCheckable reports whether the network was healthy and the reference
 // determined throughout an interval.
-func (c *depotChecker) isJudgeable(during interval) bool {
+func (c *depotChecker) isCheckable(during interval) bool {
 	return !c.run.unhealthy.overlaps(during) && !c.undetermined.overlaps(during)
 }

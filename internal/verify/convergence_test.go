@@ -213,10 +213,10 @@ func TestFaultWindowSelectsChanges(t *testing.T) {
 
 func TestRecoveryNeedsAFreshGrantThatMatches(t *testing.T) {
 	s := newScenario(t)
-	survivor, victim := s.controller, s.startProcess("host")
-	s.controller = victim
+	successor, killed := s.controller, s.startProcess("host")
+	s.controller = killed
 	s.setLimit("d", 32)
-	s.controller = survivor
+	s.controller = successor
 	s.recordMarker(history.MarkerFaultStart)
 	faultStart := s.elapsed
 	s.updateState("c", func(state *historypb.ChargerState) { state.Connected = false })

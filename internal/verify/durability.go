@@ -22,7 +22,7 @@ const (
 // checkDurability checks P2. Requests whose times differ by less than tolerance
 // count as concurrent. It returns the number of acknowledged operations that no
 // later read covers.
-func checkDurability(log *ruleLog, tolerance int64, results *tally) (unreadCount int) {
+func checkDurability(log *ruleLog, tolerance int64, results *checkResults) (unreadCount int) {
 	checkVersions(log, tolerance, results)
 	chunks := slices.Collect(slices.Chunk(log.rules, ruleChunkSize))
 	checkers := make([]ruleChecker, len(chunks))
@@ -36,14 +36,14 @@ func checkDurability(log *ruleLog, tolerance int64, results *tally) (unreadCount
 		}
 	})
 	for i := range checkers {
-		results.merge(&checkers[i].tally)
+		results.merge(&checkers[i].checkResults)
 		unreadCount += checkers[i].unreadCount
 	}
 	return unreadCount
 }
 
 // checkVersions checks that versions are unique and follow real time across rules.
-func checkVersions(log *ruleLog, tolerance int64, results *tally) {
+func checkVersions(log *ruleLog, tolerance int64, results *checkResults) {
 	for i, w := range log.saved {
 		isDuplicate := i > 0 && log.saved[i-1].version == w.version
 		if !results.countCheck(checkVersionOrder, isDuplicate || w.saveWindow.end+tolerance < w.sent) {
@@ -66,7 +66,7 @@ func (w *write) String() string {
 }
 
 type ruleChecker struct {
-	tally
+	checkResults
 	tolerance   int64
 	unreadCount int
 }

@@ -115,7 +115,7 @@ func (e *chargerEvents) getReservedAmps(index int) int32 {
 	if seen == nil {
 		return 0
 	}
-	// The owner judges expiry by a confirmation, which follows the grant's anchor.
+	// The owner determines expiry by a confirmation, which follows the grant's anchor.
 	anchorTime := seen.convertClock(g.expiresAt) - leaseDuration
 	amps := max(seen.activeAmps, seen.fallbackAmps)
 	for _, earlier := range e.grants[min(e.findFirstGrantAbove(seen.key), index):index] {

@@ -126,7 +126,7 @@ func (b *figureBuilder) addDepot(c *depotChecker) {
 }
 
 // computeFigures completes the report's figures and checks the p99 of P4.
-func (b *figureBuilder) computeFigures(log *ruleLog, results *tally) {
+func (b *figureBuilder) computeFigures(log *ruleLog, results *checkResults) {
 	report := b.report
 	report.DurationSeconds = time.Duration(b.run.measured.end - b.run.measured.start).Seconds()
 	report.GrantsPerSecond = divideOrZero(float64(b.grantCount), report.DurationSeconds)
@@ -207,7 +207,7 @@ func (b *figureBuilder) countEffects(byWrite []result) {
 
 // checkHealthyConvergence leaves out the changes that a fault could have delayed
 // past the limit.
-func (b *figureBuilder) checkHealthyConvergence(byWrite []result, results *tally) {
+func (b *figureBuilder) checkHealthyConvergence(byWrite []result, results *checkResults) {
 	healthy := summarizeSamples(selectSamples(byWrite, func(r result) bool {
 		return !b.run.unhealthy.overlaps(interval{r.start, r.start + convergenceLimit})
 	}))

@@ -25,7 +25,7 @@ type generator struct {
 	directory string
 	random    *rand.Rand
 	fleet     *fleet
-	// increasesFirst breaks P1: increases are sent before the cuts that make room.
+	// increasesFirst breaks P1: increases are sent before the cuts that free their headroom.
 	increasesFirst bool
 
 	client                  *history.Writer

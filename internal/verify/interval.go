@@ -9,7 +9,7 @@ import (
 )
 
 // never is later than every event. All times in this package are Unix
-// nanoseconds; never leaves room to add a duration.
+// nanoseconds; a duration can be added to never without overflow.
 const never int64 = math.MaxInt64 / 2
 
 // interval includes start and excludes end.

@@ -7,7 +7,7 @@ const (
 	// a controller that the fault killed.
 	maxKillDelay = int64(time.Second)
 	// maxDisconnectDelay bounds the time from the marker until a charger notices
-	// that its gateway is gone, at worst by missing heartbeats.
+	// that its gateway has failed, at worst by missing heartbeats.
 	maxDisconnectDelay = int64(8 * time.Second)
 )
 
@@ -20,7 +20,7 @@ type recovery struct {
 	freshTime, matchTime int64
 }
 
-func (r *recovery) noteMatch(now int64) {
+func (r *recovery) recordMatch(now int64) {
 	if r.isAffected && now >= r.freshTime {
 		r.matchTime = min(r.matchTime, now)
 	}

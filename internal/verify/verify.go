@@ -54,12 +54,12 @@ type verification struct {
 
 func (v *verification) checkPromises() *Report {
 	report := &Report{EventCount: v.countEvents(), HostCount: len(v.hosts), ClockErrorMs: convertToMs(v.clocks.errorBound)}
-	var results tally
+	var results checkResults
 	unreadCount := checkDurability(v.log, v.getRequestTolerance(), &results)
 	checkers := v.checkDepots()
 	figures := figureBuilder{options: v.options, run: v.run, report: report}
 	for _, checker := range checkers {
-		results.merge(&checker.tally)
+		results.merge(&checker.checkResults)
 		figures.addDepot(checker)
 	}
 	figures.computeFigures(v.log, &results)
@@ -128,7 +128,7 @@ func (v *verification) listWarnings(checkers []*depotChecker, unreadCount int) [
 type depotChecker struct {
 	*verification
 	*depotEvents
-	tally
+	checkResults
 	savedRules   depotRules
 	undetermined intervalSet
 

@@ -73,8 +73,8 @@ func drawDepotSizes(config Config, random *rand.Rand) []int {
 			missingCount -= step
 		}
 	}
-	colder := sizes[1:]
-	random.Shuffle(len(colder), func(i, j int) { colder[i], colder[j] = colder[j], colder[i] })
+	otherSizes := sizes[1:]
+	random.Shuffle(len(otherSizes), func(i, j int) { otherSizes[i], otherSizes[j] = otherSizes[j], otherSizes[i] })
 	return sizes
 }
 

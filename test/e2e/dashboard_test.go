@@ -38,7 +38,7 @@ func startBrowser(t *testing.T) *browser {
 	return b
 }
 
-func (b *browser) perform(actions ...chromedp.Action[chromedp.Void]) {
+func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, waitTimeout)
 	defer cancel()
@@ -66,10 +66,10 @@ func (b *browser) waitForText(selector, expected string) {
 
 func (b *browser) signIn(bearer string) {
 	b.t.Helper()
-	b.perform(chromedp.SendKeys(chromedp.CSS("[name=token]"), bearer+"\r"))
+	b.runActions(chromedp.SendKeys(chromedp.CSS("[name=token]"), bearer+"\r"))
 }
 
-func TestDashboardShowsTroubleAndChangesRules(t *testing.T) {
+func TestDashboardShowsFaultsAndChangesRules(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
 	const markup = "<img src=x>"
@@ -80,7 +80,7 @@ func TestDashboardShowsTroubleAndChangesRules(t *testing.T) {
 	c.plug("south-1", "south-2")
 	c.waitForLimits(limits{"south-1": 20, "south-2": 20})
 
-	b.perform(chromedp.Navigate(c.APIURL))
+	b.runActions(chromedp.Navigate(c.APIURL))
 	b.signIn("admin.wrong")
 	b.waitForText("#error", "token")
 	b.signIn(c.Tokens[token.RoleAdmin])
@@ -88,41 +88,41 @@ func TestDashboardShowsTroubleAndChangesRules(t *testing.T) {
 	b.waitForText("#depots", markup)
 	require.Equal(t, "0", b.evaluate(`document.querySelectorAll("#depots img").length`))
 
-	b.perform(chromedp.Click(chromedp.CSS(`a[href="#/depots/south"]`)))
+	b.runActions(chromedp.Click(chromedp.CSS(`a[href="#/depots/south"]`)))
 	b.waitForText("#circuits", "main")
-	b.perform(chromedp.Click(chromedp.CSS("#only-no-fallback")))
+	b.runActions(chromedp.Click(chromedp.CSS("#only-no-fallback")))
 	b.waitForText("#chargers tbody tr:only-child", "south-2")
 
-	b.perform(
+	b.runActions(
 		chromedp.SendKeys(chromedp.CSS("[name=id]"), "repair"),
 		chromedp.SendKeys(chromedp.CSS("[name=tier]"), "safety"),
 		chromedp.SendKeys(chromedp.CSS("[name=value]"), "10"),
 		chromedp.Click(chromedp.CSS("[value=preview]")))
 	b.waitForText("#rule-result", "south-1 20 → 10 A, south-2 20 → 0 A")
 	require.Empty(t, c.listRuleVersions())
-	b.perform(chromedp.Click(chromedp.CSS("[value=add]")))
+	b.runActions(chromedp.Click(chromedp.CSS("[value=add]")))
 	b.waitForText("#rule-result", "Rule repair is")
 	c.waitForLimits(limits{"south-1": 10, "south-2": 0})
 	b.waitForText("#chargers", "repair")
-	b.perform(chromedp.Click(chromedp.CSS("[value=add]")))
+	b.runActions(chromedp.Click(chromedp.CSS("[value=add]")))
 	b.waitForText("#rule-result", "A rule repair exists")
 
-	b.perform(chromedp.Click(chromedp.CSS("nav a")))
+	b.runActions(chromedp.Click(chromedp.CSS("nav a")))
 	b.waitForText("#depots tbody tr:first-child", "southvehicles paused")
-	b.perform(chromedp.Click(chromedp.CSS(`a[href="#/depots/south"]`)))
+	b.runActions(chromedp.Click(chromedp.CSS(`a[href="#/depots/south"]`)))
 	b.waitForText("#rules", "repairsafety")
 	b.evaluate(`window.confirm = (question) => question.includes("safety rule repair")`)
 	b.evaluate(`document.querySelector("#rules button").click()`)
 	c.waitForLimits(limits{"south-1": 20, "south-2": 20})
 	require.Empty(t, c.listRuleVersions())
 
-	b.perform(chromedp.Click(chromedp.CSS("#sign-out")))
+	b.runActions(chromedp.Click(chromedp.CSS("#sign-out")))
 	b.signIn(c.Tokens[token.RoleViewer])
 	b.waitForText("#circuits", "main")
 	require.Equal(t, "true", b.evaluate(`document.querySelector("#rule-form").hidden`))
 
 	require.NoError(t, c.GetNodes(localcluster.RoleStore)[0].Kill())
-	b.perform(chromedp.Click(chromedp.CSS(`a[href="#/cluster"]`)))
+	b.runActions(chromedp.Click(chromedp.CSS(`a[href="#/cluster"]`)))
 	b.waitForText("#stores", "unreachable")
 	b.waitForText("#cluster-health", "degraded")
 }

@@ -15,7 +15,7 @@ func TestScheduledRuleStartsAndEndsAcrossALeaderKill(t *testing.T) {
 	c.waitForLimits(limits{"a": 32, "b": 32})
 	const setRule = "rule set tariff --tier utility --fleet --max-percent 25"
 
-	// The leader dies just before each boundary, so that its successor must commit it.
+	// The leader is killed just before each boundary, so that its successor must commit it.
 	for _, boundary := range []struct {
 		flag     string
 		expected limits

@@ -140,7 +140,7 @@ func (w *world) isolateCharger() {
 }
 
 // takeOrRestoreBackup restores only a backup that describes the present wiring and
-// devices. No protocol can account for what the store has never heard of.
+// devices. No protocol can account for what the store has never recorded.
 func (w *world) takeOrRestoreBackup() {
 	if w.backup != nil {
 		w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)

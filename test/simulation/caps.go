@@ -71,7 +71,7 @@ func (o *oracle) observeRestore(revision uint64) {
 	}
 }
 
-// pollEnforcement believes every owner, deposed ones included, because an api
+// pollEnforcement accepts the report of every owner, deposed ones included, because an api
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 	for _, c := range o.caps {

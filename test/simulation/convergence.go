@@ -69,7 +69,7 @@ func (w *world) findMismatch() string {
 
 // computeReference allocates from the administrator's topology and rules and the
 // bound devices' true demands. Other devices get no entry, which is 0 A. The
-// allocator has its own tests; here it judges the delivery of its inputs and results.
+// allocator has its own tests; here it checks the delivery of its inputs and results.
 func (w *world) computeReference() (targets, fallbacks map[*device]int32) {
 	targets, fallbacks = map[*device]int32{}, map[*device]int32{}
 	for depotIndex, depot := range w.site.depots {

@@ -168,7 +168,7 @@ func (w *world) restartController(until time.Duration) {
 	})
 }
 
-// drainController makes a controller give up its depots, and take a share again.
+// drainController makes a controller hand over its depots, and take a share again.
 func (w *world) drainController(until time.Duration) {
 	c := w.drawController()
 	c.isDraining = true
@@ -204,7 +204,7 @@ func (w *world) deposeController(until time.Duration) {
 }
 
 // splitChargersBetweenOwners leaves one gateway's chargers with a deposed owner.
-// The others hear the successor briefly, so that it can renew but not cut them.
+// The others reach the successor briefly, so that it can renew but not cut them.
 func (w *world) splitChargersBetweenOwners(until time.Duration) {
 	c, g := w.drawController(), drawOne(w.scheduler, w.gateways[:]...)
 	w.blockSide(1<<c.node|1<<g.node, until, true)

@@ -46,7 +46,7 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("seed %d violates %s at %.6f s: %s", v.Seed, v.Property, v.Time.Seconds(), v.Message)
 }
 
-// oracle judges a schedule by what the devices command, store and are sent. Only
+// oracle checks a schedule by what the devices command, store and are sent. Only
 // checkAdmission takes an exposure from a reconciler.
 type oracle struct {
 	*world
@@ -182,7 +182,7 @@ func (o *oracle) checkCeilings(d *device) {
 	}
 }
 
-// checkAdmission runs after every step of a reconciler. It spares a deposed owner,
+// checkAdmission runs after every step of a reconciler. It skips a deposed owner,
 // whose sum rises when a rebooted charger reports a fallback from the successor.
 func (o *oracle) checkAdmission(owner *controller, depot *ownedDepot) {
 	capAmps, exposureAmps := depot.reconciler.GetRootLoad()

@@ -87,7 +87,7 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	} else {
 		w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
 	}
-	w.heal()
+	w.endFaults()
 	w.checkConvergence()
 	return statistics, violation
 }
@@ -119,8 +119,8 @@ func newWorld(options Options) *world {
 	return w
 }
 
-// heal makes the chargers fast enough to count as responsive.
-func (w *world) heal() {
+// endFaults makes the chargers fast enough to count as responsive.
+func (w *world) endFaults() {
 	w.logf(label("schedule"), "all faults have ended")
 	w.isHealed = true
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)

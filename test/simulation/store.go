@@ -22,9 +22,9 @@ type store struct {
 	state     *state.State
 	directory *wire.Directory
 	// sessions holds each controller's stream once it has had its complete update.
-	sessions    [controllerCount]*session
-	lastHeardAt [controllerCount]time.Duration
-	log         pipe
+	sessions      [controllerCount]*session
+	lastRequestAt [controllerCount]time.Duration
+	log           pipe
 	// writeFault applies to the controllers' depot writes.
 	writeFault impairment
 }
@@ -78,7 +78,7 @@ func (s *store) handleRequest(stream *session, request *wire.SessionRequest) {
 		s.sendOrdered(&s.log, func() { s.registerController(stream, request.Open) })
 	}
 	if s.sessions[c.getIndex()] == stream {
-		s.lastHeardAt[c.getIndex()] = s.now
+		s.lastRequestAt[c.getIndex()] = s.now
 	}
 	for _, write := range request.Writes {
 		s.proposeDepotWrite(c, write)
@@ -100,7 +100,7 @@ func (s *store) registerController(stream *session, open *wire.SessionOpen) {
 	index := stream.controller.getIndex()
 	s.closeSession(index)
 	s.commitCommand(wire.ControllerCommand_ACTION_REGISTER, stream.controller.getID())
-	s.sessions[index], s.lastHeardAt[index] = stream, s.now
+	s.sessions[index], s.lastRequestAt[index] = stream, s.now
 	s.sendUpdate(stream, s.state.BuildCompleteUpdate(open))
 }
 
@@ -126,7 +126,7 @@ func (s *store) closeSession(index int) {
 func (s *store) changeLeader() {
 	for index := range s.sessions {
 		s.closeSession(index)
-		s.lastHeardAt[index] = max(s.now, s.pausedUntil)
+		s.lastRequestAt[index] = max(s.now, s.pausedUntil)
 	}
 }
 
@@ -134,7 +134,7 @@ func (s *store) expireControllers() {
 	timeout := 3*s.tickPeriod + 4*s.maxNodeLatency
 	for _, entry := range s.directory.Controllers {
 		index := slices.IndexFunc(s.controllers[:], func(c *controller) bool { return c.name == entry.Name })
-		if s.now-s.lastHeardAt[index] > timeout {
+		if s.now-s.lastRequestAt[index] > timeout {
 			s.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, state.ControllerID{Name: entry.Name, Incarnation: entry.Incarnation})
 		}
 	}

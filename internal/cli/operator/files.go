@@ -45,7 +45,7 @@ func (p *printer) printDocument(content any) error {
 	if p.isJSON {
 		return writeJSON(p.command.OutOrStdout(), content)
 	}
-	// The detour through JSON applies the json tags and keeps the fields' order.
+	// The conversion through JSON applies the json tags and keeps the fields' order.
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func newStatusCommand() *cobra.Command {
 	var interval time.Duration
 	command := &cobra.Command{
 		Use:               "status [DEPOT]",
-		Short:             "Show all depots, the most troubled first, or one depot's circuits and chargers",
+		Short:             "Show all depots, in order of severity, or one depot's circuits and chargers",
 		Example:           "  ampgrant status\n  ampgrant status north --watch",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: s.completeIDs(listDepotIDs),

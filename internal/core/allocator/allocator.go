@@ -98,11 +98,11 @@ func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps,
 	a.sortAdmissionOrder(limits.Chargers, demands)
 	a.admit(limits, demands, fixedAmps, targets)
 	if a.layout.ReserveStandby {
-		a.giveStandby(limits, targets)
+		a.allocateStandby(limits, targets)
 		a.fill(limits, demands, targets)
 	} else {
 		a.fill(limits, demands, targets)
-		a.giveStandby(limits, targets)
+		a.allocateStandby(limits, targets)
 	}
 }
 
@@ -133,7 +133,7 @@ func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, ta
 	a.admitted = admitted
 }
 
-func (a *Allocator) giveStandby(limits *policy.Policy, targets []int32) {
+func (a *Allocator) allocateStandby(limits *policy.Policy, targets []int32) {
 	for _, index := range a.idle {
 		counters, amps := a.getCounters(int(index)), a.chargers[index].fallbackAmps
 		if amps <= min(limits.Chargers[index].CapAmps, a.getHeadroom(counters)) {

@@ -228,7 +228,7 @@ func allocateByTheSteps(depot *layout.Layout, limits *policy.Policy, demands []a
 			admitted = append(admitted, index)
 		}
 	}
-	giveStandby := func() {
+	allocateStandby := func() {
 		for _, index := range idle {
 			if amps := depot.Chargers[index].FallbackAmps; amps <= getRoom(index, limits.Chargers[index].CapAmps) {
 				give(index, amps)
@@ -236,7 +236,7 @@ func allocateByTheSteps(depot *layout.Layout, limits *policy.Policy, demands []a
 		}
 	}
 	if depot.ReserveStandby {
-		giveStandby()
+		allocateStandby()
 	}
 	for {
 		if admitted = slices.DeleteFunc(admitted, func(index int) bool { return getVehicleRoom(index) < 1 }); len(admitted) == 0 {
@@ -247,7 +247,7 @@ func allocateByTheSteps(depot *layout.Layout, limits *policy.Policy, demands []a
 		}), 1)
 	}
 	if !depot.ReserveStandby {
-		giveStandby()
+		allocateStandby()
 	}
 	return targets
 }

@@ -75,7 +75,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 		l.addCharger(charger, l.findAncestors(charger.Circuit), false)
 	}
 	for _, charger := range draining {
-		l.addCharger(charger.Charger, l.findSurvivors(charger.CircuitIds), true)
+		l.addCharger(charger.Charger, l.findRemainingCircuits(charger.CircuitIds), true)
 	}
 	slices.SortFunc(l.Chargers, func(a, b Charger) int { return strings.Compare(a.ID, b.ID) })
 	for index, charger := range l.Chargers {
@@ -111,9 +111,9 @@ func (l *Layout) findAncestors(circuitID string) []int {
 	return path
 }
 
-// findSurvivors returns those of circuitIDs that still exist, and the root in
+// findRemainingCircuits returns those of circuitIDs that still exist, and the root in
 // any case: a renamed root still feeds the charger.
-func (l *Layout) findSurvivors(circuitIDs []string) []int {
+func (l *Layout) findRemainingCircuits(circuitIDs []string) []int {
 	var path []int
 	for _, id := range circuitIDs {
 		if index, exists := l.circuitIndexes[id]; exists && index != l.Root {

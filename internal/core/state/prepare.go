@@ -38,7 +38,7 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	}
 	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(&wire.Write{Change: write.Change})
 	if err != nil {
-		return nil, toRefusal(err)
+		return nil, convertToRefusal(err)
 	}
 	bodyHash := sha256.Sum256(body)
 	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
@@ -46,8 +46,8 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	return prepared, nil
 }
 
-// toRefusal returns nil for a nil err.
-func toRefusal(err error) *wire.Refusal {
+// convertToRefusal returns nil for a nil err.
+func convertToRefusal(err error) *wire.Refusal {
 	if err == nil {
 		return nil
 	}
@@ -65,11 +65,11 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 	case *wire.Write_Rules:
 		return checkRuleBatch(change.Rules.GetOperations())
 	case *wire.Write_Topology:
-		return toRefusal(validateTopologyChange(change.Topology))
+		return convertToRefusal(validateTopologyChange(change.Topology))
 	case *wire.Write_CreateToken:
-		return toRefusal(validateToken(change.CreateToken))
+		return convertToRefusal(validateToken(change.CreateToken))
 	case nil:
-		return toRefusal(errNoChange)
+		return convertToRefusal(errNoChange)
 	default:
 		return nil
 	}
@@ -89,7 +89,7 @@ func checkRuleBatch(operations []*wire.RuleOperation) *wire.Refusal {
 		if _, isDuplicate := seenIDs[operation.Id]; isDuplicate {
 			err = invalid.Errorf("id", operation.Id, "appears twice in the batch")
 		}
-		if refusal := toRefusal(err); refusal != nil {
+		if refusal := convertToRefusal(err); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return refusal
 		}

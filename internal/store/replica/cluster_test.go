@@ -83,12 +83,12 @@ type testMember struct {
 	result  chan error
 }
 
-// borrowedListener lets a server accept until Close without closing the socket.
-type borrowedListener struct{ *net.TCPListener }
+// sharedListener lets a server accept until Close without closing the socket.
+type sharedListener struct{ *net.TCPListener }
 
-func (l borrowedListener) Close() error { return l.SetDeadline(time.Unix(1, 0)) }
+func (l sharedListener) Close() error { return l.SetDeadline(time.Unix(1, 0)) }
 
-func (l borrowedListener) Accept() (net.Conn, error) {
+func (l sharedListener) Accept() (net.Conn, error) {
 	connection, err := l.TCPListener.Accept()
 	if err != nil {
 		return nil, net.ErrClosed
@@ -181,7 +181,7 @@ func (c *testCluster) start(members ...*testMember) {
 		member.replica, member.drain, member.result = replica, cancel, result
 		go func() {
 			var serving sync.WaitGroup
-			serving.Go(func() { _ = server.Serve(borrowedListener{member.listener}) })
+			serving.Go(func() { _ = server.Serve(sharedListener{member.listener}) })
 			err := replica.Run(ctx)
 			server.Stop()
 			serving.Wait()

@@ -7,7 +7,7 @@ import (
 )
 
 // raftLogger adapts slog to raft.Logger. The library's informational messages
-// narrate every vote, so they are logged at the debug level.
+// describe every vote, so they are logged at the debug level.
 type raftLogger struct {
 	logger *slog.Logger
 }

@@ -29,7 +29,7 @@ func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *m
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
 		func(s Status) float64 { return convertBool(s.State == "recovering") })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
-	addStatusGauge("healthy_members", "Members that this node can hear and that vote.", countHealthyMembers)
+	addStatusGauge("healthy_members", "Members that are reachable from this node and that vote.", countHealthyMembers)
 	return &metrics{
 		isLeader:  factory.NewGauge(prometheus.GaugeOpts{Name: "is_leader", Help: "1 while this node leads the store."}),
 		hasLeader: factory.NewGauge(prometheus.GaugeOpts{Name: "has_leader", Help: "1 while this node knows a leader."}),

@@ -29,7 +29,7 @@ const (
 )
 
 // peer sends to one other node. A full queue drops messages, so a paused peer
-// delays nobody.
+// delays no other peer.
 type peer struct {
 	replica  *Replica
 	name     string

@@ -42,7 +42,7 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 	}
 }
 
-// IsDirectoryFresh reports whether WatchDirectory has heard from a leader in the
+// IsDirectoryFresh reports whether WatchDirectory has had a leader's message in the
 // last 2 s.
 func (c *Client) IsDirectoryFresh() bool {
 	receivedAt := c.directoryReceivedAt.Load()

@@ -230,7 +230,7 @@ func (l *writeLane) deliverReplies(replies []*wire.WriteReply) {
 	defer l.mutex.Unlock()
 	for _, reply := range replies {
 		switch pending := l.pending[reply.Sequence]; {
-		case pending == nil: // The caller has given up.
+		case pending == nil: // The call has timed out or been canceled.
 		case reply.Result == nil:
 			pending.attemptCount--
 			l.failWriteLocked(pending, ErrOverloaded)

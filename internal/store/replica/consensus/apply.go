@@ -143,7 +143,7 @@ func (n *Node) publishLeadership() {
 	if current == a.leadership {
 		return
 	}
-	// A stuck state machine keeps only the newest of consecutive changes.
+	// A stalled state machine keeps only the newest of consecutive changes.
 	if count := len(a.tasks); count > 0 && a.tasks[count-1].Leadership != nil && !a.leadership.IsLeader {
 		a.tasks = a.tasks[:count-1]
 	}

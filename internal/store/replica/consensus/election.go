@@ -26,13 +26,13 @@ type electionState struct {
 	nextHeartbeatTime time.Duration
 	// fastDiskTime is when the write latency was last under two ticks.
 	fastDiskTime time.Duration
-	// leaderlessTermCount counts the terms since a leader was last heard.
+	// leaderlessTermCount counts the terms since the last message from a leader.
 	leaderlessTermCount int
 	isTransferring      bool
 	isDraining          bool
 }
 
-// Drain makes the node give up leadership and never seek it again.
+// Drain makes the node transfer its leadership and never campaign again.
 func (n *Node) Drain() {
 	n.election.isDraining = true
 	n.peers.nextBeaconTime = n.now
@@ -49,7 +49,7 @@ func (n *Node) IsDrained() bool {
 
 // ReportDisconnect reports that the stream from the named peer has ended. If that
 // is the leader, an election starts without waiting for the timeout. After a false
-// alarm the other followers, which still hear the leader, ignore the pre-vote.
+// alarm the other followers, which still reach the leader, ignore the pre-vote.
 func (n *Node) ReportDisconnect(name string) {
 	if n.role != raft.StateFollower || n.leaderID == raft.None || n.findName(n.leaderID) != name {
 		return
@@ -92,9 +92,9 @@ func (n *Node) tickLeader() {
 		return
 	}
 	latency := n.getWriteLatency()
-	isDiskStuck := latency >= n.config.ElectionTimeout/2
+	isDiskStalled := latency >= n.config.ElectionTimeout/2
 	isDiskSlow := n.now-e.fastDiskTime >= slowDiskTimeouts*n.config.ElectionTimeout
-	if !e.isDraining && !isDiskStuck && !isDiskSlow {
+	if !e.isDraining && !isDiskStalled && !isDiskSlow {
 		return
 	}
 	if successor := n.findSuccessor(); successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {

@@ -15,7 +15,7 @@ func TestFailoverTimes(t *testing.T) {
 		"silence":       {func(s *scenario) { s.kill(s.leader) }, electionTimeout + 2*heartbeatInterval},
 		"broken stream": {func(s *scenario) { s.killAndDisconnect(s.leader) }, 2 * heartbeatInterval},
 		"drain":         {func(s *scenario) { s.leader.process.Drain() }, heartbeatInterval},
-		"stuck disk":    {func(s *scenario) { s.leader.maxWriteLatency = time.Hour; s.propose(s.leader) }, electionTimeout},
+		"stalled disk":  {func(s *scenario) { s.leader.maxWriteLatency = time.Hour; s.propose(s.leader) }, electionTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 3)

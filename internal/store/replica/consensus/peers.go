@@ -17,7 +17,7 @@ const (
 	peerExpiryTimeouts = 40
 )
 
-// peer is what this node has heard from another, which need not be a member.
+// peer is what this node has received from another, which need not be a member.
 type peer struct {
 	name string
 	// raftID is the sender of its last Raft message.
@@ -67,7 +67,7 @@ func (n *Node) ReceiveBeacon(from, clusterID string, beacon *replicapb.Beacon) {
 	p.clusterID, p.beacon, p.beaconTime = clusterID, beacon, n.now
 }
 
-// GetAddresses returns the address of each node that this one talks to. Besides
+// GetAddresses returns the address of each node that this one sends to. Besides
 // the members, that is any node that sends beacons, so that a removed or
 // long-absent node learns the present configuration.
 func (n *Node) GetAddresses() map[string]string {

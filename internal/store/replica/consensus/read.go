@@ -71,7 +71,7 @@ func (n *Node) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		if round := binary.BigEndian.Uint64(state.RequestCtx); round > r.confirmedRound {
 			r.confirmedRound = round
-			// Merging only delays a round, and bounds the queue behind a stuck state machine.
+			// Merging only delays a round, and bounds the queue behind a stalled state machine.
 			r.unapplied = append(r.unapplied[:min(len(r.unapplied), 1)], confirmedRead{round: round, commitIndex: state.Index})
 		}
 	}

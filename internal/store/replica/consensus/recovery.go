@@ -82,7 +82,7 @@ func (n *Node) continueRecovery() {
 		return
 	}
 	if n.raft != nil {
-		// The best log may have been lost since, with entries that nobody committed.
+		// The best log may have been lost since, with entries that no leader committed.
 		n.recovery.floor = result.floor
 	} else if result.isOwnIDVoter && !result.hasLeader && !n.recovery.hasLostData {
 		n.config.Logger.Warningf("all voters have reported; resuming after term %d, with the best log at index %d", result.highestTerm, result.floor.GetIndex())
@@ -153,7 +153,7 @@ func (n *Node) compareLogs() comparison {
 func (c *comparison) addReport(name string, report *replicapb.Beacon) {
 	c.highestTerm = max(c.highestTerm, report.GetTerm())
 	c.hasLeader = c.hasLeader || report.GetState() == replicapb.Beacon_STATE_LEADER
-	// Only a log that can win an election may set the floor, or nobody could.
+	// Only a log that can win an election may set the floor, or no member could.
 	canLead := !report.GetHasLostData() && isVoterIn(getFirst(report.GetConfigurations()), name, report.GetRaftId())
 	if canLead && isBehind(c.floor, report.GetLast()) {
 		c.floor = report.GetLast()

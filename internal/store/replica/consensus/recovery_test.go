@@ -97,7 +97,7 @@ func TestLearnerWithTheLongestLogDoesNotBlockRecovery(t *testing.T) {
 	s.replaceDisk(learner, diskImage{})
 	s.start(learner)
 	s.waitUntil("the node is a learner", func() bool { return learner.process.raft != nil })
-	// The leader promotes only a learner whose beacons it hears.
+	// The leader promotes only a learner whose beacons it receives.
 	s.network.isHeld = func(p packet) bool { return p.sender.machine == learner }
 	s.runFor(4 * electionTimeout)
 	s.network.isHeld = func(p packet) bool { return p.sender.machine == learner && p.Beacon != nil }

@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
-// maxWaitingResponses bounds the responses that wait for a stuck disk.
+// maxWaitingResponses bounds the responses that wait for a stalled disk.
 const maxWaitingResponses = 4 * maxInflightMessages
 
 // Write is one group commit. Its parts take effect in the order of the fields.

@@ -170,6 +170,6 @@ func formatIndex(index uint64) string {
 }
 
 func getWALStart(last *replicapb.EntryID) *walpb.Snapshot {
-	// The WAL insists on a ConfState; the membership is in the snapshot's header.
+	// The WAL requires a ConfState; the membership is in the snapshot's header.
 	return &walpb.Snapshot{Index: new(last.GetIndex()), Term: new(last.GetTerm()), ConfState: &raftpb.ConfState{}}
 }

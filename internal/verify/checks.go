@@ -53,19 +53,19 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkGrantedLimit:      {promiseLease, "granted_limit"},
 }
 
-// tally collects the results of checks. Each goroutine has its own.
-type tally struct {
+// checkResults collects the results of checks. Each goroutine has its own.
+type checkResults struct {
 	counts     [checkCount]Counts
 	violations [checkCount][]Violation
 }
 
 // countCheck counts one evaluation of c and returns isViolated.
-func (t *tally) countCheck(c check, isViolated bool) bool {
+func (t *checkResults) countCheck(c check, isViolated bool) bool {
 	t.counts[c].CheckedCount++
 	return isViolated
 }
 
-func (t *tally) addViolation(c check, now int64, format string, arguments ...any) {
+func (t *checkResults) addViolation(c check, now int64, format string, arguments ...any) {
 	t.counts[c].ViolationCount++
 	if listed := t.violations[c]; len(listed) < maxListedViolations || now < listed[len(listed)-1].UnixNanos {
 		t.listViolations(c, Violation{checkNames[c].promise, checkNames[c].name, now, fmt.Sprintf(format, arguments...)})
@@ -73,13 +73,13 @@ func (t *tally) addViolation(c check, now int64, format string, arguments ...any
 }
 
 // listViolations keeps the earliest violations of c.
-func (t *tally) listViolations(c check, violations ...Violation) {
+func (t *checkResults) listViolations(c check, violations ...Violation) {
 	listed := slices.Concat(t.violations[c], violations)
 	slices.SortStableFunc(listed, func(a, b Violation) int { return cmp.Compare(a.UnixNanos, b.UnixNanos) })
 	t.violations[c] = listed[:min(len(listed), maxListedViolations)]
 }
 
-func (t *tally) merge(other *tally) {
+func (t *checkResults) merge(other *checkResults) {
 	for c := range checkCount {
 		t.counts[c].add(other.counts[c])
 		t.listViolations(c, other.violations[c]...)
@@ -91,7 +91,7 @@ func (c *Counts) add(other Counts) {
 	c.ViolationCount += other.ViolationCount
 }
 
-func (t *tally) fillReport(report *Report) {
+func (t *checkResults) fillReport(report *Report) {
 	report.Promises, report.Violations = map[string]Promise{}, []Violation{}
 	for c, names := range checkNames {
 		promise, exists := report.Promises[names.promise]
