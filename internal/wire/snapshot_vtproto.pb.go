@@ -90,6 +90,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.CriticalAuditEntries = tmpContainer
 	}
+	if rhs := m.CriticalIdempotencyRecords; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CriticalIdempotencyRecords = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -350,6 +355,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if this.AuditNumber != that.AuditNumber {
 		return false
 	}
+	if string(this.CriticalIdempotencyRecords) != string(that.CriticalIdempotencyRecords) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -536,6 +544,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CriticalIdempotencyRecords) > 0 {
+		i -= len(m.CriticalIdempotencyRecords)
+		copy(dAtA[i:], m.CriticalIdempotencyRecords)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CriticalIdempotencyRecords)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.AuditNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditNumber))
@@ -968,6 +983,10 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.AuditNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditNumber))
+	}
+	l = len(m.CriticalIdempotencyRecords)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1498,6 +1517,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CriticalIdempotencyRecords", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CriticalIdempotencyRecords = append(m.CriticalIdempotencyRecords[:0], dAtA[iNdEx:postIndex]...)
+			if m.CriticalIdempotencyRecords == nil {
+				m.CriticalIdempotencyRecords = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,9 @@ import (
 const (
 	// RetainedKeyCount is how many of the latest idempotency keys are remembered.
 	RetainedKeyCount = 500_000
+	// RetainedCriticalKeyCount is how many keys of safety and admin tokens are
+	// remembered as well, so that routine writes cannot displace them.
+	RetainedCriticalKeyCount = 20_000
 	// maxClientCount bounds the write streams' clients. An api process is two, and
 	// retries a write for a few seconds only.
 	maxClientCount = 1_024
@@ -95,9 +98,9 @@ type idempotencyTable struct {
 	droppedCount uint32
 }
 
-func newIdempotencyTable() idempotencyTable {
+func newIdempotencyTable(retainedCount int) idempotencyTable {
 	return idempotencyTable{
-		records:   boundedLog[idempotencyRecord]{retainedCount: RetainedKeyCount},
+		records:   boundedLog[idempotencyRecord]{retainedCount: retainedCount},
 		positions: map[keyHash]uint32{},
 	}
 }

@@ -49,19 +49,26 @@ func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
 }
 
 func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
-	replica := state.New([]*wire.Token{newToken("admin", "admin")})
+	replica := state.New([]*wire.Token{newToken("safety", "safety"), newToken("utility", "utility")})
+	const safetyNumber = 0
 	send := func(number, clientID uint64) uint64 {
+		tier := "utility"
+		if number == safetyNumber {
+			tier = "safety"
+		}
 		write := &wire.ClientWrite{
-			Write: newRuleWrite("admin", "cap", newRule("utility", fleetScope)), ClientId: clientID,
+			Write: newRuleWrite(tier, tier, newRule(tier, fleetScope)), ClientId: clientID,
 			KeyHash: binary.BigEndian.AppendUint64(make([]byte, 8, 16), number),
 		}
-		write.Write.GetRules().Operations[0].Rule.Id = "cap"
+		write.Write.GetRules().Operations[0].Rule.Id = tier
 		effects, err := replica.Apply(&wire.Entry{FormatVersion: state.FormatVersion, Writes: []*wire.ClientWrite{write}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		return effects.Results[0].Version
 	}
+	safetyVersion := send(safetyNumber, 0)
+	require.NotZero(t, safetyVersion)
 	const excessCount = 1500
 	for number := uint64(1); number <= state.RetainedKeyCount+excessCount; number++ {
 		if number <= excessCount {
@@ -70,7 +77,9 @@ func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
 			send(number, 0)
 		}
 	}
-	assert.EqualValues(t, excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
+	replica = restoreCopy(t, replica.TakeSnapshot())
+	assert.Equal(t, safetyVersion, send(safetyNumber, 0), "routine writes do not displace a safety token's key")
+	assert.Equal(t, safetyVersion+excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
 	assert.Greater(t, send(1, 0), uint64(state.RetainedKeyCount), "a forgotten key")
 	snapshot := replica.TakeSnapshot().Encode()
 	assert.Less(t, len(snapshot.IdempotencyRecords), 32*(state.RetainedKeyCount+excessCount/2))

@@ -15,11 +15,11 @@ const idempotencyRecordBytes = keyHashBytes + 8 + 8
 // with the State, which copies them before it next writes to them.
 type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
-	header                      *wire.Snapshot
-	depots                      []depot
-	rules                       []*wire.Rule
-	idempotencyRecords          boundedLog[idempotencyRecord]
-	routineAudit, criticalAudit boundedLog[auditEntry]
+	header                                         *wire.Snapshot
+	depots                                         []depot
+	rules                                          []*wire.Rule
+	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
+	routineAudit, criticalAudit                    boundedLog[auditEntry]
 }
 
 // TakeSnapshot copies a header for each depot and a pointer for each rule. It is not read-only.
@@ -34,11 +34,12 @@ func (s *State) TakeSnapshot() *Snapshot {
 			Controllers:      s.ListControllers(),
 			AuditNumber:      s.audit.latestNumber,
 		},
-		depots:             make([]depot, len(s.sortedDepots)),
-		rules:              slices.Clone(s.rules.list),
-		idempotencyRecords: s.idempotency.records.clone(),
-		routineAudit:       s.audit.routine.clone(),
-		criticalAudit:      s.audit.critical.clone(),
+		depots:                     make([]depot, len(s.sortedDepots)),
+		rules:                      slices.Clone(s.rules.list),
+		idempotencyRecords:         s.idempotency.records.clone(),
+		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
+		routineAudit:               s.audit.routine.clone(),
+		criticalAudit:              s.audit.critical.clone(),
 	}
 	for index, depot := range s.sortedDepots {
 		depot.isRecordsShared = true
@@ -63,13 +64,8 @@ func (s *Snapshot) Encode() *wire.Snapshot {
 	for index := range s.depots {
 		encoded.Depots = append(encoded.Depots, s.depots[index].encode())
 	}
-	records := make([]byte, 0, s.idempotencyRecords.getLength()*idempotencyRecordBytes)
-	for record := range s.idempotencyRecords.all() {
-		records = append(records, record.key[:]...)
-		records = binary.BigEndian.AppendUint64(records, record.bodyHash)
-		records = binary.BigEndian.AppendUint64(records, record.version)
-	}
-	encoded.IdempotencyRecords = records
+	encoded.IdempotencyRecords = encodeIdempotencyRecords(&s.idempotencyRecords)
+	encoded.CriticalIdempotencyRecords = encodeIdempotencyRecords(&s.criticalIdempotencyRecords)
 	for entry := range s.routineAudit.all() {
 		encoded.RoutineAuditEntries = append(encoded.RoutineAuditEntries, entry.encode())
 	}
@@ -157,18 +153,33 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	for _, stored := range snapshot.Clients {
 		s.clients.touchClient(stored.Id, stored.OldestPendingSequence).results = stored.Results
 	}
-	for encoded := range slices.Chunk(snapshot.IdempotencyRecords, idempotencyRecordBytes) {
-		s.idempotency.addRecord(idempotencyRecord{
-			key:      keyHash(encoded),
-			bodyHash: binary.BigEndian.Uint64(encoded[keyHashBytes:]),
-			version:  binary.BigEndian.Uint64(encoded[keyHashBytes+8:]),
-		})
-	}
+	s.idempotency.restoreRecords(snapshot.IdempotencyRecords)
+	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
 	s.audit.latestNumber = snapshot.AuditNumber
 	for _, entry := range snapshot.RoutineAuditEntries {
 		s.audit.routine.appendValue(decodeAuditEntry(entry))
 	}
 	for _, entry := range snapshot.CriticalAuditEntries {
 		s.audit.critical.appendValue(decodeAuditEntry(entry))
+	}
+}
+
+func encodeIdempotencyRecords(records *boundedLog[idempotencyRecord]) []byte {
+	encoded := make([]byte, 0, records.getLength()*idempotencyRecordBytes)
+	for record := range records.all() {
+		encoded = append(encoded, record.key[:]...)
+		encoded = binary.BigEndian.AppendUint64(encoded, record.bodyHash)
+		encoded = binary.BigEndian.AppendUint64(encoded, record.version)
+	}
+	return encoded
+}
+
+func (t *idempotencyTable) restoreRecords(records []byte) {
+	for encoded := range slices.Chunk(records, idempotencyRecordBytes) {
+		t.addRecord(idempotencyRecord{
+			key:      keyHash(encoded),
+			bodyHash: binary.BigEndian.Uint64(encoded[keyHashBytes:]),
+			version:  binary.BigEndian.Uint64(encoded[keyHashBytes+8:]),
+		})
 	}
 }

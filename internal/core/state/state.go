@@ -39,7 +39,9 @@ type State struct {
 	tokens      map[string]*wire.Token
 	clients     clientTable
 	idempotency idempotencyTable
-	audit       auditTrail
+	// criticalIdempotency repeats the keys of safety and admin tokens.
+	criticalIdempotency idempotencyTable
+	audit               auditTrail
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -48,15 +50,16 @@ type State struct {
 // New returns the state of a new cluster, which has tokens and nothing else.
 func New(tokens []*wire.Token) *State {
 	state := &State{
-		depots:      map[string]*depot{},
-		chargers:    chargerTable{entries: map[string]*chargerEntry{}},
-		rules:       newRuleSet(),
-		timers:      newRuleTimers(),
-		controllers: map[string]*controller{},
-		tokens:      map[string]*wire.Token{},
-		clients:     clientTable{clients: map[uint64]*client{}},
-		idempotency: newIdempotencyTable(),
-		audit:       newAuditTrail(),
+		depots:              map[string]*depot{},
+		chargers:            chargerTable{entries: map[string]*chargerEntry{}},
+		rules:               newRuleSet(),
+		timers:              newRuleTimers(),
+		controllers:         map[string]*controller{},
+		tokens:              map[string]*wire.Token{},
+		clients:             clientTable{clients: map[uint64]*client{}},
+		idempotency:         newIdempotencyTable(RetainedKeyCount),
+		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
+		audit:               newAuditTrail(),
 	}
 	for _, token := range tokens {
 		state.tokens[token.Id] = token

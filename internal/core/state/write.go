@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -42,7 +43,11 @@ func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
 		return s.applyWrite(write.Write, caller)
 	}
 	key := keyHash(write.KeyHash)
-	if earlier, exists := s.idempotency.findRecord(key); exists {
+	earlier, exists := s.idempotency.findRecord(key)
+	if !exists {
+		earlier, exists = s.criticalIdempotency.findRecord(key)
+	}
+	if exists {
 		if earlier.bodyHash != write.BodyHash {
 			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.Write.IdempotencyKey,
 				"was used for a different request, which has version %d", earlier.version)}
@@ -51,7 +56,11 @@ func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
 	}
 	result := s.applyWrite(write.Write, caller)
 	if result.Refusal == nil {
-		s.idempotency.addRecord(idempotencyRecord{key: key, bodyHash: write.BodyHash, version: result.Version})
+		record := idempotencyRecord{key: key, bodyHash: write.BodyHash, version: result.Version}
+		s.idempotency.addRecord(record)
+		if isAdmin(caller) || caller.Role == string(rules.TierSafety) {
+			s.criticalIdempotency.addRecord(record)
+		}
 	}
 	return result
 }
