@@ -17,6 +17,10 @@ const (
 	// keepAliveConnectionCount is where connections stop being kept alive, so
 	// that idle ones cannot lock out a new client.
 	keepAliveConnectionCount = 15_000
+	// The connections above sharedConnectionCount are for hosts that have fewer
+	// than reservedConnectionsPerHost, so that one client cannot hold them all.
+	sharedConnectionCount      = 15_500
+	reservedConnectionsPerHost = 16
 	// tokenBudgetBytes bounds the estimated memory of one token's requests.
 	tokenBudgetBytes = 256 << 20
 	// readCostBytes allows a token 1,024 reads or waits at a time.
@@ -32,12 +36,17 @@ type admission struct {
 	// decoderSlots has an element for each large batch that is being decoded.
 	decoderSlots chan struct{}
 
-	mutex         sync.Mutex
-	reservedBytes map[string]int64 // by token id
+	mutex                sync.Mutex
+	reservedBytes        map[string]int64 // by token id
+	hostConnectionCounts map[string]int
 }
 
 func newAdmission() *admission {
-	return &admission{decoderSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), reservedBytes: map[string]int64{}}
+	return &admission{
+		decoderSlots:         make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		reservedBytes:        map[string]int64{},
+		hostConnectionCounts: map[string]int{},
+	}
 }
 
 // runDecoder calls decode for a batch. Large ones are decoded in order of arrival,
@@ -98,12 +107,24 @@ func (a *admission) release(tokenID string, costBytes int64) {
 func (a *admission) trackConnection(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if a.connectionCount.Add(1) > maxConnectionCount {
+		totalCount, hostCount := a.countConnection(connection, 1)
+		if totalCount > maxConnectionCount || totalCount > sharedConnectionCount && hostCount > reservedConnectionsPerHost {
 			connection.Close()
 		}
 	case http.StateClosed, http.StateHijacked:
-		a.connectionCount.Add(-1)
+		a.countConnection(connection, -1)
 	}
+}
+
+func (a *admission) countConnection(connection net.Conn, change int) (totalCount int64, hostCount int) {
+	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // A TCP address has a port.
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	hostCount = a.hostConnectionCounts[host] + change
+	if a.hostConnectionCounts[host] = hostCount; hostCount == 0 {
+		delete(a.hostConnectionCounts, host)
+	}
+	return a.connectionCount.Add(int64(change)), hostCount
 }
 
 func (a *admission) isNearConnectionLimit() bool {

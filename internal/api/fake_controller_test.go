@@ -29,8 +29,9 @@ type fakeController struct {
 	// blockedDepotID is a depot in which testBlocker exceeds every cap.
 	blockedDepotID atomic.Value
 	// isPaused makes calls wait until they are cancelled.
-	isPaused  atomic.Bool
-	callCount atomic.Int64
+	isPaused          atomic.Bool
+	callCount         atomic.Int64
+	confirmationAgeMs atomic.Int64
 }
 
 // startController returns once the api node reaches the new controller.
@@ -66,7 +67,7 @@ func (c *fakeController) ListDepots(ctx context.Context, _ *wire.ListDepotsReque
 	}
 	response := new(wire.ListDepotsResponse)
 	for _, entry := range c.store.buildDirectory().Depots {
-		summary := &wire.DepotSummary{DepotId: entry.Id, Epoch: entry.Epoch, CapAmps: 40}
+		summary := &wire.DepotSummary{DepotId: entry.Id, Epoch: entry.Epoch, CapAmps: 40, ConfirmationAgeMs: c.confirmationAgeMs.Load()}
 		if entry.Id == c.blockedDepotID.Load() {
 			summary.OverCapCount = 1
 		}

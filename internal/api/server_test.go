@@ -148,6 +148,34 @@ func TestMetricsCountRequestsByOperationAndStatus(t *testing.T) {
 	assert.Contains(t, string(text), `{code="403",operation="put-rule"} 1`)
 }
 
+// hostConnection is a connection from a chosen host.
+type hostConnection struct {
+	net.Conn
+	host     byte
+	isClosed bool
+}
+
+func (c *hostConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, c.host)} }
+func (c *hostConnection) Close() error         { c.isClosed = true; return nil }
+
+func TestOneHostCannotHoldAllConnections(t *testing.T) {
+	limits := newAdmission()
+	countAccepted := func(host byte) (acceptedCount int) {
+		for range maxConnectionCount {
+			connection := &hostConnection{host: host}
+			if limits.trackConnection(connection, http.StateNew); connection.isClosed {
+				limits.trackConnection(connection, http.StateClosed)
+			} else {
+				acceptedCount++
+			}
+		}
+		return acceptedCount
+	}
+	assert.Equal(t, sharedConnectionCount, countAccepted(1))
+	assert.Equal(t, reservedConnectionsPerHost, countAccepted(2))
+	assert.Equal(t, reservedConnectionsPerHost, countAccepted(3))
+}
+
 func TestConnectionPastTheLimitIsClosed(t *testing.T) {
 	limits := newAdmission()
 	limits.connectionCount.Store(maxConnectionCount - 1)

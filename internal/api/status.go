@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -19,7 +20,12 @@ const (
 	summaryCallTimeout = 300 * time.Millisecond
 	// maxConfirmationAge is far above the usual 100 ms and a store election.
 	maxConfirmationAge = 2 * time.Second
+	// liveConfirmationAge is the age up to which a confirmation shows that the
+	// store has a majority. It is well below the 2 s that make a directory stale.
+	liveConfirmationAge = 500 * time.Millisecond
 )
+
+var errCutOff = errors.New("the store has a majority, but this api node cannot reach it to check tokens; use another api node")
 
 func (s *server) registerStatusOperations(r *router) {
 	register(r, operation{id: "list-depots", route: "GET /v1/depots", summary: "Summarize all depots, the most severe condition first"}, s.listDepots)
@@ -34,10 +40,20 @@ func fetchSummaries(ctx context.Context, d *directory) map[string]*wire.ListDepo
 		})
 }
 
+// isCutOff reports whether the summary's owner reaches the store while this node
+// does not. The node may then have missed a token's revocation. Without a store
+// majority no token can be revoked, so status queries are still answered.
+func (s *server) isCutOff(summary *wire.DepotSummary) bool {
+	return summary.GetConfirmationAgeMs() < liveConfirmationAge.Milliseconds() && !s.store.IsDirectoryFresh()
+}
+
 func (s *server) listDepots(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.DepotList], error) {
 	d := s.directory.getLatest()
 	reported := make(map[string]client.DepotSummary, len(d.depots))
 	for name, response := range fetchSummaries(ctx, d) {
+		if slices.ContainsFunc(response.Depots, s.isCutOff) {
+			return nil, newProblem(http.StatusServiceUnavailable, errCutOff.Error())
+		}
 		for _, summary := range response.Depots {
 			// A deposed owner may still report a depot.
 			if summary.Epoch >= reported[summary.DepotId].Epoch {
@@ -133,6 +149,8 @@ func (s *server) fetchDepotStatus(ctx context.Context, request *wire.GetDepotReq
 		switch {
 		case err != nil:
 			return client.DepotStatus{}, fmt.Errorf("controller %s: %w", entry.Owner, err)
+		case s.isCutOff(report.GetSummary()):
+			return client.DepotStatus{}, errCutOff
 		case report.GetSummary().GetEpoch() < entry.Epoch:
 			return client.DepotStatus{}, fmt.Errorf("controller %s has not yet started epoch %d", entry.Owner, entry.Epoch)
 		}

@@ -94,3 +94,17 @@ func TestExplanationNamesConstraintAndDelay(t *testing.T) {
 		assert.Equal(t, expected, convertChargerReport(report, "north").Explanation)
 	}
 }
+
+func TestStatusNeedsCurrentTokensUnlessTheStoreIsDownForAll(t *testing.T) {
+	f := newFixture(t)
+	controller := f.startController("controller-1")
+	f.store.setFaults(storeFaults{noQuorum: true})
+	for _, route := range []string{"GET /v1/depots", "GET /v1/depots/north/status"} {
+		controller.confirmationAgeMs.Store(50)
+		response := f.send("viewer", route, "")
+		assert.Equal(t, http.StatusServiceUnavailable, response.status, route)
+		assert.Contains(t, response.body, "use another api node", route)
+		controller.confirmationAgeMs.Store(3000)
+		assert.Equal(t, http.StatusOK, f.send("viewer", route, "").status, route)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/http"
 	"reflect"
 	"slices"
 	"time"
@@ -68,7 +69,8 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 type putTopologyInput struct {
 	WriteParameters
 	VersionParameters
-	RawBody []byte
+	AllowRemoval bool `query:"allow_removal" doc:"Removes the stored depots that the body lacks, instead of refusing the write"`
+	RawBody      []byte
 }
 
 func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput) (*output[client.WriteResult], error) {
@@ -83,7 +85,7 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
-		response, err := s.replaceTopology(ctx, caller, input.WriteParameters, fleet, ifRevision)
+		response, err := s.replaceTopology(ctx, caller, input, fleet, ifRevision)
 		if ifRevision != nil || attempt == maxReplaceAttempts || !hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH) {
 			return response, err
 		}
@@ -92,19 +94,23 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 
 // replaceTopology writes the difference between the stored topology and fleet,
 // on condition that the stored one has not changed since it was read.
-func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, parameters WriteParameters, fleet *topology.Fleet, ifRevision *uint64) (*output[client.WriteResult], error) {
+func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput, fleet *topology.Fleet, ifRevision *uint64) (*output[client.WriteResult], error) {
 	current, err := s.readDepots(ctx, caller)
 	if err != nil {
 		return nil, err
 	}
 	change, summary := diffTopology(current.Depots, fleet)
-	if summary.DryRun = parameters.DryRun; !summary.DryRun {
+	if ids := change.DeletedDepotIds; len(ids) > 0 && !input.AllowRemoval {
+		return nil, newFieldProblem(http.StatusConflict, "depots", ids[0],
+			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
+	}
+	if summary.DryRun = input.DryRun; !summary.DryRun {
 		summary.Version = current.TopologyRevision
 	}
 	// Without a difference there is no write, so a retry succeeds whatever its If-Match.
 	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
 		change.IfRevision = cmp.Or(ifRevision, &current.TopologyRevision)
-		response, err := s.applyWrite(ctx, caller, parameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+		response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 		if err != nil {
 			return nil, err
 		}

@@ -29,17 +29,20 @@ func TestPutTopologyWritesOnlyTheDifference(t *testing.T) {
 	fleet.Depots[0].Circuits[0].RatingAmps = 90
 	fleet.Depots[1] = newEmptyDepot("west")
 	summary := client.WriteResult{DryRun: true, AddedDepots: []string{"west"}, ChangedDepots: []string{"north"}, RemovedDepots: []string{"south"}}
-	result, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{DryRun: true})
+	_, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{})
+	requireStatus(t, http.StatusConflict, err)
+	assert.ErrorContains(t, err, `depots "south"`)
+	result, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{DryRun: true, AllowRemoval: true})
 	require.NoError(t, err)
 	assert.Equal(t, &summary, result)
-	_, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{IfVersion: new(revision + 1)})
+	_, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{IfVersion: new(revision + 1), AllowRemoval: true})
 	requireStatus(t, http.StatusPreconditionFailed, err)
 	require.Equal(t, revision, f.store.getRevision())
 
 	// The retry of a write whose reply was lost finds no difference.
 	f.store.setFaults(storeFaults{lostReplyCount: 1})
 	f.admin.MaxAttempts = 2
-	result, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{IfVersion: &revision})
+	result, err = f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{IfVersion: &revision, AllowRemoval: true})
 	require.NoError(t, err)
 	actual, actualRevision, err := f.admin.GetTopology(t.Context())
 	require.NoError(t, err)
@@ -54,7 +57,7 @@ func TestPutTopologyRepeatsAfterAConcurrentChange(t *testing.T) {
 		_, err := f.admin.PutDepot(t.Context(), new(newEmptyDepot("east")), client.WriteOptions{})
 		assert.NoError(t, err)
 	}})
-	result, err := f.admin.PutTopology(t.Context(), &client.Fleet{Depots: []client.Depot{newEmptyDepot("west")}}, client.WriteOptions{})
+	result, err := f.admin.PutTopology(t.Context(), &client.Fleet{Depots: []client.Depot{newEmptyDepot("west")}}, client.WriteOptions{AllowRemoval: true})
 	require.NoError(t, err)
 	assert.Equal(t, []string{"east", "north", "south"}, result.RemovedDepots)
 }

@@ -143,7 +143,7 @@ func (c *Cluster) applyTopology(ctx context.Context) error {
 	}
 	path := filepath.Join(c.config.Directory, TopologyFileName)
 	if applied, err := os.ReadFile(path); err != nil || !c.isResumed || !bytes.Equal(applied, content) {
-		if err := c.Request(ctx, http.MethodPut, c.APIURL+"/v1/topology", json.RawMessage(content), nil); err != nil {
+		if err := c.Request(ctx, http.MethodPut, c.APIURL+"/v1/topology?allow_removal=true", json.RawMessage(content), nil); err != nil {
 			return err
 		}
 		if err := replaceFile(path, content); err != nil {

@@ -33,7 +33,8 @@ func (c *Client) GetTopology(ctx context.Context) (*Fleet, uint64, error) {
 	return fetchVersionedJSON[Fleet](ctx, c, newGetRequest("/v1/topology", nil))
 }
 
-// PutTopology replaces the whole topology, so it removes every depot that fleet lacks.
+// PutTopology replaces the whole topology. If fleet lacks a stored depot, it fails
+// unless options.AllowRemoval is set.
 func (c *Client) PutTopology(ctx context.Context, fleet *Fleet, options WriteOptions) (*WriteResult, error) {
 	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, "/v1/topology", fleet, options))
 }

@@ -18,6 +18,8 @@ type WriteOptions struct {
 	IdempotencyKey string
 	// DryRun checks the write, reports its effect and changes nothing.
 	DryRun bool
+	// AllowRemoval lets PutTopology remove the depots that its fleet lacks.
+	AllowRemoval bool
 	// WaitTimeout, if positive, makes PutRule wait up to that long for the rule
 	// to be enforced. WriteResult.Status says whether it is.
 	WaitTimeout time.Duration
@@ -55,6 +57,9 @@ func newWriteRequest(method, path string, body any, options WriteOptions) reques
 	}
 	if options.DryRun {
 		r.query.Set("dry_run", "true")
+	}
+	if options.AllowRemoval {
+		r.query.Set("allow_removal", "true")
 	}
 	return r
 }

@@ -120,7 +120,8 @@ func (s *session) applyTopology(ctx context.Context, options topologyApplyOption
 		err = newExitError(ExitRefused, "nothing was saved: %s lacks %d of the stored depots and %d of the chargers; to remove them, add --allow-removal",
 			options.path, depotCount, chargerCount)
 	case len(plan.changes) > 0:
-		result.WriteResult, err = s.api.PutTopology(ctx, plan.fleet, client.WriteOptions{IfVersion: &plan.revision, DryRun: options.isDryRun})
+		result.WriteResult, err = s.api.PutTopology(ctx, plan.fleet,
+			client.WriteOptions{IfVersion: &plan.revision, DryRun: options.isDryRun, AllowRemoval: options.allowsRemoval})
 	}
 	return cmp.Or(err, s.printResult(result, func(r *report) {
 		r.addTopologyChanges(plan.changes)
