@@ -29,6 +29,19 @@ linters:
           files: ["**/internal/verify/**", "!$test"]
           deny:
             - {pkg: github.com/veltra-depots/ampgrant/internal/core, desc: the verifier shares no code with the controller}
+        audit-is-independent:
+          files: ["**/test/audit/**", "!$test"]
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal, desc: the audit shares no code with the product}
+        roles-import-no-tools:
+          files: ["**/internal/{api,store,controller,gateway,core}/**", "!$test"]
+          deny:
+            - {pkg: github.com/veltra-depots/ampgrant/internal/bench, desc: a tool around the product}
+            - {pkg: github.com/veltra-depots/ampgrant/internal/chaos, desc: a tool around the product}
+            - {pkg: github.com/veltra-depots/ampgrant/internal/localcluster, desc: a tool around the product}
+            - {pkg: github.com/veltra-depots/ampgrant/internal/sim, desc: a tool around the product}
+            - {pkg: github.com/veltra-depots/ampgrant/internal/verify, desc: a tool around the product}
+            - {pkg: github.com/veltra-depots/ampgrant/internal/workload, desc: a tool around the product}
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -42,8 +42,8 @@ type sample struct {
 	exposureAmps int32
 }
 
-// use calls action with the reconciler, unless the epoch has ended.
-func (d *depot) use(action func(*reconciler.Reconciler)) (isLive bool) {
+// useReconciler calls action with the reconciler, unless the epoch has ended.
+func (d *depot) useReconciler(action func(*reconciler.Reconciler)) (isLive bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.reconciler != nil {
@@ -110,7 +110,7 @@ func (c *Controller) stepDepots(depots []*depot) {
 }
 
 func (c *Controller) stepDepot(d *depot) {
-	d.use(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
+	d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
 }
 
 // stepDepotLocked queues the output under the depot's lock, so that an older
@@ -119,7 +119,7 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	now := c.readClock()
 	output := d.reconciler.Step(now)
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))
-	c.deliver(output.Deliveries)
+	c.queueDeliveries(output.Deliveries)
 	if output.Write != nil {
 		c.metrics.writes.Inc()
 		c.session.queueWrite(output.Write)
@@ -133,7 +133,7 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	d.takeSampleLocked(now)
 }
 
-func (c *Controller) deliver(deliveries []reconciler.Delivery) {
+func (c *Controller) queueDeliveries(deliveries []reconciler.Delivery) {
 	if len(deliveries) == 0 {
 		return
 	}

@@ -23,7 +23,7 @@ func (c *Controller) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) 
 func (c *Controller) summarizeDepots() []*wire.DepotSummary {
 	var summaries []*wire.DepotSummary
 	for _, d := range c.listDepots() {
-		d.use(func(r *reconciler.Reconciler) { summaries = append(summaries, r.Summarize(c.readClock())) })
+		d.useReconciler(func(r *reconciler.Reconciler) { summaries = append(summaries, r.Summarize(c.readClock())) })
 	}
 	return summaries
 }
@@ -83,7 +83,7 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 // match its rules.
 func (c *Controller) inspectDepot(id string, read func(*depot)) error {
 	d := c.getDepot(id)
-	if d == nil || !d.use(func(*reconciler.Reconciler) { c.stepDepotLocked(d); read(d) }) {
+	if d == nil || !d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d); read(d) }) {
 		return status.Errorf(codes.NotFound, "controller %q does not own depot %q", c.config.Node.Name, id)
 	}
 	return nil

@@ -21,7 +21,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 			c.replaceDepot(change.DepotId, nil)
 			continue
 		case d != nil && d.claim.Epoch == change.Epoch:
-			d.use(func(r *reconciler.Reconciler) {
+			d.useReconciler(func(r *reconciler.Reconciler) {
 				if update.Complete {
 					r.HandleStreamReset()
 				}
@@ -48,7 +48,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 func (c *Controller) applyConfirmation(startedAt time.Duration) {
 	c.stepDepots(slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
 		needsStep := false
-		d.use(func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt) })
+		d.useReconciler(func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt) })
 		return !needsStep
 	}))
 }

@@ -88,7 +88,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	}
 	for _, relayed := range batch.Statuses {
 		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
-			target.depot.use(func(depot *reconciler.Reconciler) {
+			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
 				depot.HandleStatus(now, target.chargerIndex, r.getRoute(relayed.ConnectionId), relayed.Status)
 			})
 			r.touched.add(target.depot)
@@ -103,7 +103,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 
 	if now-r.sweptAt > sweepPeriod {
 		r.sweptAt = now
-		maps.DeleteFunc(r.attachments, func(_ uint64, a attachment) bool { return !a.depot.use(func(*reconciler.Reconciler) {}) })
+		maps.DeleteFunc(r.attachments, func(_ uint64, a attachment) bool { return !a.depot.useReconciler(func(*reconciler.Reconciler) {}) })
 	}
 }
 
@@ -113,7 +113,7 @@ func (r *relay) attach(request *wire.Attachment) {
 	if d == nil || d.claim.Epoch != request.Epoch {
 		return // The claim that supersedes this one is on its way to the gateway.
 	}
-	d.use(func(depot *reconciler.Reconciler) {
+	d.useReconciler(func(depot *reconciler.Reconciler) {
 		index, err := depot.Attach(request.ChargerId, request.DeviceId)
 		if err != nil {
 			r.controller.metrics.refusals.Inc()
@@ -130,7 +130,7 @@ func (r *relay) attach(request *wire.Attachment) {
 func (r *relay) detach(connectionID uint64) {
 	if target, isAttached := r.attachments[connectionID]; isAttached {
 		delete(r.attachments, connectionID)
-		target.depot.use(func(depot *reconciler.Reconciler) { depot.HandleDetach(target.chargerIndex, r.getRoute(connectionID)) })
+		target.depot.useReconciler(func(depot *reconciler.Reconciler) { depot.HandleDetach(target.chargerIndex, r.getRoute(connectionID)) })
 		r.touched.add(target.depot)
 	}
 	r.outbox.removeFrame(connectionID)

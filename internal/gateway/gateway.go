@@ -145,7 +145,7 @@ func getWorkerCount(reservedCount int) int {
 // unlockAndSignal releases the mutex after a call that may have changed the
 // router, and wakes the goroutines that have work.
 func (g *gateway) unlockAndSignal() {
-	if g.router.QueuedFrameCount() > 0 {
+	if g.router.GetQueuedFrameCount() > 0 {
 		wait.Notify(g.frameSignal)
 	}
 	for _, stream := range g.streams {
@@ -192,7 +192,7 @@ func (g *gateway) checkReadiness() error {
 		return errors.New("the gateway is draining")
 	case !g.router.HasDirectory():
 		return errors.New("no directory has been received from the store")
-	case !isDirectoryFresh && g.router.StreamCount() == 0:
+	case !isDirectoryFresh && g.router.GetStreamCount() == 0:
 		return errors.New("neither a store leader nor a controller is reachable")
 	default:
 		return nil

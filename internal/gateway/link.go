@@ -70,7 +70,7 @@ func (g *gateway) runLinks(ctx context.Context) {
 // runLink reopens the stream to one controller until ctx ends.
 func (g *gateway) runLink(ctx context.Context, controller controllerKey) {
 	for {
-		err := g.relay(ctx, controller)
+		err := g.runStream(ctx, controller)
 		if ctx.Err() != nil {
 			return
 		}
@@ -80,9 +80,9 @@ func (g *gateway) runLink(ctx context.Context, controller controllerKey) {
 	}
 }
 
-// relay runs one stream until it fails. Each stream has its own TCP connection,
+// runStream runs one stream until it fails. Each stream has its own TCP connection,
 // because after a partition the old one may be deep in retransmission backoff.
-func (g *gateway) relay(ctx context.Context, controller controllerKey) error {
+func (g *gateway) runStream(ctx context.Context, controller controllerKey) error {
 	client, err := g.node.Dial(controller.address, pki.RoleController)
 	if err != nil {
 		return err
@@ -131,7 +131,7 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		g.router.HandleDownlink(stream.routed, message)
 		// Writing a few frames here avoids the wakeup of a writer for most messages.
 		// Behind many, the next message may hold a safety cut and must not wait.
-		if g.router.QueuedFrameCount() <= writeBatchSize {
+		if g.router.GetQueuedFrameCount() <= writeBatchSize {
 			w.popBatchLocked()
 		}
 		g.unlockAndSignal()

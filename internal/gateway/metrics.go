@@ -42,15 +42,15 @@ func registerRouterMetrics(factory promauto.Factory, g *gateway) {
 			return float64(get(g.router))
 		})
 	}
-	addGauge("connections", "Authenticated connections of chargers.", (*routing.Router).ConnectionCount)
-	addGauge("streams", "Open streams to controllers.", (*routing.Router).StreamCount)
-	addGauge("queued_frames", "Frames that wait to be written to chargers.", (*routing.Router).QueuedFrameCount)
+	addGauge("connections", "Authenticated connections of chargers.", (*routing.Router).GetConnectionCount)
+	addGauge("streams", "Open streams to controllers.", (*routing.Router).GetStreamCount)
+	addGauge("queued_frames", "Frames that wait to be written to chargers.", (*routing.Router).GetQueuedFrameCount)
 
 	addCounter := func(name, help string, labels prometheus.Labels, get func(routing.Counters) uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 {
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
-			return float64(get(g.router.Counters()))
+			return float64(get(g.router.GetCounters()))
 		})
 	}
 	addCounter("received_frames_total", "Frames received from chargers.", nil,

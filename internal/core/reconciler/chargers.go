@@ -78,7 +78,7 @@ type report struct {
 	ruleVersion  uint64
 }
 
-func (r *Reconciler) inherit(now time.Duration, index int, record *wire.ChargerRecord) {
+func (r *Reconciler) inheritRecord(now time.Duration, index int, record *wire.ChargerRecord) {
 	r.chargers[index] = chargerState{
 		overdueAt:    now + r.config.AcknowledgementTimeout,
 		resendAt:     noDeadline,
@@ -92,7 +92,7 @@ func (r *Reconciler) inherit(now time.Duration, index int, record *wire.ChargerR
 	r.ledger.Reset(index, ledger.Reservation{
 		LimitAmps: record.LimitCeilingAmps, FallbackAmps: record.FallbackCeilingAmps, ExpiresAt: now + leaseHold,
 	})
-	r.writer.inherit(index, record)
+	r.writer.inheritRecord(index, record)
 	r.dirty.add(index)
 }
 
@@ -164,7 +164,7 @@ func (r *Reconciler) HandleStatus(now time.Duration, index int, route Route, sta
 		r.ledger.RecordLimit(index, status.Sequence, status.LimitAmps)
 	}
 	if r.ledger.GetExposure(index) != previousAmps {
-		r.noteExposureChange(index)
+		r.handleExposureChange(index)
 	}
 }
 
@@ -245,7 +245,7 @@ func (r *Reconciler) setResponsive(index int, isResponsive bool) {
 	r.dirty.add(index)
 }
 
-func (r *Reconciler) noteExposureChange(index int) {
+func (r *Reconciler) handleExposureChange(index int) {
 	r.dirty.add(index)
 	if !r.chargers[index].isResponsive {
 		r.needsAllocation = true

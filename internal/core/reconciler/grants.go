@@ -18,7 +18,7 @@ func (r *Reconciler) serveWaiting(now time.Duration) {
 	clear(r.isCounterHeld)
 	r.waiting.retain(func(index int) bool {
 		neededAmps := min(r.targets[index], r.writer.usable[index].limitAmps) - r.ledger.GetExposure(index)
-		r.serve(now, index, r.claimHeadroom(index, neededAmps))
+		r.serveCharger(now, index, r.claimHeadroom(index, neededAmps))
 		return r.targets[index] > r.ledger.GetExposure(index)
 	})
 }
@@ -41,8 +41,8 @@ func (r *Reconciler) claimHeadroom(index int, neededAmps int32) int32 {
 	return max(headroomAmps, 0)
 }
 
-// serve sends the charger whatever is due. Its exposure rises by at most headroomAmps.
-func (r *Reconciler) serve(now time.Duration, index int, headroomAmps int32) {
+// serveCharger sends the charger whatever is due. Its exposure rises by at most headroomAmps.
+func (r *Reconciler) serveCharger(now time.Duration, index int, headroomAmps int32) {
 	c := &r.chargers[index]
 	if !c.isConnected || !r.writer.bindings[index].isStored { // S12
 		return

@@ -69,7 +69,7 @@ func (r *Reconciler) sendFence(now time.Duration, index int) {
 	// Answers to fences look alike, so the latest fence is the one that is timed.
 	// overdueAt still runs from the start of the epoch.
 	c.fenceSentAt = now
-	r.deliver(now, index, wire.Lane_LANE_CUT, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: r.epoch}})
+	r.queueFrame(now, index, wire.Lane_LANE_CUT, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: r.epoch}})
 }
 
 // sendGrant reserves a grant and then queues it (S4).
@@ -99,7 +99,7 @@ func (r *Reconciler) sendGrant(now time.Duration, index int, granted terms, lane
 	c.unacknowledged = append(c.unacknowledged, transmission{c.sequence, now})
 	c.overdueAt = min(c.overdueAt, now+r.config.AcknowledgementTimeout)
 
-	r.deliver(now, index, lane, &chargerpb.Downlink{Grant: &chargerpb.Grant{
+	r.queueFrame(now, index, lane, &chargerpb.Downlink{Grant: &chargerpb.Grant{
 		Epoch:        r.epoch,
 		Sequence:     c.sequence,
 		RuleVersion:  r.revision,
@@ -111,7 +111,7 @@ func (r *Reconciler) sendGrant(now time.Duration, index int, granted terms, lane
 	}})
 }
 
-func (r *Reconciler) deliver(now time.Duration, index int, lane wire.Lane, frame *chargerpb.Downlink) {
+func (r *Reconciler) queueFrame(now time.Duration, index int, lane wire.Lane, frame *chargerpb.Downlink) {
 	c := &r.chargers[index]
 	c.lane, c.needsResend = lane, false
 	r.scheduleResend(now, c)

@@ -143,7 +143,7 @@ func New(config Config, now time.Duration, update *wire.DepotUpdate) *Reconciler
 	r.scratch.fixedAmps, r.scratch.targets = make([]int32, count), make([]int32, count)
 	r.scanAt = now + r.getJitter(scanPeriod)
 	for index := range depot.Chargers {
-		r.inherit(now, index, assignment.Records[depot.Chargers[index].RecordIndex])
+		r.inheritRecord(now, index, assignment.Records[depot.Chargers[index].RecordIndex])
 	}
 	return r
 }
@@ -222,7 +222,7 @@ func (r *Reconciler) Step(now time.Duration) Output {
 		if r.targets[index] > r.ledger.GetExposure(index) {
 			r.waiting.add(index)
 		} else {
-			r.serve(now, index, 0)
+			r.serveCharger(now, index, 0)
 		}
 	}
 	r.dirty.clear()

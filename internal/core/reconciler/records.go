@@ -88,7 +88,7 @@ func newWriter(chargerCount int) writer {
 	}
 }
 
-func (w *writer) inherit(index int, stored *wire.ChargerRecord) {
+func (w *writer) inheritRecord(index int, stored *wire.ChargerRecord) {
 	isBound := len(stored.DeviceId) > 0
 	w.usable[index] = ceilings{stored.LimitCeilingAmps, stored.FallbackCeilingAmps}
 	w.written[index] = record{w.usable[index], stored.TargetAmps, decodeDemand(stored), stored.Responsive, isBound}

@@ -47,7 +47,7 @@ func (r *Reconciler) scanTimers(now time.Duration) {
 func (r *Reconciler) expireLeases() {
 	for _, index := range r.ledger.Expire(r.confirmedAt) {
 		r.output.ExpiryCount++
-		r.noteExposureChange(index)
+		r.handleExposureChange(index)
 	}
 }
 

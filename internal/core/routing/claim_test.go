@@ -60,7 +60,7 @@ func TestDeposedOwnerIsIgnored(t *testing.T) {
 	h.requireUplink(deposed, "detach 1")
 	h.requireUplink(successor, "attach 1 to north@6", "status 1 at 1/1")
 	h.requireFrames("1: grant 1")
-	require.EqualValues(t, 1, h.Counters().DroppedDeliveries)
+	require.EqualValues(t, 1, h.GetCounters().DroppedDeliveries)
 }
 
 func TestMovedChargerFollowsTheHighestEpoch(t *testing.T) {

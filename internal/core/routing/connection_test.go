@@ -36,7 +36,7 @@ func TestSafetyCutOvertakesAndSupersedes(t *testing.T) {
 	h.sendGrant(stream, second, wire.Lane_LANE_ROUTINE, 1)
 	h.sendGrant(stream, second, wire.Lane_LANE_SAFETY, 2)
 	h.requireFrames("2: grant 2", "1: grant 1")
-	require.EqualValues(t, 1, h.Counters().SupersededDeliveries)
+	require.EqualValues(t, 1, h.GetCounters().SupersededDeliveries)
 }
 
 func TestNothingSupersedesTheOwnersClose(t *testing.T) {

@@ -105,17 +105,17 @@ func New() *Router {
 	}
 }
 
-// Counters returns a copy of the event counters.
-func (r *Router) Counters() Counters {
+// GetCounters returns a copy of the event counters.
+func (r *Router) GetCounters() Counters {
 	return r.counters
 }
 
-// ConnectionCount returns the number of open connections.
-func (r *Router) ConnectionCount() int {
+// GetConnectionCount returns the number of open connections.
+func (r *Router) GetConnectionCount() int {
 	return len(r.connections)
 }
 
-// QueuedFrameCount returns the number of frames that PopFrame would return.
-func (r *Router) QueuedFrameCount() int {
+// GetQueuedFrameCount returns the number of frames that PopFrame would return.
+func (r *Router) GetQueuedFrameCount() int {
 	return r.frames.Len()
 }

@@ -69,8 +69,8 @@ func (r *Router) CloseStream(stream *Stream) {
 	}
 }
 
-// StreamCount returns the number of open streams.
-func (r *Router) StreamCount() int {
+// GetStreamCount returns the number of open streams.
+func (r *Router) GetStreamCount() int {
 	return len(r.streams)
 }
 

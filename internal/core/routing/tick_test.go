@@ -54,13 +54,13 @@ func TestShedding(t *testing.T) {
 			h, stream := newServingHarness(t)
 			test.injectFault(h, stream)
 			h.advanceTime(routing.ShedTimeout)
-			require.Equal(t, 1, h.ConnectionCount())
+			require.Equal(t, 1, h.GetConnectionCount())
 			if test.isShedExpected {
 				h.advanceTime(sweepSlack)
 				h.requireFrames("1: close owner_unreachable: this gateway cannot reach the depot's controller")
 			} else {
 				h.advanceTime(charger.LeaseDuration)
-				require.Equal(t, 1, h.ConnectionCount())
+				require.Equal(t, 1, h.GetConnectionCount())
 			}
 		})
 	}
@@ -75,7 +75,7 @@ func TestRepeatedFailoversCauseNoReconnect(t *testing.T) {
 		stream = h.openStream()
 		h.sendClaim(stream, "north", epoch, "a")
 	}
-	require.Equal(t, 1, h.ConnectionCount())
+	require.Equal(t, 1, h.GetConnectionCount())
 }
 
 func TestSilentStreamCountsAsBroken(t *testing.T) {
@@ -84,18 +84,18 @@ func TestSilentStreamCountsAsBroken(t *testing.T) {
 	h.advanceTime(routing.StreamTimeout)
 	require.True(t, stream.IsClosed())
 	h.advanceTime(routing.ShedTimeout + sweepSlack)
-	require.EqualValues(t, 1, h.Counters().Closes[routing.ReasonOwnerUnreachable])
+	require.EqualValues(t, 1, h.GetCounters().Closes[routing.ReasonOwnerUnreachable])
 }
 
 func TestIsolatedGatewayShedsANewConnectionWithinOneSweep(t *testing.T) {
 	h, stream := newServingHarness(t)
 	h.CloseStream(stream)
 	h.advanceTime(routing.ShedTimeout + sweepSlack)
-	require.Zero(t, h.ConnectionCount())
+	require.Zero(t, h.GetConnectionCount())
 
 	h.connectCharger("a")
 	h.advanceTime(routing.SweepInterval)
-	require.EqualValues(t, 2, h.Counters().Closes[routing.ReasonOwnerUnreachable])
+	require.EqualValues(t, 2, h.GetCounters().Closes[routing.ReasonOwnerUnreachable])
 }
 
 func TestUnclaimedCharger(t *testing.T) {
@@ -123,7 +123,7 @@ func TestUnclaimedCharger(t *testing.T) {
 			test.prepare(h)
 			h.connectCharger("a")
 			h.advanceTime(routing.IdleTimeout + sweepSlack)
-			require.EqualValues(t, 1, h.Counters().Closes[test.expectedReason])
+			require.EqualValues(t, 1, h.GetCounters().Closes[test.expectedReason])
 		})
 	}
 }
@@ -132,8 +132,8 @@ func TestHelloTimeout(t *testing.T) {
 	h, _ := newServingHarness(t)
 	h.Connect("a", nil)
 	h.advanceTime(routing.HelloTimeout + sweepSlack)
-	require.EqualValues(t, 1, h.Counters().Closes[routing.ReasonHelloTimeout])
-	require.Equal(t, 1, h.ConnectionCount())
+	require.EqualValues(t, 1, h.GetCounters().Closes[routing.ReasonHelloTimeout])
+	require.Equal(t, 1, h.GetConnectionCount())
 }
 
 func TestHeartbeatFollowsSilenceAndNeverSupersedesAGrant(t *testing.T) {
@@ -158,8 +158,8 @@ func TestHeartbeatsAndDrainAreSpreadOverTicks(t *testing.T) {
 	popEvenShares := func(duration time.Duration) (frameCount int) {
 		for range duration / tickInterval {
 			h.advanceTime(tickInterval)
-			require.InDelta(t, connectionCount*int(tickInterval)/int(duration), h.QueuedFrameCount(), 1)
-			for ; h.QueuedFrameCount() > 0; frameCount++ {
+			require.InDelta(t, connectionCount*int(tickInterval)/int(duration), h.GetQueuedFrameCount(), 1)
+			for ; h.GetQueuedFrameCount() > 0; frameCount++ {
 				h.PopFrame()
 			}
 		}
@@ -170,5 +170,5 @@ func TestHeartbeatsAndDrainAreSpreadOverTicks(t *testing.T) {
 
 	h.Drain()
 	require.Equal(t, connectionCount, popEvenShares(routing.DrainDuration))
-	require.EqualValues(t, connectionCount, h.Counters().Closes[routing.ReasonDraining])
+	require.EqualValues(t, connectionCount, h.GetCounters().Closes[routing.ReasonDraining])
 }
