@@ -51,7 +51,9 @@ func TestReadInProgressEndsWhenTheLastFollowerIsRemoved(t *testing.T) {
 	s := newScenario(t, 2)
 	leader, follower := s.leader.process, s.followers[0]
 	require.ErrorIs(t, leader.RemoveMember(follower.name), ErrChangePending)
-	s.waitUntil("the follower holds the change", func() bool { return follower.process.log.hasUncommittedConfiguration() && follower.process.isWriterIdle() })
+	s.waitUntil("the follower holds the change", func() bool {
+		return follower.process.log.hasUncommittedConfiguration() && follower.process.isWriterIdle()
+	})
 	// The follower's acknowledgement is on its way, and it gets no later heartbeat.
 	s.blockLinks([]*machine{s.leader}, []*machine{follower})
 	round, err := leader.RequestRead()

@@ -56,7 +56,7 @@ var faults = []fault{
 	{"power loss", func(s *schedule, m *machine) { s.cutPower(m) }},
 	{"reboot", func(s *schedule, m *machine) { s.cutPower(m); s.start(m) }},
 	{"full power loss", func(s *schedule, _ *machine) { s.cutPower(s.machines...) }},
-	{"wipe", func(s *schedule, m *machine) { s.replaceDisk(m, diskImage{}) }},
+	{"wipe", func(s *schedule, m *machine) { s.loseDisk(m, diskImage{}) }},
 	{"rollback", (*schedule).rollBack},
 	{"rollback and reboot", func(s *schedule, m *machine) { s.rollBack(m); s.cutPower(m); s.start(m) }},
 	{"rollback and full power loss", func(s *schedule, m *machine) { s.rollBack(m); s.cutPower(s.machines...); s.start(s.machines...) }},
@@ -199,13 +199,13 @@ func (s *schedule) changeMembers(m *machine) {
 func (s *schedule) rollBack(m *machine) {
 	if backups := s.backups[m]; len(backups) > 0 {
 		age := s.random.IntN(1 + s.random.IntN(len(backups)))
-		s.replaceDisk(m, backups[len(backups)-1-age])
+		s.loseDisk(m, backups[len(backups)-1-age])
 	}
 }
 
-// replaceDisk replaces a disk if that leaves a majority of members with their data and
+// loseDisk replaces a disk if that leaves a majority of members with their data and
 // their vote. A member in the middle of a rejoin has no vote.
-func (s *schedule) replaceDisk(target *machine, image diskImage) {
+func (s *schedule) loseDisk(target *machine, image diskImage) {
 	failedCount := 0
 	for _, m := range s.machines {
 		if m == target || s.damaged[m] || !s.ignoresRejoins && s.isRejoining(m) {
