@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/store"
@@ -47,7 +49,26 @@ func newStoreCommand() *cobra.Command {
 	return command
 }
 
+// prepareRuntimeDirectory creates the directory, and refuses one on a disk. A
+// rollback of that disk would take the mark along, and an old log would look current.
+func prepareRuntimeDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return fmt.Errorf("--runtime-dir: %w", err)
+	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(path, &fileSystem); err != nil {
+		return fmt.Errorf("--runtime-dir %q: %w", path, err)
+	}
+	if fileSystem.Type != unix.TMPFS_MAGIC {
+		return fmt.Errorf("--runtime-dir %q must be on tmpfs, for example under /run or /dev/shm", path)
+	}
+	return nil
+}
+
 func runStore(ctx context.Context, options storeOptions) error {
+	if err := prepareRuntimeDirectory(options.config.RuntimeDirectory); err != nil {
+		return err
+	}
 	localNode, err := node.Start(options.node)
 	if err != nil {
 		return err

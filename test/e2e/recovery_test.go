@@ -22,8 +22,9 @@ func (c *testCluster) startAddedStore(name, address string) {
 	c.waitForOutput("cluster status", name+` +\S+ +learner +no`)
 	nodesDirectory := filepath.Join(filepath.Dir(c.GetManifestPath()), "nodes")
 	c.runCLI("init node store", name, "--output-dir", nodesDirectory)
+	runtimeDirectory := filepath.Join(filepath.Dir(c.GetNodes(localcluster.RoleStore)[0].RuntimeDirectory), name)
 	startProcess(c.t, exec.Command(binary, "store", "--listen", address, "--metrics-listen", "127.0.0.1:0",
-		"--credentials", filepath.Join(nodesDirectory, name, "credentials"), "--data-dir", c.t.TempDir(), "--runtime-dir", c.t.TempDir()))
+		"--credentials", filepath.Join(nodesDirectory, name, "credentials"), "--data-dir", c.t.TempDir(), "--runtime-dir", runtimeDirectory))
 	c.waitForOutput("cluster status", name+` +\S+ +(voter|leader) +yes`)
 }
 
