@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"log"
@@ -20,6 +21,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 func startServer(t *testing.T, handler http.HandlerFunc) string {
@@ -190,4 +192,23 @@ func TestSleepPreciselyNeverReturnsEarly(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	assert.ErrorIs(t, SleepPrecisely(ctx, time.Now().Add(time.Hour)), context.Canceled)
+}
+
+func TestConvergenceNeedsAResponsiveChargerAtItsTargetAndAConfirmedOwner(t *testing.T) {
+	for expectedError, change := range map[string]func(*client.DepotStatus){
+		"":                 func(*client.DepotStatus) {},
+		"limit 6 A":        func(s *client.DepotStatus) { s.Chargers[0].LimitAmps = 6 },
+		"responsive false": func(s *client.DepotStatus) { s.Chargers[0].Responsive = false },
+		"no confirmation":  func(s *client.DepotStatus) { s.Condition = client.ConditionUnconfirmed },
+	} {
+		status := client.DepotStatus{Chargers: []client.ChargerStatus{{ID: "a", Connected: true, Responsive: true, TargetAmps: 16, LimitAmps: 16}}}
+		change(&status)
+		url := startServer(t, func(w http.ResponseWriter, _ *http.Request) { assert.NoError(t, json.NewEncoder(w).Encode(status)) })
+		err := newTestGenerator(t, Config{Target: Target{APIURLs: []string{url}}}).WaitForConvergence(t.Context(), 0)
+		if expectedError == "" {
+			assert.NoError(t, err)
+		} else {
+			assert.ErrorContains(t, err, expectedError)
+		}
+	}
 }

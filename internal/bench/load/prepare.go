@@ -142,7 +142,9 @@ func (g *Generator) RebootCharger(ctx context.Context, id string, downtime time.
 }
 
 // WaitForConvergence returns once each charger of the generator's shard has been
-// seen connected and at its target. Under load, that is never so for all at once.
+// seen responsive and at its target, under a confirmed owner. Under load, that is
+// never so for all at once. An unresponsive charger's target proves nothing, since
+// it is at most what the charger holds.
 func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
 	group, ctx := errgroup.WithContext(ctx)
@@ -174,11 +176,15 @@ func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline t
 func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string, hasConverged map[string]bool) error {
 	var status client.DepotStatus
 	err := g.query(ctx, "/v1/depots/"+depotID+"/status", &status)
+	if status.Condition == client.ConditionUnconfirmed {
+		return fmt.Errorf("the owner of depot %s has no confirmation from the store", depotID)
+	}
 	for _, charger := range status.Chargers {
-		if charger.Connected && charger.LimitAmps == charger.TargetAmps {
+		if charger.Connected && charger.Responsive && charger.LimitAmps == charger.TargetAmps {
 			hasConverged[charger.ID] = true
 		} else if !hasConverged[charger.ID] {
-			err = fmt.Errorf("charger %s has limit %d A and target %d A, connected %t", charger.ID, charger.LimitAmps, charger.TargetAmps, charger.Connected)
+			err = fmt.Errorf("charger %s has limit %d A and target %d A, connected %t, responsive %t",
+				charger.ID, charger.LimitAmps, charger.TargetAmps, charger.Connected, charger.Responsive)
 		}
 	}
 	return err
