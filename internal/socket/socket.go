@@ -15,7 +15,8 @@ import (
 )
 
 // CallNonblocking makes a system call that takes a descriptor and a buffer and
-// cannot block.
+// cannot block. Linux returns EINTR only from a call that sleeps, so there is no
+// retry. The runtime ignores the SIGPIPE of a write to a closed socket.
 func CallNonblocking(number uintptr, descriptor int, data unsafe.Pointer, length int) (int, error) {
 	result, _, errno := syscall.RawSyscall6(number, uintptr(descriptor), uintptr(data), uintptr(length), 0, 0, 0)
 	if errno != 0 {

@@ -45,6 +45,8 @@ type Recovery struct {
 	// first of the new generation.
 	RecoveredRevision uint64 `json:"recovered_revision"`
 	Revision          uint64 `json:"revision"`
+	// TokenIDs lists the valid tokens, which include any that were revoked later.
+	TokenIDs []string `json:"token_ids"`
 	// ArchiveDirectories hold what was in the data directories before.
 	ArchiveDirectories []string `json:"archive_directories,omitempty"`
 }
@@ -81,6 +83,9 @@ func createGeneration(recovered *state.State, members []RecoveredMember) (Recove
 		return Recovery{}, err
 	}
 	recovery.Revision = recovered.GetRevision()
+	for _, record := range recovered.BuildDirectory(true).Tokens {
+		recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
+	}
 	snapshot, err := recovered.TakeSnapshot().Encode().MarshalVT()
 	if err != nil {
 		return Recovery{}, fmt.Errorf("encode snapshot: %w", err)

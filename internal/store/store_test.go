@@ -222,6 +222,7 @@ func TestRestoreStartsANewGeneration(t *testing.T) {
 	recovery, err := store.RestoreBackup(&backup, targets)
 	require.NoError(t, err)
 	assert.Len(t, recovery.ArchiveDirectories, 3)
+	assert.Contains(t, recovery.TokenIDs, "admin")
 	for _, member := range c.members {
 		c.startMember(member)
 	}

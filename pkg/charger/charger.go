@@ -4,6 +4,11 @@
 // It does no I/O. Each method takes a reading of the charger's monotonic clock,
 // in microseconds, and returns Actions for the firmware to perform. The clock
 // must never decrease or stop within a boot, and may be at most 1% slow.
+//
+// It must therefore count through suspend. On Linux, CLOCK_BOOTTIME does, and
+// CLOCK_MONOTONIC, which Go's time.Since and timers use, does not. Firmware that
+// suspends while current can flow must also wake at Actions.Deadline. Firmware
+// that cannot do both must go to its fallback before it suspends, and call Boot after.
 package charger
 
 import (

@@ -98,6 +98,8 @@ func bindRecovery(command *cobra.Command, createCluster func(source string, memb
 		}
 		return p.printResult(recovery, func(r *report) {
 			r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
+			r.addLine("Valid tokens: %s. Revoke again any that you revoked after that revision.", strings.Join(recovery.TokenIDs, ", "))
+			r.addLine("If the topology changed after that revision, circuits can be overdrawn: keep the gateways stopped for 31 s, and until you have applied the current one.")
 			for _, directory := range recovery.ArchiveDirectories {
 				r.addLine("Archived the previous state in %s.", directory)
 			}
