@@ -1,0 +1,71 @@
+# The independent check
+
+## Problem
+
+The verifier, the simulator and the controller were written together, so they could share a misreading of
+the protocol. The verifier also trusts the controllers' own record of their grants, and cannot check a
+history in which the topology changes. `test/audit` was written by someone who wrote none of them, from the
+documentation and `charger.proto`. [docs/promises.md](../docs/promises.md) lists what is promised and what
+the audit leaves out.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Whose clock? | One process records all chargers and clients. | Several recorders, whose clock offsets need slack in every check. The cost is scale: 1,920 chargers is the most that was run. |
+| What is an exposure? | The grant in force, and each received grant that the charger would still apply, also if its link dropped it. | Applied limits alone, which miss a grant that happened to be lost. |
+| Where is a moving charger? | Each grant counts at the position that the topology of its epoch gives. | The time of the topology write, which the client knows only as an interval. |
+| When does a lowered rating hold? | From the first depot status that reports the exposure within it. | A fixed delay, which is wrong for a charger that is cut off. |
+| Linearizability | Every write is repeated until its outcome is known, so the versions give the order. The audit trail shows writes that no read saw. | A search for a linearization, which the verifier already does. |
+
+`net/http` silently repeats a request that has an `Idempotency-Key` header. That would hide an attempt with an
+unknown outcome behind a 503, so the client spells the header in lower case.
+
+## The checker can fail
+
+`go test ./test/audit` alters a passing record in 22 ways, and requires the matching check to fail each time.
+Three faulty builds were also run for 30 s each:
+
+| Build | Violations of a rating | Of an enforced cap |
+|---|---|---|
+| A new owner ignores the ceilings (S8) | 1,562 | 338 |
+| Any device may use a charger id (S12) | 2,121 | 612 |
+| A charger moves without draining (S13) | 1,670 | 248 |
+
+## Results
+
+Seeds 1 to 15, with 72 to 1,920 chargers and three or five stores, up to commit 9b25a8d: 261 faults, 54,715
+saved writes, 1,039 topologies, 1,632 enforced caps and 1.18 million grants. Seed 11 used `record` against a
+running cluster on the same machine.
+
+| Check | Runs that failed, of 15 |
+|---|---|
+| P1, P3, P5, and P2 apart from its time limit | 0 |
+| Final limits equal the reference targets; no crash; recovery without help | 0 |
+| P4: p99 within 1 s | **7**, at 1.0 to 2.5 s. The others had 51 to 877 ms. |
+| A refusal within 5 s | **1**: four writes, at up to 5.9 s |
+
+The machine was shared, at load averages near 50 on 32 cores. The P4 misses came in three groups. In each,
+all the separate clusters that were being measured slowed down in the same seconds; in the last group, the median
+rule read of all four went from 10 ms to about 500 ms. During the late refusals the recorder itself stalled
+for 0.5 and 0.6 s, and the api's timeout of 4.5 s leaves only 0.5 s. So the evidence points to CPU starvation,
+but these runs do not establish P4. The limits were not changed.
+
+The documentation was enough to write a charger, with one trap: "after a Fence, the fence's epoch and
+sequence 0", read literally, lets a repeated `Fence` reset the sequence, which defeats S2. The reference
+charger was right. The protocol page now says so, and what a boot resets.
+
+## Two changed tests
+
+**The recovery simulation counts a rejoining member as failed.** With that exemption removed, 23 of 2,500 seeds
+failed, all because the healed cluster made no progress. None lost a write, diverged or read stale data. The
+exemption is right for progress, but it also kept those schedules from the safety checks.
+`TestDiskLossDuringARejoinCostsOnlyProgress` now runs them, and the manual states the consequence. A cluster that
+stays stopped applies nothing, so no test shows what an override would keep there.
+
+**The verifier matches a Status to one of several states in a microsecond.** This is as strict as it can be. It
+changes which report an owner is taken to have seen, and so only `raising_grants` and the clock bounds; the
+sums against ratings and enforced caps do not use it. The old code credited the owner with a state that it could
+not have seen. The match is still a guess if a state in that microsecond had no `Status`, or two, and is then off
+by states of that same microsecond. The same commit lets each charger, not the whole depot at once, show
+recovery. That is weaker, but a depot under load is never wholly at its targets, and `final_limits` covers the end.
