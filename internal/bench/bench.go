@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
+
+const generatorThreadCount = 6
 
 // Config describes the run of one load generator.
 type Config struct {
@@ -135,6 +138,8 @@ func WithGenerator(ctx context.Context, config Config, target load.Target, run f
 }
 
 func runLoad(ctx context.Context, config Config, bed testbed) error {
+	// More threads only spin in search of work, on cores that the cluster needs.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(generatorThreadCount, runtime.NumCPU())))
 	return WithGenerator(ctx, config, bed.target, func(generator *load.Generator) error {
 		group, ctx := errgroup.WithContext(ctx)
 		sender, start := generator.Connect(ctx), config.StartTime

@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
@@ -79,6 +80,17 @@ func parseEndpoints(urls []string) ([]endpoint, error) {
 	return endpoints, nil
 }
 
+func (e endpoint) dial(ctx context.Context) (net.Conn, error) {
+	if e.isTLS {
+		return new(tls.Dialer).DialContext(ctx, "tcp", e.address)
+	}
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", e.address)
+	if err != nil {
+		return nil, err
+	}
+	return socket.Wrap(plain)
+}
+
 // connection is a keep-alive connection that moves to the next endpoint when
 // it fails. It is not safe for concurrent use. It uses fasthttp's codec because
 // net/http's client hands each request over two more goroutines, and their
@@ -101,18 +113,14 @@ func (c *connection) open(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if c.getEndpoint().isTLS {
-		dial = new(tls.Dialer).DialContext
-	}
-	socket, err := dial(ctx, "tcp", c.getEndpoint().address)
+	opened, err := c.getEndpoint().dial(ctx)
 	if err != nil {
 		c.endpointIndex++
 		return err
 	}
-	c.socket = socket
-	c.reader.Reset(socket)
-	c.writer.Reset(socket)
+	c.socket = opened
+	c.reader.Reset(opened)
+	c.writer.Reset(opened)
 	return nil
 }
 
