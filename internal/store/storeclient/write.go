@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -24,10 +23,13 @@ const (
 	maxPendingBytes         = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
 	maxBatchBytes = 64 << 10
-	// maxUnansweredBatchCount makes batches grow when the store slows down, since
-	// a log entry costs it about as much as a write. It also keeps a burst of
-	// large writes here, below the store's own limit. See journal/write-throughput.md.
-	maxUnansweredBatchCount = 8
+	// Beyond smallBatchCount unanswered batches, each must have one more write
+	// than the last. Batches thus grow when the store slows down, for which a log
+	// entry costs about as much as a write. See journal/write-throughput.md.
+	smallBatchCount = 8
+	// maxUnansweredBytes keeps a burst of large writes here, below the backlog at
+	// which the store refuses them.
+	maxUnansweredBytes = 384 << 10
 )
 
 type pendingWrite struct {
@@ -57,9 +59,15 @@ type writeLane struct {
 	// Sequence numbers below oldestPending are finished, and those from
 	// nextUnsent on have not been sent on the current stream.
 	oldestPending, nextUnsent, nextSequence uint64
-	// batchEnds has, for each unanswered batch of the current stream, the
-	// sequence that follows it.
-	batchEnds []uint64
+	// unanswered has the batches of the current stream, oldest first.
+	unanswered      []sentBatch
+	unansweredBytes int
+}
+
+type sentBatch struct {
+	// endSequence follows the sequence of its last write.
+	endSequence uint64
+	sizeBytes   int
 }
 
 func newWriteLane(client *Client, maxPendingCount int) *writeLane {
@@ -121,7 +129,8 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 }
 
 func (l *writeLane) canSendLocked() bool {
-	return l.nextUnsent < l.nextSequence && len(l.batchEnds) < maxUnansweredBatchCount
+	unsentCount := int(l.nextSequence - l.nextUnsent)
+	return unsentCount > max(len(l.unanswered)-smallBatchCount, 0) && l.unansweredBytes < maxUnansweredBytes
 }
 
 func (l *writeLane) wakeSenderLocked() {
@@ -145,7 +154,10 @@ func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 	for l.oldestPending < l.nextSequence && l.pending[l.oldestPending] == nil {
 		l.oldestPending++
 	}
-	l.batchEnds = slices.DeleteFunc(l.batchEnds, func(end uint64) bool { return end <= l.oldestPending })
+	for len(l.unanswered) > 0 && l.unanswered[0].endSequence <= l.oldestPending {
+		l.unansweredBytes -= l.unanswered[0].sizeBytes
+		l.unanswered = l.unanswered[1:]
+	}
 	close(pending.done)
 	l.wakeSenderLocked()
 }
@@ -176,7 +188,7 @@ func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error 
 		return err
 	}
 	l.mutex.Lock()
-	l.nextUnsent, l.batchEnds = l.oldestPending, nil
+	l.nextUnsent, l.unanswered, l.unansweredBytes = l.oldestPending, nil, 0
 	l.mutex.Unlock()
 	group.Go(func() error { return l.receiveReplies(stream) })
 	group.Go(func() error { return l.sendBatches(ctx, stream) })
@@ -202,7 +214,11 @@ func (l *writeLane) takeBatch() *wire.WriteRequests {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	batch := &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}
-	for sizeBytes := 0; l.canSendLocked() && sizeBytes < maxBatchBytes; l.nextUnsent++ {
+	if !l.canSendLocked() {
+		return batch
+	}
+	sizeBytes := 0
+	for ; l.nextUnsent < l.nextSequence && sizeBytes < maxBatchBytes; l.nextUnsent++ {
 		if pending := l.pending[l.nextUnsent]; pending != nil {
 			pending.attemptCount++
 			sizeBytes += pending.sizeBytes
@@ -210,7 +226,8 @@ func (l *writeLane) takeBatch() *wire.WriteRequests {
 		}
 	}
 	if len(batch.Requests) > 0 {
-		l.batchEnds = append(l.batchEnds, l.nextUnsent)
+		l.unanswered = append(l.unanswered, sentBatch{l.nextUnsent, sizeBytes})
+		l.unansweredBytes += sizeBytes
 	}
 	return batch
 }
