@@ -26,7 +26,8 @@ const (
 // paths give the range of each offset that satisfies all bounds. The middles of
 // the ranges satisfy them too, so they keep every cause before its effect.
 type clockModel struct {
-	start int64
+	// starts has the start of the first window on each host's clock.
+	starts []int64
 	// offsets is indexed by host and window. It is nil for a single host.
 	offsets [][]int64
 	// errorBound bounds the error of a converted time.
@@ -41,12 +42,16 @@ type delayMatrix [][]int64
 
 // clockSamples has a delayMatrix for each window.
 type clockSamples struct {
-	start   int64
+	starts  []int64
 	windows []delayMatrix
 }
 
-func newClockSamples(span interval, hostCount int) *clockSamples {
-	samples := &clockSamples{start: span.start, windows: make([]delayMatrix, (span.end-span.start)/clockWindow+1)}
+func newClockSamples(span interval, shifts []int64) *clockSamples {
+	hostCount := len(shifts)
+	samples := &clockSamples{windows: make([]delayMatrix, (span.end-span.start)/clockWindow+1)}
+	for _, shift := range shifts {
+		samples.starts = append(samples.starts, span.start+shift)
+	}
 	for window := range samples.windows {
 		for range hostCount {
 			samples.windows[window] = append(samples.windows[window], slices.Repeat([]int64{never}, hostCount))
@@ -62,7 +67,7 @@ type clockSample struct {
 }
 
 func (s *clockSamples) addSample(sample clockSample) {
-	window := min(max((sample.cause-s.start)/clockWindow, 0), int64(len(s.windows)-1))
+	window := min(max((sample.cause-s.starts[sample.from])/clockWindow, 0), int64(len(s.windows)-1))
 	delay := &s.windows[window][sample.from][sample.to]
 	*delay = min(*delay, sample.effect-sample.cause)
 }
@@ -88,21 +93,46 @@ func estimateClocks(r *recording) (*clockModel, error) {
 	if len(r.hosts) == 1 {
 		return &clockModel{}, nil
 	}
-	span := interval{start: never}
 	weights := make([]int, len(r.hosts))
 	for _, file := range r.files {
-		span = interval{min(span.start, file.span.start), max(span.end, file.span.end)}
 		if file.hasChargerEvents {
 			weights[file.host] += file.eventCount
 		}
 	}
+	shifts := make([]int64, len(r.hosts))
+	span := getSpan(r, shifts)
 	if (span.end-span.start)/clockWindow > maxClockWindows {
 		return nil, fmt.Errorf("the events of %d hosts span %s, more than a day", len(r.hosts), time.Duration(span.end-span.start))
 	}
-	samples := newClockSamples(span, len(r.hosts))
+	model := fitClocks(r, newClockSamples(span, shifts), weights)
+	for host := range shifts {
+		shifts[host] = model.offsets[host][0]
+	}
+	// A window must cover the same second on all hosts. Otherwise a bound and its
+	// opposite fall into distant windows, and the allowance for drift loosens them.
+	if max(slices.Max(shifts), -slices.Min(shifts)) > clockWindow {
+		model = fitClocks(r, newClockSamples(getSpan(r, shifts), shifts), weights)
+	}
+	return model, nil
+}
+
+// getSpan returns the interval of all events, with each host's shift subtracted.
+func getSpan(r *recording, shifts []int64) interval {
+	span := interval{start: never}
+	for _, file := range r.files {
+		if shift := shifts[file.host]; file.eventCount > 0 {
+			span = interval{min(span.start, file.span.start-shift), max(span.end, file.span.end-shift)}
+		}
+	}
+	span.start = min(span.start, span.end)
+	return span
+}
+
+// fitClocks fills samples and solves them. The host with the highest weight is the reference.
+func fitClocks(r *recording, samples *clockSamples, weights []int) *clockModel {
 	minAckDelays := collectSamples(r, samples)
 	samples.spreadBounds()
-	model := &clockModel{start: span.start, offsets: make([][]int64, len(r.hosts)), orderTolerance: maxDriftPerWindow}
+	model := &clockModel{starts: samples.starts, offsets: make([][]int64, len(r.hosts)), orderTolerance: maxDriftPerWindow}
 	reference := slices.Index(weights, slices.Max(weights))
 	isUnbounded := make([]bool, len(r.hosts))
 	for _, delays := range samples.windows {
@@ -118,7 +148,7 @@ func estimateClocks(r *recording) (*clockModel, error) {
 			model.warnings = append(model.warnings, fmt.Sprintf("host %s has clients only; its clock offset assumes that the fastest grant takes as long as the fastest acknowledgement", name))
 		}
 	}
-	return model, nil
+	return model
 }
 
 // collectSamples returns the fastest acknowledgement of a write on each host.

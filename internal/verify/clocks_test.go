@@ -16,6 +16,11 @@ func newSkewedScenario(t *testing.T, clientHost string, controllerDelay time.Dur
 	if clientHost == "simulators" {
 		s.client.offset, s.client.driftPPM = s.simulator.offset, s.simulator.driftPPM
 	}
+	alternateCap(s, controllerDelay)
+	return s
+}
+
+func alternateCap(s *scenario, controllerDelay time.Duration) {
 	s.startChargers()
 	for round := 0; s.elapsed < 20*time.Second; round++ {
 		s.cutNorth(30+round%2*10, controllerDelay)
@@ -25,7 +30,17 @@ func newSkewedScenario(t *testing.T, clientHost string, controllerDelay time.Dur
 		s.setLimit("a", int32(15+round%2*5))
 		s.advance(200 * time.Millisecond)
 	}
-	return s
+}
+
+func TestClockOffsetOfMinutesFakesNoViolation(t *testing.T) {
+	for _, offset := range []time.Duration{10 * time.Minute, -10 * time.Minute} {
+		s := newScenarioOnHosts(t, "simulators", "controllers", "simulators")
+		s.controller.offset = offset
+		alternateCap(s, 0)
+		report := s.finish(Options{})
+		assertViolatedChecks(t, report)
+		assert.Less(t, report.ClockErrorMs, 2.0)
+	}
 }
 
 func TestClockOffsetsFakeNoViolationAndNoLatency(t *testing.T) {

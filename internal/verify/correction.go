@@ -8,7 +8,7 @@ func (m *clockModel) convertTime(host int, now int64) int64 {
 	}
 	offsets := m.offsets[host]
 	lastWindow := int64(len(offsets) - 1)
-	elapsed := min(max(now-m.start-clockWindow/2, 0), lastWindow*clockWindow)
+	elapsed := min(max(now-m.starts[host]-clockWindow/2, 0), lastWindow*clockWindow)
 	window, fraction := elapsed/clockWindow, float64(elapsed%clockWindow)/float64(clockWindow)
 	return now - offsets[window] - int64(fraction*float64(offsets[min(window+1, lastWindow)]-offsets[window]))
 }
