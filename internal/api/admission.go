@@ -3,12 +3,13 @@ package api
 import (
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/wire"
+
+	"github.com/veltra-depots/ampgrant/internal/node"
 )
 
 const (
@@ -43,7 +44,7 @@ type admission struct {
 
 func newAdmission() *admission {
 	return &admission{
-		decoderSlots:         make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		decoderSlots:         make(chan struct{}, max(node.ProcessorCount/2, 1)),
 		reservedBytes:        map[string]int64{},
 		hostConnectionCounts: map[string]int{},
 	}

@@ -55,6 +55,7 @@ func addLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config, his
 	flags.IntVar(&config.BasePort, "base-port", 0, "first `port` of the cluster (default: any free range)")
 	flags.IntVar(&config.StoreCount, "stores", 3, "`count` of store nodes")
 	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
+	flags.BoolVar(&config.SaveCPU, "save-cpu", false, "start the servers with --save-cpu")
 	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size)")
 	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: by workload and rate for bench, 2 for chaos)")
 	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")

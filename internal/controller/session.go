@@ -113,6 +113,7 @@ func (s *session) sendRequests(ctx context.Context, stream storeclient.SessionSt
 			if err := stream.Send(request); err != nil {
 				return err
 			}
+			time.Sleep(s.controller.config.Node.BatchInterval)
 		}
 		select {
 		case <-ctx.Done():

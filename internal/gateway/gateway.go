@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -139,7 +138,7 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 // processors stay free. One must stay idle for a safety cut to be noticed: the
 // runtime otherwise polls the network only every 10 ms.
 func getWorkerCount(reservedCount int) int {
-	return min(max(runtime.GOMAXPROCS(0)-reservedCount, 1), maxWorkerCount)
+	return min(max(node.ProcessorCount-reservedCount, 1), maxWorkerCount)
 }
 
 // unlockAndSignal releases the mutex after a call that may have changed the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
@@ -43,6 +44,9 @@ func (g *gateway) runReader(ctx context.Context) error {
 		}
 		g.mutex.Unlock()
 		r.readBatch()
+		if len(descriptors) < readBatchSize {
+			time.Sleep(g.node.BatchInterval)
+		}
 	})
 }
 

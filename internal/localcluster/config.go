@@ -61,6 +61,8 @@ type Config struct {
 	// gateway. A resumed cluster keeps its stores and simulators.
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
 
+	// SaveCPU is the servers' flag.
+	SaveCPU bool
 	// Network, Seed and Churn are the simulators' flags.
 	Network string
 	Seed    uint64

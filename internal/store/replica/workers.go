@@ -48,7 +48,7 @@ func (r *Replica) runWrites() error {
 			isPaced = r.core.IsPaced()
 		})
 		if isPaced {
-			time.Sleep(minBatchInterval - time.Since(start))
+			time.Sleep(minBatchInterval + r.config.Node.BatchInterval - time.Since(start))
 			r.update(r.core.ReleaseBatch)
 		}
 	}

@@ -61,8 +61,8 @@ func New(localNode *node.Node, addresses []string) (*Client, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{ctx: ctx, cancel: cancel}
 	client.tracker = newLeaderTracker(ctx, localNode, &client.goroutines)
-	client.safetyLane = newWriteLane(client, maxPendingSafetyWrites)
-	client.routineLane = newWriteLane(client, maxPendingRoutineWrites)
+	client.safetyLane = newWriteLane(client, maxPendingSafetyWrites, 0)
+	client.routineLane = newWriteLane(client, maxPendingRoutineWrites, localNode.BatchInterval)
 	for _, address := range addresses {
 		if err := client.tracker.addSeed(address); err != nil {
 			client.Close()

@@ -51,6 +51,7 @@ type writeLane struct {
 	client          *Client
 	clientID        uint64
 	maxPendingCount int
+	batchInterval   time.Duration
 	hasUnsent       chan struct{}
 
 	mutex        sync.Mutex
@@ -70,11 +71,12 @@ type sentBatch struct {
 	sizeBytes   int
 }
 
-func newWriteLane(client *Client, maxPendingCount int) *writeLane {
+func newWriteLane(client *Client, maxPendingCount int, batchInterval time.Duration) *writeLane {
 	return &writeLane{
 		client:          client,
 		clientID:        rand.Uint64() | 1,
 		maxPendingCount: maxPendingCount,
+		batchInterval:   batchInterval,
 		hasUnsent:       make(chan struct{}, 1),
 		pending:         map[uint64]*pendingWrite{},
 	}
@@ -203,9 +205,12 @@ func (l *writeLane) sendBatches(ctx context.Context, stream rpc.Store_WriteClien
 			case <-l.hasUnsent:
 			case <-ctx.Done():
 			}
-		} else if err := stream.Send(batch); err != nil {
+			continue
+		}
+		if err := stream.Send(batch); err != nil {
 			return err
 		}
+		time.Sleep(l.batchInterval)
 	}
 	return ctx.Err()
 }
