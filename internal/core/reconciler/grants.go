@@ -95,9 +95,10 @@ func (r *Reconciler) chooseLimit(index int, headroomAmps int32) int32 {
 		return limitAmps
 	}
 	// A partial increase must let the vehicle charge. While a grant is in flight
-	// the next one waits, or each acknowledged 1 A cut would cause a grant.
+	// the next one waits, or each acknowledged 1 A cut would cause a grant. So does
+	// one that the write of a higher ceiling is about to supersede.
 	currentAmps := min(c.granted.limitAmps, exposureAmps)
-	if limitAmps < r.demands[index].MinAmps || c.isAwaiting() && currentAmps > 0 {
+	if limitAmps < r.demands[index].MinAmps || (c.isAwaiting() || targetAmps > r.writer.usable[index].limitAmps) && currentAmps > 0 {
 		limitAmps = min(limitAmps, currentAmps)
 	}
 	return r.roundToMinimum(index, limitAmps)

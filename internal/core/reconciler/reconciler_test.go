@@ -103,6 +103,9 @@ func TestAnIncreaseWithinTheSlackNeedsNoWrite(t *testing.T) {
 	f := newFixture(t, config, 40, "a", "b")
 	f.run(10 * time.Second)
 	f.dropsWrites = true
+	f.setDemand("a", 16)
+	f.run(settleDuration)
+	f.requireLimits(16, 24)
 	f.setDemand("a", 10)
 	f.run(settleDuration)
 	f.requireLimits(10, 24)
