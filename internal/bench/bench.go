@@ -18,7 +18,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
-const generatorThreadCount = 6
+const (
+	generatorThreadCount = 6
+	// flipStoreThreadCount lets the leader apply batches beside a garbage collection
+	// and a snapshot. It costs 4% more CPU at peak. See journal/flip.md.
+	flipStoreThreadCount = 6
+)
 
 // Config describes the run of one load generator.
 type Config struct {
@@ -55,6 +60,9 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	}
 	if clusterConfig.APICount == 0 {
 		clusterConfig.APICount = getDefaultAPICount(config.Workload)
+	}
+	if config.Workload.Name == workload.Flip {
+		clusterConfig.ThreadCounts = map[localcluster.Role]int{localcluster.RoleStore: flipStoreThreadCount}
 	}
 	cluster, err := StartCluster(ctx, config, clusterConfig)
 	if err != nil {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -33,7 +34,7 @@ func (c *Cluster) setCommand(node *Node) {
 	node.Command = slices.Concat(command, c.getRoleArguments(node))
 
 	// The last value of a variable wins.
-	threadCount := fmt.Sprintf("GOMAXPROCS=%d", min(threadCounts[node.Role], runtime.NumCPU()))
+	threadCount := fmt.Sprintf("GOMAXPROCS=%d", min(cmp.Or(c.config.ThreadCounts[node.Role], threadCounts[node.Role]), runtime.NumCPU()))
 	node.environment = append([]string{threadCount}, os.Environ()...)
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	// enough gateways and simulators for Fleet, with capacity to lose one
 	// gateway. A resumed cluster keeps its stores and simulators.
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
+	// ThreadCounts overrides the GOMAXPROCS of a role.
+	ThreadCounts map[Role]int
 
 	// SaveCPU is the servers' flag.
 	SaveCPU bool
