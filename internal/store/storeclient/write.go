@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// maxPendingRoutineWrites is about half of an api node's connections, so that
-	// routine writes are refused before they hold them all.
-	maxPendingRoutineWrites = 8_192
+	// maxPendingRoutineWrites is about 100 ms of an api node's throughput, and far
+	// below its connection limit.
+	maxPendingRoutineWrites = 2_048
 	maxPendingSafetyWrites  = 65_536
 	maxPendingBytes         = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
