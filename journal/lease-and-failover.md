@@ -56,3 +56,19 @@ and it serves as the probe.
 **Renewals are spread.** Renewing on every second periodic `Status` keeps all chargers in the phase in which they
 connected or were fenced, which would be 30,000 grants at once every 10 s. Each renewal now falls at random 9 to
 14 s after its anchor. That leaves at least 15 s, and a move away from a frozen gateway takes at most 10.
+
+## Where the first implementation was wrong
+
+The rules held; four mistakes were in how the reconciler applied them. Three share a cause: a grant at or below
+the ledger's exposure needs no headroom, so an exposure that is counted too *high* is not always safe. It lets
+an increase pass for a cut while a lowered cap is pending.
+
+| Counterexample | Found by | Fix |
+|---|---|---|
+| A fence was answered after the inherited ceiling had expired and its current was given away. The report revived the lease, and a renewal exceeded an enforced cap. | Deterministic simulation | A report cannot raise the exposure above its fallback (`2bb8963`) |
+| During a store outage a charger fell from 80 to 6 A and said so, but without confirmations the ledger kept 80. After the outage, 26 A went out as a cut and took the sum to 1,209 A under a new cap of 1,200. | `chaos`, scenario `majority-loss` | A reported expiry shrinks the reservation (`1582186`) |
+| The same for a silent charger, in the 100 ms between a confirmation and the next timer scan: 35 A under a new cap of 30. | Review of the previous fix | Leases expire before every grant |
+| A resend put the full target on the probe's fresh anchor, so a dead downlink held its current for three leases. | End-to-end test | The probe's anchor never carries more than the fallback (`dc825b3`) |
+
+A fifth gap was in the design: a controller that reached the store but no gateway kept its depots, and 1,648
+healthy leases expired. Such a controller now hands its depots over after 3 s.

@@ -211,8 +211,8 @@ type Status struct {
 	// Monotonic microseconds. Strictly increases from one Status to the next
 	// within a boot.
 	Clock int64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The (epoch, sequence) of the newest grant in force. After a Fence, the
-	// fence's epoch and sequence 0. After a boot, (0, 0).
+	// The (epoch, sequence) of the newest grant in force. After a Fence with a
+	// higher epoch, that epoch and sequence 0. After a boot, (0, 0).
 	Epoch       uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sequence    uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	RuleVersion uint64 `protobuf:"varint,5,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"`
