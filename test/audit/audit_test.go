@@ -102,7 +102,11 @@ var forgeries = []forgery{
 		}
 	})},
 	{"no grant arrives in the healthy phase", checkConvergence, dropGrantsWhileHealthy},
-	{"changes take seconds", checkLatency, editEvents(func(e *event) { e.Time *= 10_000 })},
+	{"changes take seconds", checkLatency, editEvents(func(e *event) {
+		if e.Request != nil {
+			e.Time -= 2 * maxP99Convergence
+		}
+	})},
 	{"a lease is 1 ms longer", checkLease, editEvents(func(e *event) {
 		if e.Grant != nil {
 			e.Grant.ExpiresAt += 1000

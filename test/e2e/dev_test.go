@@ -130,10 +130,11 @@ func (r *devRun) waitForActiveAmps(amps int32) {
 }
 
 // checkExited accepts a zombie, since nothing may reap an orphan in a container.
+// Its sockets stay open until its other threads have ended too.
 func checkExited(node localcluster.ManifestNode) error {
 	process, err := procfs.NewProc(node.PID)
 	if err == nil {
-		if stat, err := process.Stat(); err == nil && stat.State != "Z" {
+		if stat, err := process.Stat(); err == nil && (stat.State != "Z" || stat.NumThreads > 1) {
 			return fmt.Errorf("%s (pid %d) is still running", node.Name, node.PID)
 		}
 	}
