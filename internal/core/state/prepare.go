@@ -107,7 +107,19 @@ func prepareRuleOperation(operation *wire.RuleOperation) error {
 	return rule.Validate()
 }
 
+// MaxChangedChargerCount bounds the chargers in the depots of one topology write.
+// The write is one log entry, and a much larger one costs the leader its term.
+const MaxChangedChargerCount = 200_000
+
 func validateTopologyChange(change *wire.TopologyChange) error {
+	chargerCount := 0
+	for _, depot := range change.GetPutDepots() {
+		chargerCount += len(depot.Chargers)
+	}
+	if chargerCount > MaxChangedChargerCount {
+		return invalid.Errorf("chargers", chargerCount,
+			"the depots that one write adds or changes may have %d chargers; apply the change in parts", MaxChangedChargerCount)
+	}
 	var fleet topology.Fleet
 	seenIDs := map[string]bool{}
 	for _, depot := range change.GetPutDepots() {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/core/state"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
@@ -179,4 +180,12 @@ func TestInvalidTopologyChangeIsRefused(t *testing.T) {
 	h.requireRefused(write, wire.Refusal_CODE_VERSION_MISMATCH, "If-Match")
 	write.TokenId = "safety"
 	h.requireRefused(write, wire.Refusal_CODE_FORBIDDEN, "token")
+}
+
+func TestATopologyWritePastTheChargerLimitIsRefusedBeforeTheLog(t *testing.T) {
+	depot := &wire.Depot{Id: "north", Chargers: make([]*wire.Charger, state.MaxChangedChargerCount/2+1)}
+	change := &wire.TopologyChange{PutDepots: []*wire.Depot{depot, depot}}
+	_, refusal := state.PrepareWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_Topology{Topology: change}})
+	require.Equal(t, "chargers", refusal.GetField())
+	require.Equal(t, "200002", refusal.GetValue())
 }
