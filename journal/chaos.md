@@ -43,10 +43,46 @@ Wrong guesses in the harness itself:
 
 ## Figures
 
-All runs shared a 32-core machine with other full-size benchmarks, some at raised priority; the load
+**769 faults** of all 26 kinds, each at least five times, at commit 6511336. Every run is listed.
+
+```sh
+ampgrant chaos --seed 201 --scale 0.01 --rate 300 --duration 1000s   # 778s from seed 206
+```
+
+| Seed | Further flags | Faults | Violations | p99 between faults |
+|---|---|---|---|---|
+| 201 | | 111 | 0 | 173 ms |
+| 202 | `--stores 5` | 114 | 0 | 165 ms |
+| 203 | `--network cellular` | 101 | 0 | 295 ms |
+| 204 | `--controllers 3 --gateways 3` | 131 | 0 | 178 ms |
+| 205 | | 104 | 0 | 145 ms |
+| 206 | | 102 | 0 | 13 ms |
+| 207 | `--network cellular` | 106 | 0 | 301 ms |
+
+| Check | Evaluations | Violations |
+|---|---|---|
+| P1: ratings, raising grants, enforced caps | 7,534,412; 1,807,382; 127,054 | 0 |
+| P2: acknowledged writes read back; linearizability | 1,956,631; 2,396,819 | 0 |
+| P3: grant order; rule version order | 5,151,654; 4,713,845 | 0 |
+| P4: every change converges; p99 between faults | 413,782; 26,710 | 0 |
+| P5: fallback by the end of the lease | 5,133,487 | 0 |
+| No failed write and no lease expiry outside outages | 713 faults | 0 |
+| No limit change in a takeover or a restart | 116 faults | 0 |
+| A write without a majority gets an error within 5 s | 292 | 0 |
+| All at fallbacks within 30 s | 6 outages | 0 |
+| Recovers by itself, no crash | 769 faults | 0 |
+
+The slowest recovery took 6.3 s. All runs shared the machine with the [soak test](soak.md). Seeds 201 to 205 ran
+together, and their first three minutes also overlapped other full-size benchmarks, at a load average of up to 165.
+Seeds 206 and 207 ran later as a pair; the step from 145-178 ms to 13 ms shows how much the p99 depends on the
+machine. Faults follow each other closely, so only 6% of the changes count for that p99.
+
+### Earlier rounds
+
+These runs shared a 32-core machine with other full-size benchmarks, some at raised priority; the load
 average was 35 to 340. Latencies here say nothing about the system's speed.
 
-**After the fixes: 581 faults** of all 26 kinds, seeds 51 to 61, at commits d1f194a and a7f4fbe:
+**581 faults** of all 26 kinds, seeds 51 to 61, at commits d1f194a and a7f4fbe:
 
 ```sh
 ampgrant chaos --seed 51 --scale 0.01 --rate 300 --duration 420s   # 440s from seed 56
@@ -73,7 +109,7 @@ The two misses of P4 are seeds 52 (1,131 ms) and 61 (2,076 ms); the other nine w
 Both point to the machine. Seed 61's slow changes fall in the same two moments as slow recoveries of
 independent clusters beside it. In three of four slow intervals examined for seed 52, the generator's own
 sends were 28 to 70 ms late, against under 1 ms normally. An earlier round of 294 faults, at a load average
-of 340, also missed only P4, in 2 of 12 runs. A run on an idle machine has not been made.
+of 340, also missed only P4, in 2 of 12 runs.
 
 **At 60,000 chargers and 5,000 changes/s** (commit 9f95da5):
 

@@ -51,6 +51,9 @@ rule read of all four went from 10 ms to about 500 ms. During the late refusals 
 for 0.5 and 0.6 s, and the api's timeout of 4.5 s leaves only 0.5 s. So the evidence points to CPU starvation,
 but these runs do not establish P4. The limits were not changed.
 
+Seeds 211 (480 chargers) and 212 (960 chargers, five stores) ran later, at commit 6511336, beside only the
+[soak test](soak.md). Their 50 faults and 16,409 saved writes passed every check, with a p99 of 14 and 22 ms.
+
 The documentation was enough to write a charger, with one trap: "after a Fence, the fence's epoch and
 sequence 0", read literally, lets a repeated `Fence` reset the sequence, which defeats S2. The reference
 charger was right. The protocol page now says so, and what a boot resets.

@@ -1,0 +1,89 @@
+# Memory and disk over 30 minutes
+
+## Problem
+
+Rules under new ids, idempotency keys, audit entries and the Raft log all accumulate with each write. Each has a
+bound in the code, but a one-minute benchmark does not reach those bounds.
+
+## Method
+
+```sh
+ampgrant bench --workload peak --duration 30m --short-lived-rules --seed 101 --data-dir soak --series 60s --json
+```
+
+Commit 6511336, 60,000 chargers, 5,000 changes/s. Each process was sampled every 30 s. The live heap is half of
+`go_memstats_next_gc_bytes`. Up to five [chaos clusters](chaos.md) shared the CPUs and the disk, and tasks waited
+for a CPU 19 to 45% of the time, so the latencies are not a benchmark.
+
+A first attempt was stopped after 140 s. It overlapped a benchmark of 50,000 changes/s at raised priority, the load
+average reached 165, and 416,468 of its 649,649 writes failed. Its history was not verified.
+
+## Results
+
+The run saved 8,996,373 changes with no failed write, no expired lease and no violation in 84.5 million events.
+Utilization was 99.86%. Convergence had a p50 of 9.2 ms and a p99 of 639 ms. The p99 of single minutes was 117 to
+1,353 ms beside five chaos clusters, and 10 to 90 ms afterwards. Only the first minute exceeded 1 s.
+
+Medians in MiB, summed over a role's processes:
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| 3 stores, RSS | 1,114 | 1,305 | 1,338 | 1,384 | 1,448 | 1,499 |
+| 3 stores, live heap | 444 | 498 | 517 | 509 | 572 | 583 |
+| 2 controllers, RSS | 442 | 797 | 1,040 | 1,290 | 1,634 | 1,859 |
+| 2 controllers, anonymous RSS | 216 | 236 | 248 | 248 | 252 | 252 |
+| 2 controllers, live heap | 99 | 105 | 108 | 108 | 110 | 108 |
+| 6 gateways, RSS | 1,323 | 1,358 | 1,366 | 1,366 | 1,367 | 1,367 |
+| 6 gateways, live heap | 509 | 507 | 509 | 506 | 506 | 506 |
+| 1 api, RSS | 68 | 65 | 68 | 63 | 67 | 64 |
+| 1 api, live heap | 13 | 12 | 13 | 11 | 13 | 12 |
+| Disk of each store, lowest sample | 122 | 151 | 151 | 151 | 151 | 151 |
+
+Disk use, goroutines, open files and the heaps of gateways, controllers and the api are flat. One disk sample was
+302 MiB, twice the usual size, as expected while a new snapshot and log exist beside the old ones.
+
+## What grew
+
+1. **The controllers' RSS**, by 60 MiB a minute. This looked like a leak, but it is the history file, which is
+   memory-mapped. Without `--history-dir` there is no such file.
+2. **The rule count**, to 77,900. The workload is slow to give a priority to the chargers of its coldest depots. Its
+   bound is about 78,300: one rule for each charger, circuit and depot, and 5 s of short-lived caps.
+3. **The stores' live heap**, by about 25 MiB each after minute 20, and their RSS by 15% from minute 5 to the end.
+   Heap profiles attribute the step to the map in `idempotencyTable`, which went from 20 to 45 MiB with a constant
+   500,000 keys. Go's map splits a table when it cannot prune enough tombstones, and never shrinks.
+
+A bare map with a constant key count, one insert and one delete per step, reproduces the third:
+
+| Complete replacements of all keys | 1 to 8 | 16 to 256 | 512 | 1,024 to 4,096 |
+|---|---|---|---|---|
+| Heap with 15,625 keys, KiB | 1,304 | 1,986 | 3,216 | 3,349 |
+
+With 500,000 keys the first step also came between 8 and 16 replacements. One replacement takes 100 s at peak, so
+this predicts one more step within 14 hours, and then none for at least four days. No real store has run that long.
+
+The map was left as it is. Two maps that are filled and cleared in turn would need no deletes and stay constant, but
+would hold twice the keys from the start, which is the size after the first step. Rebuilding the map would insert
+500,000 keys on the path that applies writes. Neither was measured.
+
+## Reads under load
+
+Two headless Chromium windows showed the fleet and the hottest depot for five minutes. All 578 requests succeeded.
+
+| Minutes | Dashboard | Convergence p99 of each minute, ms |
+|---|---|---|
+| 15-20 | Closed | 13, 19, 10, 19, 25 |
+| 20-25 | Open | 15, 10, 11, 16, 27 |
+| 25-30 | Closed | 38, 67, 45, 16, 27 |
+
+No effect is visible. Other load on the machine rose in the last five minutes.
+
+| Median / maximum of ten, ms, with process start | Minute 1, five chaos clusters | Minute 28, two |
+|---|---|---|
+| `ampgrant status` | 83 / 298 | 35 / 38 |
+| `ampgrant status DEPOT`, 300 chargers | 96 / 198 | 45 / 55 |
+| `ampgrant explain` | 38 / 95 | 25 / 37 |
+| `GET /v1/depots` | 32 / 79 | 19 / 22 |
+| `GET /v1/depots/ID/status` | 29 / 50 | 23 / 39 |
+| `GET /v1/cluster` | 29 / 86 | 18 / 20 |
+
+On three empty clusters, `topology apply` of the 60,000 chargers took 1.74, 1.79 and 1.88 s.
