@@ -92,6 +92,12 @@ func (f *fixture) attachCharger(chargerID string) (*testCharger, uint64) {
 func (f *fixture) requireRoundTrip(c *testCharger, connectionID, sequence uint64) {
 	f.t.Helper()
 	f.controller.sendGrant(connectionID, sequence)
+	f.acknowledgeGrant(c, connectionID, sequence)
+}
+
+// acknowledgeGrant reads a grant, answers it, and waits until the controller has the answer.
+func (f *fixture) acknowledgeGrant(c *testCharger, connectionID, sequence uint64) {
+	f.t.Helper()
 	downlink, err := c.readFrame()
 	require.NoError(f.t, err)
 	require.Equal(f.t, sequence, downlink.Grant.GetSequence())
@@ -130,6 +136,16 @@ func TestFramesAreRelayedBothWays(t *testing.T) {
 	c.Close()
 	require.Equal(t, id, receiveValue(t, f.detachments))
 	f.waitForMetric("closed_connections_total", "disconnected", 1)
+}
+
+func TestDeferredStatusIsRelayedByATick(t *testing.T) {
+	f := newFixture(t, 0)
+	c, id := f.attachCharger("a")
+	f.requireRoundTrip(c, id, 1)
+	for sequence := uint64(2); sequence <= 4; sequence++ {
+		f.controller.downlinks <- &wire.RelayDownlink{Deliveries: []*wire.Delivery{newDelivery(id, wire.Lane_LANE_ROUTINE, sequence)}}
+		f.acknowledgeGrant(c, id, sequence)
+	}
 }
 
 func TestFramesMaySpanRecordsAndShareThem(t *testing.T) {
@@ -327,7 +343,8 @@ func TestControllerThatDoesNotReadStillReachesChargers(t *testing.T) {
 	for status.Status.Clock < statusCount {
 		status.Status.Clock++
 		status.Status.Sequence++
-		f.controller.sendGrant(id, 1)
+		// Each status acknowledges a new cut, so only a full window defers it.
+		f.controller.sendGrant(id, status.Status.Sequence)
 		_, err := c.readFrame()
 		require.NoError(t, err)
 		require.NoError(t, c.sendFrames(status))
