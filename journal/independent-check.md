@@ -58,7 +58,38 @@ The documentation was enough to write a charger, with one trap: "after a Fence, 
 sequence 0", read literally, lets a repeated `Fence` reset the sequence, which defeats S2. The reference
 charger was right. The protocol page now says so, and what a boot resets.
 
-## Two changed tests
+## The repeat on separate machines
+
+Four more runs used commit 92363c4. **No check was violated, P4 and the 5 s refusal included.** Two ran on
+11 virtual machines: five stores, three with a controller and a gateway, two api nodes and the recorder, which had
+4 cores to the others' 2. Their processors differ by up to a factor of two, and a round trip takes at least 2 ms.
+
+| | Seed 31 | Seed 32 | Seed 34 | Seed 35 |
+|---|---|---|---|---|
+| Machines, stores, chargers | 11, 5, 960 | 11, 5, 960 | 1, 3, 480 | 1, 5, 960 |
+| Faults | 18 in 240 s | 16 in 240 s | 25 in 150 s | 36 in 150 s |
+| Saved writes | 26,729 | 27,384 | 8,262 | 12,498 |
+| Grants | 696,686 | 703,988 | 127,758 | 376,141 |
+| Reports of an enforced cap | 345 | 337 | 208 | 218 |
+| Writes timed without a majority | 227 | 203 | 346 | 154 |
+| Convergence p50, p99 | 14, 30 ms | 18, 38 ms | 4, 10 ms | 5, 15 ms |
+
+| Fault | Seed 31 | Seed 32 |
+|---|---|---|
+| Partition | The leader; a controller and gateway from the stores; two sides with all roles; no majority for 38 s | A controller and gateway from the stores for 36 s; two pairs of stores that share the fifth |
+| One-way partition | Two stores, the leader among them, cannot send; two cannot receive; a controller and gateway cannot send | Two stores cannot send; chargers cannot send to two gateways |
+| Power loss | One, two and all five stores; a controller and gateway; an api node | Two stores, then a third for 36 s; one and all machines with controllers and gateways |
+| Pause | The leader; a controller and gateway for 10 s | The leader; a controller and gateway for 35 s |
+| Kill | The leader, a controller, a gateway | The same, the leader twice |
+| Disk | A wiped store | A wiped store, and one rolled back by 20 s |
+| Network | | 30 s with 3% loss, duplicates, reordering and a round trip of 20 to 30 ms |
+
+Faults overlapped in seed 32. A power loss killed the processes without closing their connections and dropped
+unsynced writes; the runtime directory was then cleared. `record` has no fault times, so the markers of the three
+lost majorities were inserted afterwards from the injector's log, 0.2 to 0.5 s after each fault and 0.1 s before
+its repair. The records pass with and without them. P4 is measured only in the last 10 s, without faults.
+
+## Changed tests
 
 **The recovery simulation counts a rejoining member as failed.** With that exemption removed, 23 of 2,500 seeds
 failed, all because the healed cluster made no progress. None lost a write, diverged or read stale data. The
@@ -72,3 +103,13 @@ sums against ratings and enforced caps do not use it. The old code credited the 
 not have seen. The match is still a guess if a state in that microsecond had no `Status`, or two, and is then off
 by states of that same microsecond. The same commit lets each charger, not the whole depot at once, show
 recovery. That is weaker, but a depot under load is never wholly at its targets, and `final_limits` covers the end.
+
+**Deferring routine acknowledgements (813185f) disabled a gateway test.** The statuses of
+`TestControllerThatDoesNotReadStillReachesChargers` became deferrable and merged into about 60 batches, so the
+controller, which blocks after 1,000, never blocked. Each now acknowledges a new cut, and the stream stalls at 2,912
+batches. The same commit made every grant of these tests a cut, so `TestDeferredStatusIsRelayedByATick` now covers
+the routine lane. The router's tests follow the new behavior and are as strict as before.
+
+**Two tests no longer depend on the machine's speed (79dc4fc).** Both are stricter. A process counts as exited only
+without other threads, and the forged latency is 2 s more instead of 10,000 times as much. That forgery now delays
+only rule changes, not plug events, and as before it proves nothing on a machine whose own record misses P4.
