@@ -134,4 +134,5 @@ Seeds 1,000,001 to 2,000,000 at commit `9f95da5` gave no violation: 17,926 simul
 hours, 3.0 billion events, 48 million grants, 20 million faults and changes of the
 installation, and 1.9 million lowered caps enforced. That took 37 CPU minutes, or 8 minutes
 on 8 threads at the lowest priority. An earlier million, before the changes to the
-schedules above, also gave none.
+schedules above, also gave none. Nor did a million at `92363c4`, after the last fix to the reconciler, where
+all 30 mutations were caught again.
