@@ -162,6 +162,12 @@ func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duratio
 
 func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline time.Time) error {
 	hasConverged := make(map[string]bool)
+	for _, event := range g.config.Workload.Setup {
+		// A charger that the workload makes answer late is never responsive.
+		if event.Depot == depotID && event.Charger != nil && event.Charger.ApplyDelayMs != nil {
+			hasConverged[event.Charger.ID] = true
+		}
+	}
 	for ctx.Err() == nil {
 		err := g.checkDepotConvergence(ctx, depotID, hasConverged)
 		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
