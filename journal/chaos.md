@@ -137,3 +137,8 @@ Against a mock server in the same process, 3 s each:
 | 50,000/s, 32 threads | 0.12 / 0.92 ms | 8.2 |
 | 50,000/s, `GOMAXPROCS=8` | 0.12 / 0.48 ms | 5.0 |
 | 50,000/s, `GOMAXPROCS=4` | 5.3 / 29 ms | 3.7 |
+
+## The rolling restart, repeated
+
+`chaos --scenario rolling-restart --scale 1 --seed 44 --duration 1s` passed at `b6d1221` with no other benchmark
+running: no expired lease, no changed limit in the idle depots, no failed write and no violation.
