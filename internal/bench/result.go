@@ -68,6 +68,9 @@ func (r *Result) CheckValidity() error {
 	if r.ViolationCount > 0 {
 		errs = append(errs, fmt.Errorf("violation_count is %d, expected 0", r.ViolationCount))
 	}
+	for _, violation := range slices.CompactFunc(slices.Clone(r.Violations), func(a, b verify.Violation) bool { return a.Check == b.Check }) {
+		errs = append(errs, fmt.Errorf("first violation of %s", violation))
+	}
 	if r.FailedWriteCount > 0 || r.Load.FailedChargerEventCount > 0 {
 		errs = append(errs, fmt.Errorf("%d writes and %d charger events failed, the first with: %s",
 			r.FailedWriteCount, r.Load.FailedChargerEventCount, r.Load.FirstError))

@@ -23,12 +23,16 @@ func (r *Report) FormatPromises() string {
 	}
 	table.Flush()
 	for _, violation := range r.Violations {
-		fmt.Fprintf(&text, "violation: %s %s at %s: %s\n", violation.Promise, violation.Check, formatTime(violation.UnixNanos), violation.Message)
+		fmt.Fprintf(&text, "violation: %s\n", violation)
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "warning: %s\n", warning)
 	}
 	return text.String()
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s %s at %s: %s", v.Promise, v.Check, formatTime(v.UnixNanos), v.Message)
 }
 
 func (c Counts) formatResult() string {
