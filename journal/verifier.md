@@ -16,6 +16,9 @@ extends the file ahead of it with zeros, since a sparse file would turn a full d
 `Record` takes 151 ns, with the timestamp, and allocates nothing. The size in the header also separates
 a kill, which can only leave ignored bytes, from corruption, which is an error.
 
+Written pages of the mapping counted toward the controllers' RSS, 60 MiB more each minute at `peak`. The goroutine that
+extends the file now drops the complete blocks with `MADV_DONTNEED`. They stay dirty in the page cache, so a kill still loses nothing.
+
 ## When does a grant raise an exposure?
 
 "No grant raises a sum above an applied cap" cannot be checked on true exposures alone. An owner cuts a
@@ -83,6 +86,22 @@ fastest write reach a controller in no time, and so shorten every latency by a c
 assumes instead that the fastest grant is as fast as the fastest acknowledgement, limits that correction
 to 100 ms so that a delayed controller still fails, and warns. A simulator on that host makes the
 assumption unnecessary.
+
+### Receipts
+
+At 600,000 chargers on separate machines, P1 reported 212 excesses within the clock error
+([scale-out.md](scale-out.md)). The only bound from charger to controller was a grant that echoes a `Status`, and
+such a grant seldom leaves at once. The middle of a range that is loose on one side put increases before their cuts.
+
+| Option | Result |
+|---|---|
+| Delay each grant by the clock error | No false alarm, but it hides the real 1 ms excess of `TestClockOffsetsHideNoViolation`. |
+| Record a sample of receipts | Not built: an acknowledgement can be faster than every sampled one. |
+| Record each `Status` that lowers an exposure | The choice. Every acknowledgement that a controller relied on is then a bound. |
+
+The controller chooses what to record, but a record only states that a `Status` had arrived. A controller that releases
+headroom too early thus gains nothing. `TestReceiptsOrderACutBeforeTheIncreaseThatWaitedForIt` has the false alarm
+without receipts and none with them.
 
 ## Speed and memory
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/history/historypb"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -139,11 +138,9 @@ func (c *Controller) queueDeliveries(deliveries []reconciler.Delivery) {
 	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	var event historypb.Event
 	for _, delivery := range deliveries {
-		if grant := delivery.Frame.Grant; grant != nil && c.history != nil {
-			event.UnixNanos, event.ChargerId, event.GrantSent = time.Now().UnixNano(), delivery.ChargerID, grant
-			c.history.Record(&event)
+		if grant := delivery.Frame.Grant; grant != nil {
+			c.recordGrant(delivery.ChargerID, grant)
 		}
 		// A relay that has ended is about to detach its connections.
 		if relay := c.relays[delivery.Route.StreamID]; relay != nil {

@@ -89,7 +89,11 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	for _, relayed := range batch.Statuses {
 		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
 			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
+				previousAmps := depot.GetExposure(target.chargerIndex)
 				depot.HandleStatus(now, target.chargerIndex, r.getRoute(relayed.ConnectionId), relayed.Status)
+				if depot.GetExposure(target.chargerIndex) < previousAmps {
+					r.controller.recordReceipt(depot.GetChargerID(target.chargerIndex), relayed.Status)
+				}
 			})
 			r.touched.add(target.depot)
 		}

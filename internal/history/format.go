@@ -25,8 +25,9 @@ const (
 
 // An event file is a header followed by records. Integers are little-endian.
 const (
-	magic         = "AMPGHIST"
-	formatVersion = 1
+	magic = "AMPGHIST"
+	// formatVersion 2 added Event.status_received. A Reader also opens version 1.
+	formatVersion = 2
 
 	versionOffset = 8
 	// committedOffset locates the size of the header and all complete records.

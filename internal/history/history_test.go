@@ -6,9 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -93,8 +96,39 @@ func TestConcurrentEventsAreAllReadInEachGoroutinesOrder(t *testing.T) {
 	assert.Len(t, events[len(events)-1].Request.Body, len(largeBody))
 }
 
+// readResidentKiB returns the resident size of this process's mapping of the file at path.
+func readResidentKiB(t require.TestingT, path string) int {
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	require.NoError(t, err)
+	match := regexp.MustCompile(`(?s)` + regexp.QuoteMeta(filepath.Base(path)) + `.*?Rss: *(\d+)`).FindSubmatch(mappings)
+	require.NotNil(t, match)
+	residentKiB, err := strconv.Atoi(string(match[1]))
+	require.NoError(t, err)
+	return residentKiB
+}
+
+func TestResidentMemoryDoesNotGrowWithTheFile(t *testing.T) {
+	writer, err := Create(t.TempDir(), "test")
+	require.NoError(t, err)
+	for event := newGrantEvent(1); writer.committedBytes < 32<<20; {
+		writer.Record(event)
+	}
+	assert.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.Less(collect, readResidentKiB(collect, writer.path), 4<<10)
+	}, 10*time.Second, 10*time.Millisecond)
+	require.NoError(t, writer.Close())
+}
+
+func TestVersion1FileOpens(t *testing.T) {
+	events, _, err := readEvents("testdata/version1.events")
+	require.NoError(t, err)
+	require.Len(t, events, 3)
+	assert.EqualValues(t, 2, events[2].GrantSent.Sequence)
+}
+
 func TestEventsSurviveSIGKILL(t *testing.T) {
-	const directoryVariable, eventCount = "AMPGRANT_TEST_HISTORY_DIRECTORY", 1000
+	// Most of these events have left the resident set at the kill.
+	const directoryVariable, eventCount = "AMPGRANT_TEST_HISTORY_DIRECTORY", 200_000
 	if directory := os.Getenv(directoryVariable); directory != "" {
 		writer, err := Create(directory, "killed")
 		require.NoError(t, err)

@@ -78,8 +78,8 @@ func (r *Reader) readHeader() (err error) {
 	if string(header[:len(magic)]) != magic {
 		return fmt.Errorf("%w: starts with %q, expected %q", ErrCorrupt, header[:len(magic)], magic)
 	}
-	if version := binary.LittleEndian.Uint32(header[versionOffset:]); version != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(header[versionOffset:]); version < 1 || version > formatVersion {
+		return fmt.Errorf("format version is %d, expected 1 to %d", version, formatVersion)
 	}
 	r.committedBytes = binary.LittleEndian.Uint64(header[committedOffset:])
 	r.Host = string(bytes.TrimRight(header[hostOffset:], "\x00"))

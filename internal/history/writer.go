@@ -68,7 +68,8 @@ func CreateForHost(directory, name, host string) (*Writer, error) {
 	if err := writer.initializeFile(host); err != nil {
 		return nil, errors.Join(fmt.Errorf("create history file %s: %w", writer.path, err), file.Close())
 	}
-	writer.grower.Go(writer.runGrower)
+	mapping := writer.mapping
+	writer.grower.Go(func() { writer.runGrower(mapping) })
 	return writer, nil
 }
 
@@ -149,14 +150,21 @@ func (w *Writer) appendLocked(event *historypb.Event, eventBytes int) error {
 }
 
 // runGrower extends the file ahead of the records, so that Record normally
-// makes no system call.
-func (w *Writer) runGrower() {
+// makes no system call. It also removes the complete blocks from the process's
+// resident set, except the first, which has the header.
+func (w *Writer) runGrower(mapping []byte) {
+	releasedBytes := int64(growthBytes)
 	for range w.growthWake {
 		w.mutex.Lock()
-		minBytes := w.committedBytes + reserveBytes
+		committedBytes := w.committedBytes
 		w.mutex.Unlock()
 		// Record retries, and keeps the error, when it reaches the end of the file.
-		_ = w.growFile(minBytes)
+		_ = w.growFile(committedBytes + reserveBytes)
+		if end := committedBytes - committedBytes%growthBytes; end > releasedBytes {
+			// The pages of a shared mapping stay dirty in the page cache. A failure costs only memory.
+			_ = unix.Madvise(mapping[releasedBytes:end], unix.MADV_DONTNEED)
+			releasedBytes = end
+		}
 	}
 }
 

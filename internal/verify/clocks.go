@@ -25,6 +25,8 @@ const (
 // of their clocks: offset(b) - offset(a) <= effect time - cause time. Shortest
 // paths give the range of each offset that satisfies all bounds. The middles of
 // the ranges satisfy them too, so they keep every cause before its effect.
+// P1 relies on that: a cut precedes the receipt of its acknowledgement, which
+// precedes the increase on the controller's own clock.
 type clockModel struct {
 	// starts has the start of the first window on each host's clock.
 	starts []int64
@@ -175,6 +177,11 @@ func collectSamples(r *recording, samples *clockSamples) (minAckDelays []int64) 
 	var mutex sync.Mutex
 	runParallel(len(r.depots), func(index int) {
 		var found []clockSample
+		for _, file := range r.files {
+			for received := range file.receipts[r.depots[index].depot.index].iterateElements() {
+				found = r.depots[index].chargers[received.charger].appendStatusSample(found, r.files, received.status, received.origin)
+			}
+		}
 		for i := range r.depots[index].chargers {
 			events := &r.depots[index].chargers[i]
 			found = events.appendClockSamples(found, r.files)
@@ -204,12 +211,18 @@ func (e *chargerEvents) appendClockSamples(samples []clockSample, files []*event
 		}
 	}
 	for i := range e.grants {
-		g := &e.grants[i]
-		if seen := e.findSeenState(g); seen != nil {
-			samples = append(samples, clockSample{files[seen.file].host, files[g.file].host, seen.convertClock(g.seenClock), g.time})
-		}
+		samples = e.appendStatusSample(samples, files, e.grants[i].getEchoedStatus(), e.grants[i].origin)
 	}
 	return samples
+}
+
+// appendStatusSample appends the sending of status as the cause of a controller's event.
+func (e *chargerEvents) appendStatusSample(samples []clockSample, files []*eventFile, status statusID, effect origin) []clockSample {
+	reported := e.findReportedState(status)
+	if reported == nil {
+		return samples
+	}
+	return append(samples, clockSample{files[reported.file].host, files[effect.file].host, reported.convertClock(status.clock), effect.time})
 }
 
 // solveBounds returns the shortest paths, after adding to each delay a slack

@@ -72,3 +72,40 @@ func TestClockCorrectionHidesNoDelayedController(t *testing.T) {
 		assertViolatedChecks(t, newSkewedScenario(t, clientHost, 1200*time.Millisecond).finish(Options{}), "p99")
 	}
 }
+
+// newSlowEchoScenario moves 10 A between a and b ten times. Each increase follows
+// its cut by 2 ms, and every grant echoes a Status that is at least 10 ms old.
+func newSlowEchoScenario(t *testing.T, hasReceipts bool) *scenario {
+	s := newScenarioOnHosts(t, "simulators", "controllers", "simulators")
+	s.controller.offset, s.controller.driftPPM = -40*time.Millisecond, -50
+	s.echoAge = 10 * time.Millisecond
+	s.startChargers()
+	for round := range 10 {
+		cut, raised := []string{"a", "b"}[round%2], []string{"b", "a"}[round%2]
+		s.advance(200 * time.Millisecond)
+		s.setLimit(cut, 15)
+		if hasReceipts {
+			s.receiveStatus(cut)
+		} else {
+			s.advance(time.Millisecond)
+		}
+		s.setLimit(raised, 25)
+	}
+	return s
+}
+
+func TestReceiptsOrderACutBeforeTheIncreaseThatWaitedForIt(t *testing.T) {
+	assertViolatedChecks(t, newSlowEchoScenario(t, false).finish(Options{}), "ratings")
+	report := newSlowEchoScenario(t, true).finish(Options{})
+	assertViolatedChecks(t, report)
+	assert.Less(t, report.ClockErrorMs, 2.0)
+}
+
+func TestReceiptsHideNoIncreaseThatPrecedesItsCut(t *testing.T) {
+	s := newSlowEchoScenario(t, true)
+	cut := s.sendGrant("a", 15)
+	s.sendGrant("b", 25)
+	s.applyGrant("a", cut)
+	s.receiveStatus("a")
+	assertViolatedChecks(t, s.finish(Options{}), "ratings")
+}

@@ -41,6 +41,20 @@ func newGrant(from origin, g *chargerpb.Grant) grant {
 	return grant{from, grantKey{g.Epoch, g.Sequence}, g.RuleVersion, g.BootId, g.ExpiresAt, g.SeenClock, g.LimitAmps, g.FallbackAmps}
 }
 
+// statusID identifies a Status of one charger.
+type statusID struct {
+	bootID uint64
+	clock  int64
+}
+
+func (g *grant) getEchoedStatus() statusID { return statusID{g.bootID, g.seenClock} }
+
+// receipt is the arrival at a controller of a Status that released headroom.
+type receipt struct {
+	origin
+	status statusID
+}
+
 // state is the state of a charger from its time until the charger's next state.
 type state struct {
 	origin
@@ -120,21 +134,21 @@ func (e *chargerEvents) getAppliedGrant(s *state) *grant {
 	return &e.grants[s.grantIndex]
 }
 
-// findSeenState returns the state that the Status echoed by g reported, or nil.
-func (e *chargerEvents) findSeenState(g *grant) *state {
+// findReportedState returns the state that status reported, or nil.
+func (e *chargerEvents) findReportedState(status statusID) *state {
 	index := sort.Search(len(e.states), func(i int) bool {
-		return cmp.Or(cmp.Compare(e.states[i].bootID, g.bootID), cmp.Compare(e.states[i].clock, g.seenClock)) > 0
+		return cmp.Or(cmp.Compare(e.states[i].bootID, status.bootID), cmp.Compare(e.states[i].clock, status.clock)) > 0
 	}) - 1
-	if index < 0 || e.states[index].bootID != g.bootID {
+	if index < 0 || e.states[index].bootID != status.bootID {
 		return nil
 	}
 	// A Status's clock strictly increases, so of several states with the same
 	// clock, the one at offset n is reported with at least that clock plus n.
 	first := index
-	for first > 0 && e.states[first-1].bootID == g.bootID && e.states[first-1].clock == e.states[index].clock {
+	for first > 0 && e.states[first-1].bootID == status.bootID && e.states[first-1].clock == e.states[index].clock {
 		first--
 	}
-	return &e.states[first+int(min(int64(index-first), g.seenClock-e.states[first].clock))]
+	return &e.states[first+int(min(int64(index-first), status.clock-e.states[first].clock))]
 }
 
 // findFirstGrantAbove returns the index of the first grant with a key above key.

@@ -13,6 +13,6 @@ func TestSeenStateAmongStatesOfOneMicrosecond(t *testing.T) {
 		{bootID: 1, clock: 100, activeAmps: 6},
 	}}
 	for seenClock, expectedAmps := range map[int64]int32{100: 8, 101: 7, 102: 6, 5000: 6} {
-		assert.Equal(t, expectedAmps, events.findSeenState(&grant{bootID: 1, seenClock: seenClock}).activeAmps, seenClock)
+		assert.Equal(t, expectedAmps, events.findReportedState(statusID{bootID: 1, clock: seenClock}).activeAmps, seenClock)
 	}
 }

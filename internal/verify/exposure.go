@@ -111,7 +111,7 @@ func (t *exposureTracker) updateExposure(now int64, raisingGrant *grant) {
 // headroom, even if the charger has applied a cut in the meantime.
 func (e *chargerEvents) getReservedAmps(index int) int32 {
 	g := &e.grants[index]
-	seen := e.findSeenState(g)
+	seen := e.findReportedState(g.getEchoedStatus())
 	if seen == nil {
 		return 0
 	}

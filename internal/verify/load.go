@@ -51,6 +51,8 @@ type eventFile struct {
 	// grants and states are indexed by depot, until they are moved to a depotEvents.
 	grants []blockList[grant]
 	states []blockList[state]
+	// receipts is indexed by depot.
+	receipts []blockList[receipt]
 }
 
 type marker struct {
@@ -75,6 +77,7 @@ func loadRecording(directory string, shard Shard) (*recording, error) {
 		file := &eventFile{
 			path: path, index: int32(index), span: interval{start: never},
 			grants: make([]blockList[grant], len(f.depots)), states: make([]blockList[state], len(f.depots)),
+			receipts: make([]blockList[receipt], len(f.depots)),
 		}
 		r.files = append(r.files, file)
 		readers.Go((&fileLoader{file: file, fleet: f, shard: shard, parsers: &parsers}).loadFile)
@@ -233,8 +236,8 @@ func (l *fileLoader) addChargerEvent(event *historypb.Event) error {
 	if c == nil {
 		return fmt.Errorf("charger_id %q is not in %s", event.ChargerId, history.TopologyFileName)
 	}
-	if isGrant == isState {
-		return fmt.Errorf("charger %s: expected either a grant with an epoch or a state with a boot_id", c.id)
+	if isReceipt := event.StatusReceived != nil; isGrant && isState || (isGrant || isState) == isReceipt {
+		return fmt.Errorf("charger %s: expected either a grant with an epoch, a state with a boot_id or a receipt", c.id)
 	}
 	file, depotIndex := l.file, c.depot.index
 	file.hasChargerEvents, file.hasStates = true, file.hasStates || isState
@@ -243,8 +246,10 @@ func (l *fileLoader) addChargerEvent(event *historypb.Event) error {
 	case !l.shard.containsDepot(depotIndex):
 	case isGrant:
 		file.grants[depotIndex].add(newGrant(from, event.GrantSent))
-	default:
+	case isState:
 		file.states[depotIndex].add(newState(from, event.ChargerState))
+	default:
+		file.receipts[depotIndex].add(receipt{from, statusID{event.StatusReceived.BootId, event.StatusReceived.Clock}})
 	}
 	return nil
 }

@@ -52,6 +52,8 @@ type scenario struct {
 	epoch   uint64
 	version uint64 // the latest rule version, which new grants carry
 	count   uint64 // of grants
+	// echoAge is the age of the Status that a new grant echoes.
+	echoAge time.Duration
 }
 
 // newScenario returns a scenario on one host, with all chargers plugged and at
@@ -113,12 +115,12 @@ func (s *scenario) updateState(id string, update func(*historypb.ChargerState)) 
 	s.states[id].LeaseExpired = false
 }
 
-// sendGrant records a grant that echoes a Status of the current time, after modifiers have changed it.
+// sendGrant records a grant, after modifiers have changed it.
 func (s *scenario) sendGrant(id string, amps int32, modifiers ...func(*chargerpb.Grant)) *chargerpb.Grant {
 	s.count++
 	g := &chargerpb.Grant{
 		Epoch: s.epoch, Sequence: s.count, RuleVersion: s.version, LimitAmps: amps, FallbackAmps: min(6, amps),
-		BootId: s.states[id].BootId, SeenClock: s.elapsed.Microseconds(), ExpiresAt: (s.elapsed + testGrantDuration).Microseconds(),
+		BootId: s.states[id].BootId, SeenClock: (s.elapsed - s.echoAge).Microseconds(), ExpiresAt: (s.elapsed + testGrantDuration).Microseconds(),
 	}
 	for _, modify := range modifiers {
 		modify(g)
@@ -132,6 +134,12 @@ func (s *scenario) applyGrant(id string, g *chargerpb.Grant) {
 		state.Epoch, state.Sequence, state.RuleVersion = g.Epoch, g.Sequence, g.RuleVersion
 		state.ActiveAmps, state.FallbackAmps, state.ExpiresAt = g.LimitAmps, g.FallbackAmps, g.ExpiresAt
 	})
+}
+
+// receiveStatus records the receipt of a Status that reports the charger's latest state.
+func (s *scenario) receiveStatus(id string) {
+	state := s.states[id]
+	s.recordEvent(s.controller, &historypb.Event{ChargerId: id, StatusReceived: &historypb.StatusReceipt{BootId: state.BootId, Clock: state.Clock}})
 }
 
 // setLimit sends and applies a grant, which takes 2 ms.

@@ -107,3 +107,13 @@ func (r *Reconciler) reportCharger(index int, explainer *explainer) *wire.Charge
 		PendingIncrease: explainer.findPendingIncrease(index),
 	}
 }
+
+// GetExposure returns the exposure of the charger at index.
+func (r *Reconciler) GetExposure(index int) int32 {
+	return r.ledger.GetExposure(index)
+}
+
+// GetChargerID returns the id of the charger at index.
+func (r *Reconciler) GetChargerID(index int) string {
+	return r.layout.Chargers[index].ID
+}

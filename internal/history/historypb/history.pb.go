@@ -39,9 +39,12 @@ type Event struct {
 	// Recorded by a load generator when the reply arrives or the request fails.
 	Request *Request `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`
 	// Recorded by a load generator or a fault injector.
-	Marker        *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Marker *Marker `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	// Recorded by a controller for each Status that lowers an exposure, before any
+	// grant uses that headroom. Since format version 2.
+	StatusReceived *StatusReceipt `protobuf:"bytes,7,opt,name=status_received,json=statusReceived,proto3" json:"status_received,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -116,6 +119,66 @@ func (x *Event) GetMarker() *Marker {
 	return nil
 }
 
+func (x *Event) GetStatusReceived() *StatusReceipt {
+	if x != nil {
+		return x.StatusReceived
+	}
+	return nil
+}
+
+// StatusReceipt identifies a Status that had arrived by unix_nanos.
+type StatusReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        uint64                 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Clock         int64                  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusReceipt) Reset() {
+	*x = StatusReceipt{}
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusReceipt) ProtoMessage() {}
+
+func (x *StatusReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusReceipt.ProtoReflect.Descriptor instead.
+func (*StatusReceipt) Descriptor() ([]byte, []int) {
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StatusReceipt) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *StatusReceipt) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
 type ChargerState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	BootId uint64                 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -145,7 +208,7 @@ type ChargerState struct {
 
 func (x *ChargerState) Reset() {
 	*x = ChargerState{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +220,7 @@ func (x *ChargerState) String() string {
 func (*ChargerState) ProtoMessage() {}
 
 func (x *ChargerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[1]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +233,7 @@ func (x *ChargerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChargerState.ProtoReflect.Descriptor instead.
 func (*ChargerState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChargerState) GetBootId() uint64 {
@@ -298,7 +361,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +373,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[2]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +386,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetScheduledUnixNanos() int64 {
@@ -394,7 +457,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +469,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_history_v1_history_proto_msgTypes[3]
+	mi := &file_ampgrant_history_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +482,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_history_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Marker) GetKind() string {
@@ -440,7 +503,7 @@ var File_ampgrant_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"!ampgrant/history/v1/history.proto\x12\x13ampgrant.history.v1\x1a!ampgrant/charger/v1/charger.proto\"\xb5\x02\n" +
+	"!ampgrant/history/v1/history.proto\x12\x13ampgrant.history.v1\x1a!ampgrant/charger/v1/charger.proto\"\x82\x03\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1d\n" +
@@ -450,7 +513,11 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"grant_sent\x18\x03 \x01(\v2\x1a.ampgrant.charger.v1.GrantR\tgrantSent\x12F\n" +
 	"\rcharger_state\x18\x04 \x01(\v2!.ampgrant.history.v1.ChargerStateR\fchargerState\x126\n" +
 	"\arequest\x18\x05 \x01(\v2\x1c.ampgrant.history.v1.RequestR\arequest\x123\n" +
-	"\x06marker\x18\x06 \x01(\v2\x1b.ampgrant.history.v1.MarkerR\x06marker\"\xfa\x03\n" +
+	"\x06marker\x18\x06 \x01(\v2\x1b.ampgrant.history.v1.MarkerR\x06marker\x12K\n" +
+	"\x0fstatus_received\x18\a \x01(\v2\".ampgrant.history.v1.StatusReceiptR\x0estatusReceived\">\n" +
+	"\rStatusReceipt\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xfa\x03\n" +
 	"\fChargerState\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -496,24 +563,26 @@ func file_ampgrant_history_v1_history_proto_rawDescGZIP() []byte {
 	return file_ampgrant_history_v1_history_proto_rawDescData
 }
 
-var file_ampgrant_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ampgrant_history_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ampgrant_history_v1_history_proto_goTypes = []any{
 	(*Event)(nil),           // 0: ampgrant.history.v1.Event
-	(*ChargerState)(nil),    // 1: ampgrant.history.v1.ChargerState
-	(*Request)(nil),         // 2: ampgrant.history.v1.Request
-	(*Marker)(nil),          // 3: ampgrant.history.v1.Marker
-	(*chargerpb.Grant)(nil), // 4: ampgrant.charger.v1.Grant
+	(*StatusReceipt)(nil),   // 1: ampgrant.history.v1.StatusReceipt
+	(*ChargerState)(nil),    // 2: ampgrant.history.v1.ChargerState
+	(*Request)(nil),         // 3: ampgrant.history.v1.Request
+	(*Marker)(nil),          // 4: ampgrant.history.v1.Marker
+	(*chargerpb.Grant)(nil), // 5: ampgrant.charger.v1.Grant
 }
 var file_ampgrant_history_v1_history_proto_depIdxs = []int32{
-	4, // 0: ampgrant.history.v1.Event.grant_sent:type_name -> ampgrant.charger.v1.Grant
-	1, // 1: ampgrant.history.v1.Event.charger_state:type_name -> ampgrant.history.v1.ChargerState
-	2, // 2: ampgrant.history.v1.Event.request:type_name -> ampgrant.history.v1.Request
-	3, // 3: ampgrant.history.v1.Event.marker:type_name -> ampgrant.history.v1.Marker
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: ampgrant.history.v1.Event.grant_sent:type_name -> ampgrant.charger.v1.Grant
+	2, // 1: ampgrant.history.v1.Event.charger_state:type_name -> ampgrant.history.v1.ChargerState
+	3, // 2: ampgrant.history.v1.Event.request:type_name -> ampgrant.history.v1.Request
+	4, // 3: ampgrant.history.v1.Event.marker:type_name -> ampgrant.history.v1.Marker
+	1, // 4: ampgrant.history.v1.Event.status_received:type_name -> ampgrant.history.v1.StatusReceipt
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_history_v1_history_proto_init() }
@@ -527,7 +596,7 @@ func file_ampgrant_history_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_history_v1_history_proto_rawDesc), len(file_ampgrant_history_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/history"
+	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+func TestOnlyAStatusThatReleasesHeadroomIsRecorded(t *testing.T) {
+	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1"), Reconciler: reconciler.DefaultConfig}, nil)
+	directory := t.TempDir()
+	var err error
+	c.history, err = history.Create(directory, "controller-1")
+	require.NoError(t, err)
+	defer c.history.Close()
+	c.startEpoch(newAssignment("north", 6))
+	releasing := &chargerpb.Status{BootId: 3, Clock: 200, Epoch: 6, LimitAmps: 10}
+	c.addRelay().applyBatch(&wire.RelayUplink{
+		Attachments: []*wire.Attachment{{ConnectionId: 1, DepotId: "north", Epoch: 6, ChargerId: "north-1", DeviceId: []byte("bound")}},
+		Statuses: []*wire.RelayedStatus{
+			{ConnectionId: 1, Status: &chargerpb.Status{BootId: 3, Clock: 100, Epoch: 5, LimitAmps: 10}},
+			{ConnectionId: 1, Status: releasing},
+			{ConnectionId: 1, Status: &chargerpb.Status{BootId: 3, Clock: 300, Epoch: 6, LimitAmps: 10}},
+		},
+	})
+
+	paths, err := history.ListFiles(directory)
+	require.NoError(t, err)
+	reader, err := history.Open(paths[0])
+	require.NoError(t, err)
+	defer reader.Close()
+	encoded, err := reader.Next()
+	require.NoError(t, err)
+	var event historypb.Event
+	require.NoError(t, event.UnmarshalVT(encoded))
+	require.Equal(t, "north-1", event.ChargerId)
+	require.True(t, event.StatusReceived.EqualVT(&historypb.StatusReceipt{BootId: 3, Clock: 200}), &event)
+	_, err = reader.Next()
+	require.ErrorIs(t, err, io.EOF)
+
+	grant := &chargerpb.Grant{Epoch: 6}
+	require.Zero(t, testing.AllocsPerRun(1000, func() { c.recordGrant("north-1", grant) }))
+}
