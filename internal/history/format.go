@@ -26,7 +26,7 @@ const (
 // An event file is a header followed by records. Integers are little-endian.
 const (
 	magic = "AMPGHIST"
-	// formatVersion 2 added Event.status_received. A Reader also opens version 1.
+	// formatVersion 2 added status_received and previous_status_clock. A Reader also opens version 1.
 	formatVersion = 2
 
 	versionOffset = 8

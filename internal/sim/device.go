@@ -61,6 +61,8 @@ type device struct {
 
 	recorded observableState
 	event    historypb.Event
+	// statusClock is the clock of this boot's latest Status, or 0.
+	statusClock int64
 }
 
 func newDevice(f *fleet, config topology.Charger) *device {
@@ -180,7 +182,7 @@ func (d *device) performActionsLocked(now time.Time, actions charger.Actions) {
 	d.recordStateLocked(now)
 	if actions.Status != nil && !d.isStopped {
 		d.fleet.metrics.statuses.Inc()
-		d.uplinkMessage.Status = actions.Status
+		d.uplinkMessage.Status, d.statusClock = actions.Status, actions.Status.Clock
 		d.frameBuffer, _ = frame.Append(d.frameBuffer[:0], &d.uplinkMessage) // A Status always fits.
 		d.uplink.send(now, d.frameBuffer, d.random)
 	}
@@ -197,7 +199,7 @@ func (d *device) bootLocked(now time.Time) {
 	d.downlink.inFlight = nil
 	d.clock.baseTime = now
 	d.clock.baseReading = drawDuration(d.random, time.Microsecond, maxBootReading).Microseconds()
-	d.logic = charger.Boot(d.record.Persistent)
+	d.logic, d.statusClock = charger.Boot(d.record.Persistent), 0
 	d.logic.SetApplyDelay(d.applyDelay)
 	d.setDemandLocked(now, d.demand)
 }

@@ -52,6 +52,8 @@ func (d *device) recordStateLocked(now time.Time) {
 		Connected:       state.isConnected,
 		Impaired:        state.isImpaired,
 		LeaseExpired:    hasExpired,
+
+		PreviousStatusClock: d.statusClock,
 	}
 	d.fleet.history.Record(&d.event)
 }

@@ -194,6 +194,19 @@ func TestLeaseExpiryIsRecordedAtItsTime(t *testing.T) {
 	require.InEpsilon(t, 0.99*elapsedMicros, expired.ChargerState.Clock-granted.ChargerState.Clock, 0.002)
 }
 
+func TestStateRecordsTheClockOfThePrecedingStatus(t *testing.T) {
+	bed := startTestBed(t)
+	connection, anchor := bed.acceptCharger("c1")
+	applied := connection.grantAndWait(anchor, time.Minute)
+	discarded := connection.grantAndWait(anchor, time.Minute)
+	require.Greater(t, discarded.Clock, applied.Clock)
+	connection.sendGrant(anchor, 2, time.Minute)
+	connection.waitForStatus(func(s *chargerpb.Status) bool { return s.Sequence == 2 })
+
+	events := bed.readHistory()
+	require.Equal(t, discarded.Clock, events[len(events)-1].ChargerState.PreviousStatusClock)
+}
+
 func TestChargerResumesItsSessionAtTheOtherGateway(t *testing.T) {
 	bed := startTestBed(t)
 	first, anchor := bed.acceptCharger("c1")

@@ -65,10 +65,14 @@ type state struct {
 	activeAmps, fallbackAmps     int32
 	demandMinAmps, demandMaxAmps int32
 	energyStep                   int32
+	// minStatusClock is the lowest clock of a Status that reports this state. It can
+	// exceed clock, because no two Status messages have the same one.
+	minStatusClock int64
 	// grantIndex locates the last grant applied in this boot in
 	// chargerEvents.grants, or is noGrant.
 	grantIndex                               int32
 	isConnected, isImpaired, hasLeaseExpired bool
+	hasExactStatusClock                      bool
 }
 
 const noGrant = -1
@@ -78,6 +82,7 @@ func newState(from origin, s *historypb.ChargerState) state {
 		origin: from, key: grantKey{s.Epoch, s.Sequence}, ruleVersion: s.RuleVersion, bootID: s.BootId,
 		clock: s.Clock, expiresAt: s.ExpiresAt, driftPPM: s.ClockDriftPpm, activeAmps: s.ActiveAmps, fallbackAmps: s.FallbackAmps,
 		demandMinAmps: s.DemandMinAmps, demandMaxAmps: s.DemandMaxAmps, energyStep: int32(s.SessionEnergyWh / energyStepWh),
+		minStatusClock: max(s.Clock, s.PreviousStatusClock+1), hasExactStatusClock: s.PreviousStatusClock > 0,
 		grantIndex: noGrant, isConnected: s.Connected, isImpaired: s.Impaired, hasLeaseExpired: s.LeaseExpired,
 	}
 }
@@ -97,11 +102,15 @@ type chargerEvents struct {
 	states []state
 }
 
-// linkEvents sorts the grants and sets the grantIndex of each state.
+// linkEvents sorts the grants and completes the grantIndex and minStatusClock of each state.
 func (e *chargerEvents) linkEvents() {
 	slices.SortFunc(e.grants, func(a, b grant) int { return cmp.Or(a.key.compare(b.key), cmp.Compare(a.time, b.time)) })
 	for i := range e.states {
 		current := &e.states[i]
+		if i > 0 && !current.hasExactStatusClock && e.states[i-1].bootID == current.bootID && e.states[i-1].clock == current.clock {
+			// Format version 1 allows only an estimate: one Status for each state.
+			current.minStatusClock = e.states[i-1].minStatusClock + 1
+		}
 		if i > 0 && e.states[i-1].bootID == current.bootID && (e.states[i-1].key == current.key || current.key.sequence == 0) {
 			current.grantIndex = e.states[i-1].grantIndex
 		} else if current.key.sequence > 0 {
@@ -137,18 +146,12 @@ func (e *chargerEvents) getAppliedGrant(s *state) *grant {
 // findReportedState returns the state that status reported, or nil.
 func (e *chargerEvents) findReportedState(status statusID) *state {
 	index := sort.Search(len(e.states), func(i int) bool {
-		return cmp.Or(cmp.Compare(e.states[i].bootID, status.bootID), cmp.Compare(e.states[i].clock, status.clock)) > 0
+		return cmp.Or(cmp.Compare(e.states[i].bootID, status.bootID), cmp.Compare(e.states[i].minStatusClock, status.clock)) > 0
 	}) - 1
 	if index < 0 || e.states[index].bootID != status.bootID {
 		return nil
 	}
-	// A Status's clock strictly increases, so of several states with the same
-	// clock, the one at offset n is reported with at least that clock plus n.
-	first := index
-	for first > 0 && e.states[first-1].bootID == status.bootID && e.states[first-1].clock == e.states[index].clock {
-		first--
-	}
-	return &e.states[first+int(min(int64(index-first), status.clock-e.states[first].clock))]
+	return &e.states[index]
 }
 
 // findFirstGrantAbove returns the index of the first grant with a key above key.

@@ -165,6 +165,7 @@ func (r *recording) moveEvents(file *eventFile, events *depotEvents) {
 // at stopTime and was restarted later: it is powered off until it boots again.
 func newStoppedState(last state, stopTime int64) state {
 	last.clock += (stopTime - last.time) / 1000
+	last.minStatusClock = max(last.minStatusClock, last.clock)
 	last.time, last.activeAmps, last.expiresAt, last.isConnected, last.hasLeaseExpired = stopTime, 0, 0, false, false
 	return last
 }

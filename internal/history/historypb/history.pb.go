@@ -201,9 +201,12 @@ type ChargerState struct {
 	// The workload has impaired this charger beyond the network profile.
 	Impaired bool `protobuf:"varint,14,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	// This change of active_amps is the expiry of a lease.
-	LeaseExpired  bool `protobuf:"varint,15,opt,name=lease_expired,json=leaseExpired,proto3" json:"lease_expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseExpired bool `protobuf:"varint,15,opt,name=lease_expired,json=leaseExpired,proto3" json:"lease_expired,omitempty"`
+	// The clock of this boot's last Status before this state, or 0. Only a Status
+	// with a higher clock reports this state. Since format version 2.
+	PreviousStatusClock int64 `protobuf:"varint,16,opt,name=previous_status_clock,json=previousStatusClock,proto3" json:"previous_status_clock,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChargerState) Reset() {
@@ -339,6 +342,13 @@ func (x *ChargerState) GetLeaseExpired() bool {
 		return x.LeaseExpired
 	}
 	return false
+}
+
+func (x *ChargerState) GetPreviousStatusClock() int64 {
+	if x != nil {
+		return x.PreviousStatusClock
+	}
+	return 0
 }
 
 // Request is one call of the REST API, as the client saw it.
@@ -517,7 +527,7 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\x0fstatus_received\x18\a \x01(\v2\".ampgrant.history.v1.StatusReceiptR\x0estatusReceived\">\n" +
 	"\rStatusReceipt\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xfa\x03\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xae\x04\n" +
 	"\fChargerState\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -536,7 +546,8 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\x11session_energy_wh\x18\f \x01(\x03R\x0fsessionEnergyWh\x12\x1c\n" +
 	"\tconnected\x18\r \x01(\bR\tconnected\x12\x1a\n" +
 	"\bimpaired\x18\x0e \x01(\bR\bimpaired\x12#\n" +
-	"\rlease_expired\x18\x0f \x01(\bR\fleaseExpired\"\x84\x02\n" +
+	"\rlease_expired\x18\x0f \x01(\bR\fleaseExpired\x122\n" +
+	"\x15previous_status_clock\x18\x10 \x01(\x03R\x13previousStatusClock\"\x84\x02\n" +
 	"\aRequest\x120\n" +
 	"\x14scheduled_unix_nanos\x18\x01 \x01(\x03R\x12scheduledUnixNanos\x12&\n" +
 	"\x0fsent_unix_nanos\x18\x02 \x01(\x03R\rsentUnixNanos\x12\x16\n" +

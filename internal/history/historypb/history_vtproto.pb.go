@@ -87,6 +87,7 @@ func (m *ChargerState) CloneVT() *ChargerState {
 	r.Connected = m.Connected
 	r.Impaired = m.Impaired
 	r.LeaseExpired = m.LeaseExpired
+	r.PreviousStatusClock = m.PreviousStatusClock
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -260,6 +261,9 @@ func (this *ChargerState) EqualVT(that *ChargerState) bool {
 		return false
 	}
 	if this.LeaseExpired != that.LeaseExpired {
+		return false
+	}
+	if this.PreviousStatusClock != that.PreviousStatusClock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -513,6 +517,13 @@ func (m *ChargerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousStatusClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousStatusClock))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LeaseExpired {
 		i--
@@ -846,6 +857,9 @@ func (m *ChargerState) SizeVT() (n int) {
 	}
 	if m.LeaseExpired {
 		n += 2
+	}
+	if m.PreviousStatusClock != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousStatusClock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1604,6 +1618,25 @@ func (m *ChargerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaseExpired = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStatusClock", wireType)
+			}
+			m.PreviousStatusClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousStatusClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
