@@ -45,12 +45,7 @@ later run in the same directory resumes with all its data.`,
 	flags.StringVar(&options.topologyFile, "topology", "", "YAML or JSON topology `file` (default: that of the previous run, or a demo fleet)")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "`port` of the api; simulators start 50 above it (0: any free range)")
 	flags.BoolVar(&options.isIdle, "idle", false, "start all chargers unplugged, with no plug churn")
-	flags.IntVar(&config.StoreCount, "stores", 0, "`count` of store nodes: 1, 3 or 5 (default 3, or that of the previous run)")
-	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
-	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default 2, more for over 15,000 chargers)")
-	flags.IntVar(&config.APICount, "apis", 1, "`count` of api nodes")
-	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
-	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
+	addNodeCountAndNetworkFlags(flags, config)
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the simulators")
 	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "record a history for verify and bench in this `directory`")
 	return command

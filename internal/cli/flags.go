@@ -49,14 +49,19 @@ func addWorkloadFlags(flags *pflag.FlagSet, config *workload.Config, defaultScal
 }
 
 func addLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config, historyDirectory *string) {
-	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
+	addNodeCountAndNetworkFlags(flags, config)
 	flags.StringVar(historyDirectory, "history-dir", "", "keep the history in this `directory`")
 	flags.StringVar(&config.Directory, "data-dir", "", "keep the cluster's data and logs in this `directory`")
 	flags.IntVar(&config.BasePort, "base-port", 0, "first `port` of the cluster (default: any free range)")
-	flags.IntVar(&config.StoreCount, "stores", 3, "`count` of store nodes")
-	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
 	flags.BoolVar(&config.SaveCPU, "save-cpu", false, "start the servers with --save-cpu")
-	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size)")
-	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: by workload and rate for bench, 2 for chaos)")
+}
+
+// addNodeCountAndNetworkFlags adds the flags that dev, bench and chaos share.
+func addNodeCountAndNetworkFlags(flags *pflag.FlagSet, config *localcluster.Config) {
+	flags.IntVar(&config.StoreCount, "stores", 0, "`count` of store nodes: 1, 3 or 5 (default 3; a resumed cluster keeps its count)")
+	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
+	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size, at least 2)")
+	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: 1 for dev, 2 for chaos, by workload and rate for bench)")
 	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
+	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
 }
