@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/bench"
 	"github.com/veltra-depots/ampgrant/internal/chaos"
 	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/workload"
 )
 
 // These tests are not parallel: every run is verified, and P4 does not hold on
@@ -79,10 +80,15 @@ func TestBenchSplitsTheLoadOfARunningCluster(t *testing.T) {
 	assert.Positive(t, result.PlugToLimitMs.Count)
 }
 
-func TestBenchStormMeasuresRecovery(t *testing.T) {
-	result := runForJSON[bench.Result](t, "bench", "--workload=storm", "--scale=0.002", "--duration=6s", "--warm-up=0s")
-	assert.Positive(t, result.RecoveryChargerCount)
-	assert.Zero(t, result.LeaseExpiryCount)
+func TestBenchRunsEveryWorkload(t *testing.T) {
+	for _, name := range workload.Names {
+		t.Run(name, func(t *testing.T) {
+			result := runForJSON[bench.Result](t, "bench", "--workload", name, "--scale=0.002", "--rate=100", "--duration=6s", "--warm-up=0s")
+			assert.Positive(t, result.ConvergenceMs.Count)
+			assert.Zero(t, result.LeaseExpiryCount)
+			assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
+		})
+	}
 }
 
 func TestChaosVerifiesAPartition(t *testing.T) {

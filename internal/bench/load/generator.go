@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/workload"
@@ -63,9 +64,12 @@ type Generator struct {
 	simulators   []endpoint
 	// simulatorIndexes maps a charger id to its index in simulators. Prepare fills it.
 	simulatorIndexes map[string]int
-	keyPrefix        string
-	keyCount         atomic.Uint64
-	recorder         statisticsRecorder
+	// delayPatches has the setup's apply delays. They are due when the warm-up
+	// starts, because by then every generator has finished Prepare.
+	delayPatches []sim.BatchItem
+	keyPrefix    string
+	keyCount     atomic.Uint64
+	recorder     statisticsRecorder
 }
 
 // NewGenerator checks config and opens no connection.

@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/history"
 	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/sim"
 	"github.com/veltra-depots/ampgrant/internal/workload"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -211,4 +212,22 @@ func TestConvergenceNeedsAResponsiveChargerAtItsTargetAndAConfirmedOwner(t *test
 			assert.ErrorContains(t, err, expectedError)
 		}
 	}
+}
+
+func TestApplyDelaysStartOnlyWithTheRun(t *testing.T) {
+	var delayMs atomic.Int64
+	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		var batch sim.Batch
+		if r.Method == http.MethodGet {
+			assert.NoError(t, json.NewEncoder(w).Encode(sim.ChargerList{Chargers: []sim.ChargerView{{ID: "late"}}}))
+		} else if assert.NoError(t, json.NewDecoder(r.Body).Decode(&batch)) {
+			delayMs.Store(int64(*batch.Chargers[0].ApplyDelayMs))
+		}
+	})
+	generator := newTestGenerator(t, Config{Target: Target{SimulatorURLs: []string{url}}})
+	generator.config.Workload.Setup = []workload.Event{{Charger: &sim.BatchItem{ID: "late", ChargerPatch: sim.ChargerPatch{ApplyDelayMs: new(5000.0)}}}}
+	require.NoError(t, generator.Prepare(t.Context()))
+	assert.Zero(t, delayMs.Load())
+	runGenerator(t, generator)
+	assert.EqualValues(t, 5000, delayMs.Load())
 }

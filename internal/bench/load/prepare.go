@@ -23,6 +23,7 @@ const (
 )
 
 // Prepare applies the workload's setup and waits until the fleet has converged.
+// It leaves apply delays to Run, since a charger that answers late is never responsive.
 func (g *Generator) Prepare(ctx context.Context) error {
 	g.config.Progress.Print("applying the setup and waiting for the fleet to converge")
 	if err := g.ensureTopology(ctx); err != nil {
@@ -34,7 +35,13 @@ func (g *Generator) Prepare(ctx context.Context) error {
 	var patches []sim.BatchItem
 	for _, event := range g.config.Workload.Setup {
 		if event.Charger != nil {
-			patches = append(patches, *event.Charger)
+			patch := *event.Charger
+			if patch.ApplyDelayMs != nil {
+				g.delayPatches = append(g.delayPatches, sim.BatchItem{ID: patch.ID, ChargerPatch: sim.ChargerPatch{ApplyDelayMs: patch.ApplyDelayMs}})
+				// An earlier run on the same cluster may have left its delay.
+				patch.ApplyDelayMs = new(0.0)
+			}
+			patches = append(patches, patch)
 		} else if g.isCoordinator() {
 			if err := g.WriteRule(ctx, event, ""); err != nil {
 				return err
@@ -162,12 +169,6 @@ func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duratio
 
 func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline time.Time) error {
 	hasConverged := make(map[string]bool)
-	for _, event := range g.config.Workload.Setup {
-		// A charger that the workload makes answer late is never responsive.
-		if event.Depot == depotID && event.Charger != nil && event.Charger.ApplyDelayMs != nil {
-			hasConverged[event.Charger.ID] = true
-		}
-	}
 	for ctx.Err() == nil {
 		err := g.checkDepotConvergence(ctx, depotID, hasConverged)
 		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
