@@ -37,13 +37,12 @@ func (s *server) Backup(_ *wire.BackupRequest, stream rpc.Store_BackupServer) er
 }
 
 func encodeBackup(snapshot *state.Snapshot) ([]byte, error) {
-	encoded, err := snapshot.Encode().MarshalVT()
-	if err != nil {
+	file := bytes.NewBufferString(backupHeader)
+	if err := snapshot.Encode(file); err != nil {
 		return nil, fmt.Errorf("encode snapshot: %w", err)
 	}
-	file := append([]byte(backupHeader), encoded...)
-	checksum := sha256.Sum256(file)
-	return append(file, checksum[:]...), nil
+	checksum := sha256.Sum256(file.Bytes())
+	return append(file.Bytes(), checksum[:]...), nil
 }
 
 func decodeBackup(input io.Reader) (*state.State, error) {

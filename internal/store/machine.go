@@ -74,14 +74,7 @@ func (m *machine) applyEntry(data []byte) error {
 }
 
 func (m *machine) Snapshot() func(io.Writer) error {
-	snapshot := m.takeSnapshot()
-	return func(output io.Writer) error {
-		data, err := snapshot.Encode().MarshalVT()
-		if err == nil {
-			_, err = output.Write(data)
-		}
-		return err
-	}
+	return m.takeSnapshot().Encode
 }
 
 func (m *machine) takeSnapshot() *state.Snapshot {

@@ -23,11 +23,7 @@ type Genesis struct {
 
 // Bootstrap creates the data directory of the member called name.
 func Bootstrap(dataDirectory, name string, genesis Genesis) error {
-	snapshot, err := state.New(genesis.Tokens).TakeSnapshot().Encode().MarshalVT()
-	if err != nil {
-		return fmt.Errorf("encode snapshot: %w", err)
-	}
-	return replica.Bootstrap(dataDirectory, name, genesis.ClusterID, genesis.Members, snapshot)
+	return replica.Bootstrap(dataDirectory, name, genesis.ClusterID, genesis.Members, state.New(genesis.Tokens).TakeSnapshot().Encode)
 }
 
 // RecoveredMember is a member of the cluster that RestoreBackup or OverrideRecovery
@@ -86,10 +82,7 @@ func createGeneration(recovered *state.State, members []RecoveredMember) (Recove
 	for _, record := range recovered.BuildDirectory(true).Tokens {
 		recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
 	}
-	snapshot, err := recovered.TakeSnapshot().Encode().MarshalVT()
-	if err != nil {
-		return Recovery{}, fmt.Errorf("encode snapshot: %w", err)
-	}
+	snapshot := recovered.TakeSnapshot()
 	for _, member := range members {
 		if files, _ := os.ReadDir(member.DataDirectory); len(files) > 0 {
 			archive, err := replica.Archive(member.DataDirectory)
@@ -98,7 +91,7 @@ func createGeneration(recovered *state.State, members []RecoveredMember) (Recove
 			}
 			recovery.ArchiveDirectories = append(recovery.ArchiveDirectories, archive)
 		}
-		if err := replica.Bootstrap(member.DataDirectory, member.Name, recovery.ClusterID, addresses, snapshot); err != nil {
+		if err := replica.Bootstrap(member.DataDirectory, member.Name, recovery.ClusterID, addresses, snapshot.Encode); err != nil {
 			return recovery, fmt.Errorf("create %s: %w", member.DataDirectory, err)
 		}
 	}

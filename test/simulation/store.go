@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -207,7 +208,11 @@ func (s *store) publishState() {
 }
 
 func (s *store) takeSnapshot() *wire.Snapshot {
-	return s.state.TakeSnapshot().Encode()
+	var data bytes.Buffer
+	checkError(s.state.TakeSnapshot().Encode(&data))
+	snapshot := &wire.Snapshot{}
+	checkError(snapshot.UnmarshalVT(data.Bytes()))
+	return snapshot
 }
 
 // loadSnapshot replaces the state with a copy of snapshot.

@@ -30,21 +30,25 @@ type auditEntry struct {
 	number, version            uint64
 	unixMicros                 int64
 	tokenID, action, subjectID string
-	rule                       *wire.Rule
+	rule                       encodedRule
 }
 
 func (e *auditEntry) encode() *wire.AuditEntry {
 	return &wire.AuditEntry{
 		Number: e.number, Version: e.version, UnixMicros: e.unixMicros,
-		TokenId: e.tokenID, Action: e.action, SubjectId: e.subjectID, Rule: e.rule,
+		TokenId: e.tokenID, Action: e.action, SubjectId: e.subjectID, Rule: e.rule.decode(),
 	}
 }
 
 func decodeAuditEntry(encoded *wire.AuditEntry) auditEntry {
-	return auditEntry{
+	entry := auditEntry{
 		number: encoded.Number, version: encoded.Version, unixMicros: encoded.UnixMicros,
-		tokenID: encoded.TokenId, action: encoded.Action, subjectID: encoded.SubjectId, rule: encoded.Rule,
+		tokenID: encoded.TokenId, action: encoded.Action, subjectID: encoded.SubjectId,
 	}
+	if encoded.Rule != nil {
+		entry.rule, _ = encodeRule(encoded.Rule)
+	}
+	return entry
 }
 
 // auditTrail has two logs, so that a flood of utility and operator rules does not
@@ -61,16 +65,19 @@ func newAuditTrail() auditTrail {
 	}
 }
 
-// recordAudit records a change of the current revision. rule is nil for a change
-// of anything else.
-func (s *State) recordAudit(tokenID, action, subjectID string, rule *wire.Rule) {
-	s.appendAuditEntry(auditEntry{tokenID: tokenID, action: action, subjectID: subjectID, rule: rule}, rule == nil || rule.IsSafety())
+// recordAudit records a change of the current revision, of anything but a rule.
+func (s *State) recordAudit(tokenID, action, subjectID string) {
+	s.appendAuditEntry(auditEntry{tokenID: tokenID, action: action, subjectID: subjectID}, true)
 }
 
-// recordRuleReplacement records a put. oldRule may be nil.
-func (s *State) recordRuleReplacement(tokenID string, oldRule, newRule *wire.Rule) {
-	s.appendAuditEntry(auditEntry{tokenID: tokenID, action: actionPutRule, subjectID: newRule.Id, rule: newRule},
-		oldRule.IsSafety() || newRule.IsSafety())
+// recordRuleAudit records the new rule, or else the deleted one.
+func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
+	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
+	entry := auditEntry{tokenID: tokenID, action: action, subjectID: newRule.GetId(), rule: edit.next.encoded}
+	if newRule == nil {
+		entry.subjectID, entry.rule = oldRule.Id, edit.current.encoded
+	}
+	s.appendAuditEntry(entry, oldRule.IsSafety() || newRule.IsSafety())
 }
 
 func (s *State) appendAuditEntry(entry auditEntry, isCritical bool) {

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"io"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -74,9 +75,7 @@ func BenchmarkEncodeSnapshot(b *testing.B) {
 	h, _ := newFullHarness(b)
 	snapshot := h.state.TakeSnapshot()
 	for b.Loop() {
-		data, err := snapshot.Encode().MarshalVT()
-		require.NoError(b, err)
-		b.SetBytes(int64(len(data)))
+		require.NoError(b, snapshot.Encode(io.Discard))
 	}
 }
 

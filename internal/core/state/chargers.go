@@ -1,7 +1,5 @@
 package state
 
-import "github.com/veltra-depots/ampgrant/internal/wire"
-
 // chargerEntry is all that the state knows by charger id. It is one structure
 // because the cost of a large batch is that of its cache misses.
 type chargerEntry struct {
@@ -10,7 +8,7 @@ type chargerEntry struct {
 	// slot. They differ while it drains, and either may be nil.
 	configuredDepot, countingDepot *depot
 	// rules holds the rules that name the charger, in no particular order.
-	rules []*wire.Rule
+	rules []*savedRule
 }
 
 // chargerTable has an entry for each charger that has a depot or a rule.

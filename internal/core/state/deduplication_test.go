@@ -27,7 +27,7 @@ func TestClientRetryIsAppliedOnce(t *testing.T) {
 	assert.Equal(t, putVersion, send(2, 2, newRule("utility", northScope)).Version)
 	assert.Nil(t, send(1, 0, nil), "an abandoned write is skipped")
 	assert.Equal(t, putVersion, h.state.GetRevision())
-	assert.Len(t, h.state.TakeSnapshot().Encode().Clients[0].Results, 1)
+	assert.Len(t, decodeSnapshot(t, h.state.TakeSnapshot()).Clients[0].Results, 1)
 }
 
 func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
@@ -81,7 +81,7 @@ func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
 	assert.Equal(t, safetyVersion, send(safetyNumber, 0), "routine writes do not displace a safety token's key")
 	assert.Equal(t, safetyVersion+excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
 	assert.Greater(t, send(1, 0), uint64(state.RetainedKeyCount), "a forgotten key")
-	snapshot := replica.TakeSnapshot().Encode()
+	snapshot := decodeSnapshot(t, replica.TakeSnapshot())
 	assert.Less(t, len(snapshot.IdempotencyRecords), 32*(state.RetainedKeyCount+excessCount/2))
 	assert.Len(t, snapshot.Clients, 1024)
 }

@@ -189,7 +189,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 			next.deviceID = stored.deviceID
 		}
 		*stored = next
-		endsDrain = endsDrain || target.slots[written.Index].isDraining && stored.isDrained()
+		endsDrain = endsDrain || stored.isDrained() && target.slots[written.Index].isDraining
 	}
 	update := target.newUpdate()
 	update.CommittedWriteNumber = write.Number

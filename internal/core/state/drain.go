@@ -122,7 +122,7 @@ func (s *State) retireCharger(write *wire.Write, chargerID string) *wire.WriteRe
 	target.slots = slices.Clone(target.slots)
 	target.slots[index].isRetiring = true
 	s.rebuildDepots([]*depot{target})
-	s.recordAudit(write.TokenId, actionRetireCharger, chargerID, nil)
+	s.recordAudit(write.TokenId, actionRetireCharger, chargerID)
 	return &wire.WriteResult{Version: s.revision}
 }
 
@@ -139,6 +139,6 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 	record := &target.getWritableRecords()[index]
 	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps = 0, 0, 0
 	s.rebuildDepots([]*depot{target})
-	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID, nil)
+	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID)
 	return &wire.WriteResult{Version: s.revision}
 }

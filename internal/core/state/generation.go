@@ -40,6 +40,6 @@ func (s *State) StartGeneration(unixMicros int64) error {
 		}
 		s.startEpoch(depot, nil)
 	}
-	s.recordAudit("", actionRestore, "", nil)
+	s.recordAudit("", actionRestore, "")
 	return nil
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -225,11 +226,11 @@ func (h *harness) requireSaved(write *wire.Write) uint64 {
 func (h *harness) requireRefused(write *wire.Write, code wire.Refusal_Code, field string) *wire.Refusal {
 	h.t.Helper()
 	h.applyEntry(&wire.Entry{})
-	before := h.state.TakeSnapshot().Encode()
+	before := decodeSnapshot(h.t, h.state.TakeSnapshot())
 	refusal := h.submitWrite(write).Refusal
 	require.Equal(h.t, code, refusal.GetCode(), "%v", refusal)
 	require.Equal(h.t, field, refusal.Field)
-	require.True(h.t, before.EqualVT(h.state.TakeSnapshot().Encode()), "a refused write changed the state")
+	require.True(h.t, before.EqualVT(decodeSnapshot(h.t, h.state.TakeSnapshot())), "a refused write changed the state")
 	return refusal
 }
 
@@ -291,14 +292,19 @@ func (h *harness) readRuleIDs(tokenID string, filter *wire.RuleFilter) (ids []st
 	return ids
 }
 
+func decodeSnapshot(t testingT, snapshot *state.Snapshot) *wire.Snapshot {
+	t.Helper()
+	var data bytes.Buffer
+	require.NoError(t, snapshot.Encode(&data))
+	decoded := &wire.Snapshot{}
+	require.NoError(t, decoded.UnmarshalVT(data.Bytes()))
+	return decoded
+}
+
 // restoreCopy passes the state through its encoded form.
 func restoreCopy(t testingT, snapshot *state.Snapshot) *state.State {
 	t.Helper()
-	data, err := snapshot.Encode().MarshalVT()
-	require.NoError(t, err)
-	decoded := &wire.Snapshot{}
-	require.NoError(t, decoded.UnmarshalVT(data))
-	restored, err := state.Restore(decoded)
+	restored, err := state.Restore(decodeSnapshot(t, snapshot))
 	require.NoError(t, err)
 	return restored
 }

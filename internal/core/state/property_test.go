@@ -154,7 +154,7 @@ func (m *model) retireOrIsolate(t *rapid.T) {
 
 func (m *model) restoreReplica(t *rapid.T) {
 	m.snapshot = m.state.TakeSnapshot()
-	m.expectedSnapshot = m.snapshot.Encode().CloneVT()
+	m.expectedSnapshot = decodeSnapshot(t, m.snapshot)
 	m.replica = restoreCopy(t, m.snapshot)
 }
 
@@ -179,8 +179,8 @@ func getLocations(assignment *wire.Assignment) map[string]chargerLocation {
 }
 
 func (m *model) checkInvariants(t *rapid.T) {
-	require.True(t, m.expectedSnapshot.EqualVT(m.snapshot.Encode()), "later entries changed a snapshot")
-	require.True(t, restoreCopy(t, m.replica.TakeSnapshot()).TakeSnapshot().Encode().EqualVT(m.replica.TakeSnapshot().Encode()))
+	require.True(t, m.expectedSnapshot.EqualVT(decodeSnapshot(t, m.snapshot)), "later entries changed a snapshot")
+	require.True(t, decodeSnapshot(t, restoreCopy(t, m.replica.TakeSnapshot()).TakeSnapshot()).EqualVT(decodeSnapshot(t, m.replica.TakeSnapshot())))
 	require.Equal(t, m.state.GetRevision(), m.replica.GetRevision())
 	require.True(t, m.state.BuildDirectory(true).EqualVT(m.replica.BuildDirectory(true)))
 

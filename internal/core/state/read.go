@@ -52,13 +52,13 @@ func getPageSize(limit uint32) int {
 }
 
 func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
-	saved := s.rules.getRule(id)
-	rule := saved.rule
+	resolved := s.rules.byID[id].resolve()
+	rule := resolved.rule
 	if rule == nil || !s.canSeeRule(caller, rule) {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
 	}
 	result := &wire.ReadResult{Rules: []*wire.Rule{rule}}
-	for _, depot := range s.appendActiveDepots(nil, saved) {
+	for _, depot := range s.appendActiveDepots(nil, resolved) {
 		if s.canAccessDepot(caller, depot.id) {
 			result.ActiveDepotIds = append(result.ActiveDepotIds, depot.id)
 		}
@@ -109,7 +109,7 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 	default:
 		return func(yield func(*wire.Rule) bool) {
 			s.rules.sortedIDs.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix()), func(id string) bool {
-				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(s.rules.getRule(id).rule)
+				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(s.rules.byID[id].encoded.decode())
 			})
 		}, nil
 	}
@@ -176,7 +176,7 @@ func (s *State) readAudit(caller *wire.Token, filter *wire.AuditFilter) *wire.Re
 	}
 	result := &wire.ReadResult{}
 	for entry := range s.audit.listBefore(beforeNumber) {
-		isMatch := (filter.GetRuleId() == "" || entry.rule != nil && entry.subjectID == filter.RuleId) &&
+		isMatch := (filter.GetRuleId() == "" || entry.rule != "" && entry.subjectID == filter.RuleId) &&
 			(filter.GetTokenId() == "" || entry.tokenID == filter.TokenId)
 		if !isMatch || !s.canSeeAuditEntry(caller, entry) {
 			continue
@@ -192,5 +192,5 @@ func (s *State) readAudit(caller *wire.Token, filter *wire.AuditFilter) *wire.Re
 
 // canSeeAuditEntry shows a limited token the changes of its rules only.
 func (s *State) canSeeAuditEntry(caller *wire.Token, entry *auditEntry) bool {
-	return !caller.IsLimited() || entry.rule != nil && s.canSeeRule(caller, entry.rule)
+	return !caller.IsLimited() || entry.rule != "" && s.canSeeRule(caller, entry.rule.decode())
 }

@@ -17,16 +17,23 @@ const (
 	SafetyWideRuleReserve = 1_000
 )
 
-// ruleEdit is a RuleOperation with its lookups done. One of the two may be absent.
+// ruleEdit is a RuleOperation with its lookups done.
 type ruleEdit struct {
-	oldRule, newRule savedRule
+	// One of oldRule and newRule may be absent.
+	oldRule, newRule resolvedRule
+	// current is nil, or next is zero, for the absent one.
+	current *savedRule
+	next    savedRule
+	// isUpdate is set if only effects change, as in most writes. No check reads
+	// effects, so oldRule is then newRule, and current is not decoded.
+	isUpdate bool
 }
 
 func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
-	edits := make([]ruleEdit, len(operations))
+	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))
 	for index, operation := range operations {
-		edits[index] = s.resolveOperation(operation)
-		if refusal := s.checkRuleOperation(token, operation, edits[index]); refusal != nil {
+		edits = append(edits, s.resolveOperation(operation))
+		if refusal := s.checkRuleOperation(token, operation, &edits[index]); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return &wire.WriteResult{Refusal: refusal}
 		}
@@ -38,27 +45,36 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return &wire.WriteResult{Previews: s.previewRuleBatch(edits)}
 	}
 	s.revision++
-	for _, edit := range edits {
-		if oldRule, newRule := edit.oldRule.rule, edit.newRule.rule; newRule == nil {
-			s.recordAudit(write.TokenId, actionDeleteRule, oldRule.Id, oldRule)
-		} else {
-			newRule.Version = s.revision
-			s.recordRuleReplacement(write.TokenId, oldRule, newRule)
+	for index := range edits {
+		edit, action := &edits[index], actionPutRule
+		if edit.newRule.rule == nil {
+			action = actionDeleteRule
 		}
-		s.replaceRule(edit.oldRule, edit.newRule)
+		s.recordRuleAudit(write.TokenId, action, edit)
+		s.applyRuleEdit(edit)
 	}
 	return &wire.WriteResult{Version: s.revision}
 }
 
+// resolveOperation gives the operation's rule the next revision as its version.
 func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
-	oldRule := s.rules.getRule(operation.Id)
-	if oldRule.charger != nil && oldRule.charger.id == operation.Rule.GetScope().GetCharger() {
-		return ruleEdit{oldRule, savedRule{rule: operation.Rule, charger: oldRule.charger}}
+	edit := ruleEdit{current: s.rules.byID[operation.Id]}
+	if operation.Rule != nil {
+		operation.Rule.Version = s.revision + 1
+		edit.next = newSavedRule(operation.Rule)
 	}
-	return ruleEdit{oldRule, s.resolveRule(operation.Rule)}
+	// Several labels are encoded in random order, on which the state must not depend.
+	edit.isUpdate = edit.current.hasSameIdentity(&edit.next) && len(operation.Rule.Scope.Labels) <= 1
+	if edit.isUpdate {
+		edit.newRule = resolvedRule{operation.Rule, edit.current.charger}
+		edit.oldRule = edit.newRule
+	} else {
+		edit.oldRule, edit.newRule = edit.current.resolve(), s.resolveRule(operation.Rule)
+	}
+	return edit
 }
 
-func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperation, edit ruleEdit) *wire.Refusal {
+func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperation, edit *ruleEdit) *wire.Refusal {
 	oldRule := edit.oldRule.rule
 	if operation.Rule != nil {
 		if refusal := s.authorizeRule(token, operation.Rule); refusal != nil {
@@ -77,9 +93,9 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 	switch {
 	case operation.IfVersion != nil && oldRule == nil && *operation.IfVersion != 0:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion, "rule %s does not exist", operation.Id)
-	case operation.IfVersion != nil && *operation.IfVersion != oldRule.GetVersion():
+	case operation.IfVersion != nil && oldRule != nil && *operation.IfVersion != edit.current.version:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion,
-			"rule %s has version %d", operation.Id, oldRule.Version)
+			"rule %s has version %d", operation.Id, edit.current.version)
 	case operation.Rule == nil && oldRule == nil:
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", operation.Id, "no such rule")
 	}
@@ -145,9 +161,9 @@ func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
 	return nil
 }
 
-// replaceRule saves newRule in place of oldRule, one of which may be absent, and
-// records the change for each depot in which either is active.
-func (s *State) replaceRule(oldRule, newRule savedRule) {
+// applyRuleEdit also records the change for each depot in which either rule is active.
+func (s *State) applyRuleEdit(edit *ruleEdit) {
+	oldRule, newRule := edit.oldRule, edit.newRule
 	var oldBuffer, newBuffer [1]*depot
 	newDepots := s.appendActiveDepots(newBuffer[:0], newRule)
 	for _, depot := range subtractDepots(s.appendActiveDepots(oldBuffer[:0], oldRule), newDepots) {
@@ -158,12 +174,25 @@ func (s *State) replaceRule(oldRule, newRule savedRule) {
 		update := s.recordRuleChange(depot)
 		update.PutRules = append(update.PutRules, newRule.rule)
 	}
-	s.rules.replaceRule(oldRule, newRule)
-	if oldRule.charger != nil {
-		s.chargers.pruneEntry(oldRule.charger)
+	if edit.isUpdate {
+		s.rules.updateRule(edit.current, &edit.next)
+	} else {
+		s.reindexRule(edit)
 	}
 	s.timers.removeRule(oldRule.rule)
 	s.scheduleRule(newRule.rule)
+}
+
+func (s *State) reindexRule(edit *ruleEdit) {
+	if edit.oldRule.rule != nil {
+		s.rules.removeRule(edit.oldRule)
+	}
+	if edit.newRule.rule != nil {
+		s.rules.addRule(edit.newRule, edit.next)
+	}
+	if edit.oldRule.charger != nil {
+		s.chargers.pruneEntry(edit.oldRule.charger)
+	}
 }
 
 // subtractDepots removes the depots of excluded, which is in id order, from depots.

@@ -2,183 +2,113 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/tidwall/btree"
 
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
-
-func sortRules(list []*wire.Rule) []*wire.Rule {
-	slices.SortFunc(list, func(a, b *wire.Rule) int { return strings.Compare(a.Id, b.Id) })
-	return list
-}
 
 // wideKey is the key in ruleSet.byDepot of the rules with a fleet or label scope.
 const wideKey = ""
 
-// savedRule is a rule with its position in the index of its scope's target. Its
-// zero value is an absent rule.
+// savedRule is the current value of a rule id.
 type savedRule struct {
-	rule *wire.Rule
-	// charger is set for a charger scope, if the charger is known.
+	encoded encodedRule
+	// identityBytes is the length of the identity at the start of encoded.
+	identityBytes int
+	version       uint64
+	// charger is set for a charger scope.
 	charger *chargerEntry
-	index   int
-	// listIndex is the position in ruleSet.list.
-	listIndex int
+	// These are the positions in the list of the scope's target and in ruleSet.list.
+	targetIndex, listIndex int32
 }
 
-// ruleSet holds the saved rules, which are immutable. Each is also in the list of
-// the target that its scope names, whether or not that target exists.
+// resolve accepts nil, for which it returns an absent rule.
+func (r *savedRule) resolve() resolvedRule {
+	if r == nil {
+		return resolvedRule{}
+	}
+	return resolvedRule{r.encoded.decode(), r.charger}
+}
+
+func (r *savedRule) hasSameIdentity(other *savedRule) bool {
+	return r != nil && r.encoded[:r.identityBytes] == other.encoded[:other.identityBytes]
+}
+
+func newSavedRule(rule *wire.Rule) savedRule {
+	encoded, identityBytes := encodeRule(rule)
+	return savedRule{encoded: encoded, identityBytes: identityBytes, version: rule.Version}
+}
+
+func decodeRules(list []*savedRule) []*wire.Rule {
+	decoded := make([]*wire.Rule, len(list))
+	for index, saved := range list {
+		decoded[index] = saved.encoded.decode()
+	}
+	return decoded
+}
+
+// ruleSet holds the saved rules. Each is also in the list of the target that its
+// scope names, whether or not that target exists.
 type ruleSet struct {
-	byID map[string]savedRule
-	// list has all rules, so a snapshot captures them with one copy.
-	list []*wire.Rule
-	// sortedIDs serves pagination. Replacing a rule does not touch it.
+	byID map[string]*savedRule
+	list []*savedRule
+	// encoded is parallel to list, so a snapshot captures all rules with one copy.
+	encoded []encodedRule
+	// sortedIDs serves pagination.
 	sortedIDs *btree.Set[string]
 	// byDepot has the lists other than those of chargerEntry, in no particular order.
-	byDepot map[string][]*wire.Rule
+	byDepot map[string][]*savedRule
 }
 
 func newRuleSet() ruleSet {
-	return ruleSet{byID: map[string]savedRule{}, sortedIDs: new(btree.Set[string]), byDepot: map[string][]*wire.Rule{}}
+	return ruleSet{byID: map[string]*savedRule{}, sortedIDs: new(btree.Set[string]), byDepot: map[string][]*savedRule{}}
 }
 
-// isWide reports whether the rule exists and has a fleet or label scope.
-func isWide(rule *wire.Rule) bool {
-	return rule != nil && rule.Scope.Depot == "" && rule.Scope.Charger == ""
-}
-
-func (r *ruleSet) getRule(id string) savedRule {
-	return r.byID[id]
-}
-
-func (r *ruleSet) getTargetList(saved savedRule) []*wire.Rule {
-	if saved.charger != nil {
-		return saved.charger.rules
+func (r *ruleSet) getTargetList(resolved resolvedRule) []*savedRule {
+	if resolved.charger != nil {
+		return resolved.charger.rules
 	}
-	return r.byDepot[saved.rule.Scope.Depot]
+	return r.byDepot[resolved.rule.Scope.Depot]
 }
 
-func (r *ruleSet) setTargetList(saved savedRule, list []*wire.Rule) {
+func (r *ruleSet) setTargetList(resolved resolvedRule, list []*savedRule) {
 	switch {
-	case saved.charger != nil:
-		saved.charger.rules = list
+	case resolved.charger != nil:
+		resolved.charger.rules = list
 	case len(list) == 0:
-		delete(r.byDepot, saved.rule.Scope.Depot)
+		delete(r.byDepot, resolved.rule.Scope.Depot)
 	default:
-		r.byDepot[saved.rule.Scope.Depot] = list
+		r.byDepot[resolved.rule.Scope.Depot] = list
 	}
 }
 
-func (r *ruleSet) addRule(added savedRule) {
+// addRule needs an unused id. saved is newSavedRule(added.rule).
+func (r *ruleSet) addRule(added resolvedRule, saved savedRule) {
 	targetList := r.getTargetList(added)
-	added.index, added.listIndex = len(targetList), len(r.list)
-	r.setTargetList(added, append(targetList, added.rule))
-	r.list = append(r.list, added.rule)
-	r.byID[added.rule.Id] = added
+	saved.charger, saved.targetIndex, saved.listIndex = added.charger, int32(len(targetList)), int32(len(r.list))
+	r.setTargetList(added, append(targetList, &saved))
+	r.list, r.encoded = append(r.list, &saved), append(r.encoded, saved.encoded)
+	r.byID[added.rule.Id] = &saved
 	r.sortedIDs.Insert(added.rule.Id)
 }
 
-func (r *ruleSet) removeRule(id string) {
-	removed := r.byID[id]
-	r.setTargetList(removed, r.removeFromList(r.getTargetList(removed), removed.index, func(moved *savedRule) { moved.index = removed.index }))
-	r.list = r.removeFromList(r.list, removed.listIndex, func(moved *savedRule) { moved.listIndex = removed.listIndex })
-	delete(r.byID, id)
-	r.sortedIDs.Delete(id)
+// removeRule moves the last rule of each list to the position of the removed one.
+func (r *ruleSet) removeRule(removed resolvedRule) {
+	saved, targetList := r.byID[removed.rule.Id], r.getTargetList(removed)
+	targetList[len(targetList)-1].targetIndex, r.list[len(r.list)-1].listIndex = saved.targetIndex, saved.listIndex
+	r.setTargetList(removed, replaceWithLast(targetList, saved.targetIndex))
+	r.list, r.encoded = replaceWithLast(r.list, saved.listIndex), replaceWithLast(r.encoded, saved.listIndex)
+	delete(r.byID, removed.rule.Id)
+	r.sortedIDs.Delete(removed.rule.Id)
 }
 
-// removeFromList moves the last rule of list to index, and calls setIndex for it.
-func (r *ruleSet) removeFromList(list []*wire.Rule, index int, setIndex func(*savedRule)) []*wire.Rule {
-	lastIndex := len(list) - 1
-	moved := r.byID[list[lastIndex].Id]
-	setIndex(&moved)
-	r.byID[moved.rule.Id] = moved
-	list[index] = moved.rule
-	return slices.Delete(list, lastIndex, len(list))
+func replaceWithLast[T any](list []T, index int32) []T {
+	list[index] = list[len(list)-1]
+	return slices.Delete(list, len(list)-1, len(list))
 }
 
-// replaceRule replaces oldRule with newRule. One of them may be absent.
-func (r *ruleSet) replaceRule(oldRule, newRule savedRule) {
-	if oldRule.rule != nil && newRule.rule != nil && oldRule.charger == newRule.charger &&
-		(newRule.charger != nil || oldRule.rule.Scope.Depot == newRule.rule.Scope.Depot) {
-		// A removal since oldRule was read may have changed its indexes.
-		saved := r.byID[oldRule.rule.Id]
-		saved.rule = newRule.rule
-		r.getTargetList(saved)[saved.index], r.list[saved.listIndex], r.byID[saved.rule.Id] = saved.rule, saved.rule, saved
-		return
-	}
-	if oldRule.rule != nil {
-		r.removeRule(oldRule.rule.Id)
-	}
-	if newRule.rule != nil {
-		r.addRule(newRule)
-	}
-}
-
-// resolveRule looks up the charger that rule names, if any. rule may be nil.
-func (s *State) resolveRule(rule *wire.Rule) savedRule {
-	return savedRule{rule: rule, charger: s.chargers.entries[rule.GetScope().GetCharger()]}
-}
-
-// hasLabels reports whether required is not empty and labels includes all of it.
-func hasLabels(labels, required map[string]string) bool {
-	return (&rules.Scope{Labels: required}).MatchesLabels(labels)
-}
-
-// isInScope decides for all scopes but a charger's.
-func (d *depot) isInScope(scope *wire.Scope) bool {
-	switch {
-	case d.config == nil:
-		return false
-	case scope.Depot != "":
-		return scope.Depot == d.id && (scope.Circuit == "" || d.circuitPaths[scope.Circuit] != nil)
-	default:
-		return scope.Fleet || hasLabels(d.config.Labels, scope.Labels)
-	}
-}
-
-// appendTargetDepots appends, in id order, the depots to which a rule applies
-// whenever its schedule is active. An absent or dormant rule has none. A charger's
-// rules stay with the depot in which it counts until it has drained.
-func (s *State) appendTargetDepots(depots []*depot, saved savedRule) []*depot {
-	switch rule := saved.rule; {
-	case saved.charger != nil:
-		if depot := saved.charger.countingDepot; depot != nil && depot.config != nil {
-			depots = append(depots, depot)
-		}
-	case rule == nil || rule.Scope.Charger != "":
-	case rule.Scope.Depot != "":
-		if depot := s.depots[rule.Scope.Depot]; depot != nil && depot.isInScope(rule.Scope) {
-			depots = append(depots, depot)
-		}
-	default:
-		for _, depot := range s.sortedDepots {
-			if depot.isInScope(rule.Scope) {
-				depots = append(depots, depot)
-			}
-		}
-	}
-	return depots
-}
-
-// appendActiveDepots is appendTargetDepots for the depots in which the rule is active now.
-func (s *State) appendActiveDepots(depots []*depot, saved savedRule) []*depot {
-	return slices.DeleteFunc(s.appendTargetDepots(depots, saved), func(depot *depot) bool {
-		return !s.clock.isRuleActive(saved.rule, depot)
-	})
-}
-
-// listDepotRules is the inverse of appendTargetDepots, in rule id order.
-func (s *State) listDepotRules(depot *depot) []*wire.Rule {
-	if depot.config == nil {
-		return nil
-	}
-	list := slices.Concat(s.rules.byDepot[depot.id], s.rules.byDepot[wideKey])
-	list = slices.DeleteFunc(list, func(rule *wire.Rule) bool { return !depot.isInScope(rule.Scope) })
-	for _, slot := range depot.slots {
-		list = append(list, s.chargers.getCharger(slot.charger.Id).rules...)
-	}
-	return sortRules(list)
+// updateRule gives saved the value of next, which has the same identity.
+func (r *ruleSet) updateRule(saved, next *savedRule) {
+	saved.encoded, saved.version, r.encoded[saved.listIndex] = next.encoded, next.version, next.encoded
 }

@@ -216,8 +216,9 @@ func (s *State) deleteEndedRules() {
 	}
 	for s.timers.ended.Len() > MaxEndedRuleCount {
 		oldest, _ := s.timers.ended.Min()
-		s.recordAudit("", actionExpireRule, oldest.rule.Id, oldest.rule)
-		s.replaceRule(s.rules.getRule(oldest.rule.Id), savedRule{})
+		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.rule.Id})
+		s.recordRuleAudit("", actionExpireRule, &edit)
+		s.applyRuleEdit(&edit)
 	}
 }
 

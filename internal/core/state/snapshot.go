@@ -1,15 +1,27 @@
 package state
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/binary"
-	"fmt"
+	"errors"
+	"io"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 const idempotencyRecordBytes = keyHashBytes + 8 + 8
+
+// The fields of wire.Snapshot that Encode writes without the generated code.
+const (
+	rulesField               = 7
+	idempotencyField         = 11
+	criticalIdempotencyField = 15
+)
 
 // Snapshot is the state at one point of the log. It shares all large structures
 // with the State, which copies them before it next writes to them.
@@ -17,7 +29,7 @@ type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
 	header                                         *wire.Snapshot
 	depots                                         []depot
-	rules                                          []*wire.Rule
+	rules                                          []encodedRule
 	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
 	routineAudit, criticalAudit                    boundedLog[auditEntry]
 }
@@ -35,7 +47,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			AuditNumber:      s.audit.latestNumber,
 		},
 		depots:                     make([]depot, len(s.sortedDepots)),
-		rules:                      slices.Clone(s.rules.list),
+		rules:                      slices.Clone(s.rules.encoded),
 		idempotencyRecords:         s.idempotency.records.clone(),
 		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
 		routineAudit:               s.audit.routine.clone(),
@@ -57,22 +69,60 @@ func (s *State) TakeSnapshot() *Snapshot {
 	return snapshot
 }
 
-// Encode may run concurrently with any method of the State.
-func (s *Snapshot) Encode() *wire.Snapshot {
-	encoded := s.header.CloneVT()
-	encoded.Rules = s.rules
+// Encode writes a wire.Snapshot, a small part at a time, so that it needs little
+// memory. It may run concurrently with any method of the State.
+func (s *Snapshot) Encode(output io.Writer) error {
+	encoder := snapshotEncoder{output: bufio.NewWriter(output)}
+	encoder.writePart(s.header)
 	for index := range s.depots {
-		encoded.Depots = append(encoded.Depots, s.depots[index].encode())
+		encoder.writePart(&wire.Snapshot{Depots: []*wire.StoredDepot{s.depots[index].encode()}})
 	}
-	encoded.IdempotencyRecords = encodeIdempotencyRecords(&s.idempotencyRecords)
-	encoded.CriticalIdempotencyRecords = encodeIdempotencyRecords(&s.criticalIdempotencyRecords)
+	for _, rule := range s.rules {
+		encoder.writeBytes(append(encoder.startField(rulesField, len(rule)), rule...))
+	}
+	encoder.writeIdempotencyRecords(idempotencyField, &s.idempotencyRecords)
+	encoder.writeIdempotencyRecords(criticalIdempotencyField, &s.criticalIdempotencyRecords)
 	for entry := range s.routineAudit.all() {
-		encoded.RoutineAuditEntries = append(encoded.RoutineAuditEntries, entry.encode())
+		encoder.writePart(&wire.Snapshot{RoutineAuditEntries: []*wire.AuditEntry{entry.encode()}})
 	}
 	for entry := range s.criticalAudit.all() {
-		encoded.CriticalAuditEntries = append(encoded.CriticalAuditEntries, entry.encode())
+		encoder.writePart(&wire.Snapshot{CriticalAuditEntries: []*wire.AuditEntry{entry.encode()}})
 	}
-	return encoded
+	return errors.Join(encoder.err, encoder.output.Flush())
+}
+
+// snapshotEncoder relies on concatenated protobuf messages decoding as their union.
+type snapshotEncoder struct {
+	output *bufio.Writer
+	buffer []byte
+	// err is the first error.
+	err error
+}
+
+// writeBytes keeps data as the next buffer.
+func (e *snapshotEncoder) writeBytes(data []byte) {
+	_, err := e.output.Write(data)
+	e.buffer, e.err = data[:0], cmp.Or(e.err, err)
+}
+
+func (e *snapshotEncoder) writePart(part *wire.Snapshot) {
+	sizeBytes := part.SizeVT()
+	data := slices.Grow(e.buffer, sizeBytes)[:sizeBytes]
+	_, err := part.MarshalToSizedBufferVT(data)
+	e.err = cmp.Or(e.err, err)
+	e.writeBytes(data)
+}
+
+func (e *snapshotEncoder) startField(field protowire.Number, sizeBytes int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(e.buffer, field, protowire.BytesType), uint64(sizeBytes))
+}
+
+func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, records *boundedLog[idempotencyRecord]) {
+	e.writeBytes(e.startField(field, records.getLength()*idempotencyRecordBytes))
+	for record := range records.all() {
+		data := binary.BigEndian.AppendUint64(append(e.buffer, record.key[:]...), record.bodyHash)
+		e.writeBytes(binary.BigEndian.AppendUint64(data, record.version))
+	}
 }
 
 func (d *depot) encode() *wire.StoredDepot {
@@ -94,92 +144,4 @@ func (d *depot) encode() *wire.StoredDepot {
 		stored.ActiveIndexes = append(stored.ActiveIndexes, uint32(configIndex))
 	}
 	return stored
-}
-
-// Restore returns the state that Snapshot.Encode encoded, and takes ownership of
-// snapshot. The caller has verified its checksum.
-func Restore(snapshot *wire.Snapshot) (*State, error) {
-	if snapshot.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("snapshot has format version %d; this build reads version %d", snapshot.FormatVersion, FormatVersion)
-	}
-	s := New(snapshot.Tokens)
-	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
-	s.clock.unixMicros = snapshot.UnixMicros
-	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
-	for _, entry := range snapshot.Controllers {
-		s.controllers[entry.Name] = &controller{
-			id: ControllerID{entry.Name, entry.Incarnation}, address: entry.Address, isDraining: entry.Draining,
-		}
-	}
-	for _, stored := range snapshot.Depots {
-		s.restoreDepot(stored)
-	}
-	s.sortedDepots = getSortedValues(s.depots)
-	for _, rule := range snapshot.Rules {
-		if rule.Scope.Charger != "" {
-			s.chargers.getOrAddEntry(rule.Scope.Charger)
-		}
-		s.rules.addRule(s.resolveRule(rule))
-		s.scheduleRule(rule)
-	}
-	s.restoreLogs(snapshot)
-	return s, nil
-}
-
-func (s *State) restoreDepot(stored *wire.StoredDepot) {
-	depot := s.configureDepot(stored.Id, stored.Config)
-	depot.owner = s.controllers[stored.Owner]
-	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
-	for _, index := range stored.ActiveIndexes {
-		charger := stored.Config.Chargers[index]
-		depot.slots = append(depot.slots, slot{charger: charger, circuitPath: depot.circuitPaths[charger.Circuit]})
-	}
-	for _, draining := range stored.Draining {
-		depot.slots = append(depot.slots, slot{
-			charger:     draining.Charger,
-			circuitPath: draining.CircuitIds,
-			isDraining:  true,
-			isRetiring:  slices.Contains(stored.RetiringChargerIds, draining.Charger.Id),
-		})
-	}
-	depot.records = make([]record, len(depot.slots))
-	for index, slot := range depot.slots {
-		depot.records[index] = decodeRecord(stored.Records[index])
-		s.chargers.setCountingDepot(slot.charger.Id, depot)
-	}
-}
-
-func (s *State) restoreLogs(snapshot *wire.Snapshot) {
-	for _, stored := range snapshot.Clients {
-		s.clients.touchClient(stored.Id, stored.OldestPendingSequence).results = stored.Results
-	}
-	s.idempotency.restoreRecords(snapshot.IdempotencyRecords)
-	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
-	s.audit.latestNumber = snapshot.AuditNumber
-	for _, entry := range snapshot.RoutineAuditEntries {
-		s.audit.routine.appendValue(decodeAuditEntry(entry))
-	}
-	for _, entry := range snapshot.CriticalAuditEntries {
-		s.audit.critical.appendValue(decodeAuditEntry(entry))
-	}
-}
-
-func encodeIdempotencyRecords(records *boundedLog[idempotencyRecord]) []byte {
-	encoded := make([]byte, 0, records.getLength()*idempotencyRecordBytes)
-	for record := range records.all() {
-		encoded = append(encoded, record.key[:]...)
-		encoded = binary.BigEndian.AppendUint64(encoded, record.bodyHash)
-		encoded = binary.BigEndian.AppendUint64(encoded, record.version)
-	}
-	return encoded
-}
-
-func (t *idempotencyTable) restoreRecords(records []byte) {
-	for encoded := range slices.Chunk(records, idempotencyRecordBytes) {
-		t.addRecord(idempotencyRecord{
-			key:      keyHash(encoded),
-			bodyHash: binary.BigEndian.Uint64(encoded[keyHashBytes:]),
-			version:  binary.BigEndian.Uint64(encoded[keyHashBytes+8:]),
-		})
-	}
 }

@@ -77,7 +77,7 @@ func (s *State) createToken(write *wire.Write, created *wire.Token) *wire.WriteR
 	s.revision++
 	s.tokens[created.Id] = created
 	s.effects.DirectoryChanged = true
-	s.recordAudit(write.TokenId, actionCreateToken, created.Id, nil)
+	s.recordAudit(write.TokenId, actionCreateToken, created.Id)
 	return &wire.WriteResult{Version: s.revision}
 }
 
@@ -95,7 +95,7 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 	s.revision++
 	delete(s.tokens, id)
 	s.effects.DirectoryChanged = true
-	s.recordAudit(write.TokenId, actionRevokeToken, id, nil)
+	s.recordAudit(write.TokenId, actionRevokeToken, id)
 	return &wire.WriteResult{Version: s.revision}
 }
 

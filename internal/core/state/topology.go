@@ -32,9 +32,9 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	for _, edit := range edits {
 		changed = append(changed, s.configureDepot(edit.id, edit.newConfig))
 		if edit.newConfig == nil {
-			s.recordAudit(write.TokenId, actionDeleteDepot, edit.id, nil)
+			s.recordAudit(write.TokenId, actionDeleteDepot, edit.id)
 		} else {
-			s.recordAudit(write.TokenId, actionPutDepot, edit.id, nil)
+			s.recordAudit(write.TokenId, actionPutDepot, edit.id)
 		}
 	}
 	s.rebuildDepots(changed)
@@ -147,14 +147,14 @@ func (s *State) listRulesLosingTarget(edit depotEdit, keptChargerIDs map[string]
 	if edit.newConfig != nil { // A removed depot drains, so a wide rule loses nothing.
 		candidates = slices.Concat(candidates, s.rules.byDepot[wideKey])
 	}
-	for _, rule := range candidates {
+	for _, rule := range decodeRules(candidates) {
 		if before.isInScope(rule.Scope) && !after.isInScope(rule.Scope) {
 			losing = append(losing, rule)
 		}
 	}
 	for _, charger := range edit.oldConfig.Chargers {
 		if !keptChargerIDs[charger.Id] {
-			losing = append(losing, s.chargers.getCharger(charger.Id).rules...)
+			losing = append(losing, decodeRules(s.chargers.getCharger(charger.Id).rules)...)
 		}
 	}
 	return sortRules(losing)

@@ -102,7 +102,7 @@ func startCluster(t testing.TB, memberCount int, configure func(*Config)) *testC
 		c.createMember()
 	}
 	for _, member := range c.members {
-		require.NoError(t, Bootstrap(member.dataDirectory, member.name, "cluster-1", c.getAddresses(), []byte("[]")))
+		require.NoError(t, Bootstrap(member.dataDirectory, member.name, "cluster-1", c.getAddresses(), newSerializer([]byte("[]"))))
 	}
 	c.start(c.members...)
 	c.waitUntilHealthy()
@@ -302,4 +302,11 @@ func (m *testMember) getRaftID() uint64 {
 		}
 	}
 	return 0
+}
+
+func newSerializer(snapshot []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := output.Write(snapshot)
+		return err
+	}
 }

@@ -14,9 +14,9 @@ import (
 )
 
 // Bootstrap creates the data directory of member name of a new cluster. Every
-// member needs the same clusterID, members (name to address) and initialSnapshot.
+// member needs the same clusterID, members (name to address) and initial state.
 // The cluster starts once all members are running.
-func Bootstrap(dataDirectory, name, clusterID string, members map[string]string, initialSnapshot []byte) error {
+func Bootstrap(dataDirectory, name, clusterID string, members map[string]string, serializeState func(io.Writer) error) error {
 	if err := validateMembers(members); err != nil {
 		return err
 	}
@@ -33,11 +33,7 @@ func Bootstrap(dataDirectory, name, clusterID string, members map[string]string,
 			return fmt.Errorf("data directory %s already holds a store", dataDirectory)
 		}
 		stored := consensus.NewCluster(name, clusterID, members)
-		_, err := directory.SaveSnapshot(stored.Snapshot, func(writer io.Writer) error {
-			_, err := writer.Write(initialSnapshot)
-			return err
-		})
-		if err != nil {
+		if _, err := directory.SaveSnapshot(stored.Snapshot, serializeState); err != nil {
 			return err
 		}
 		return directory.Write(&consensus.Write{Identity: stored.Identity, SnapshotIndex: stored.Snapshot.GetLast().GetIndex(), HardState: stored.HardState})

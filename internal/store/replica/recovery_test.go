@@ -126,7 +126,7 @@ func TestOverrideBuildsANewClusterFromOneDisk(t *testing.T) {
 		archive, err := Archive(member.dataDirectory)
 		require.NoError(t, err)
 		assert.FileExists(t, filepath.Join(archive, "identity.json"))
-		require.NoError(t, Bootstrap(member.dataDirectory, member.name, "cluster-2", c.getAddresses(), snapshot.Bytes()))
+		require.NoError(t, Bootstrap(member.dataDirectory, member.name, "cluster-2", c.getAddresses(), newSerializer(snapshot.Bytes())))
 	}
 	c.start(c.members...)
 	c.write(1)

@@ -8,20 +8,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
-// Retention is by count and not by age, so that memory is bounded at any write
-// rate and no leader's clock can shorten it.
-const (
-	// RetainedKeyCount is how many of the latest idempotency keys are remembered.
-	RetainedKeyCount = 500_000
-	// RetainedCriticalKeyCount is how many keys of safety and admin tokens are
-	// remembered as well, so that routine writes cannot displace them.
-	RetainedCriticalKeyCount = 20_000
-	// maxClientCount bounds the write streams' clients. An api process is two, and
-	// retries a write for a few seconds only.
-	maxClientCount = 1_024
-
-	keyHashBytes = 16
-)
+// maxClientCount bounds the write streams' clients. An api process is two, and
+// retries a write for a few seconds only.
+const maxClientCount = 1_024
 
 // client holds the results that a store client may still ask for again.
 type client struct {
@@ -80,43 +69,4 @@ func (t *clientTable) touchClient(id, oldestPendingSequence uint64) *client {
 // listByLastUse returns the least recently used client first.
 func (t *clientTable) listByLastUse() []*client {
 	return slices.SortedFunc(maps.Values(t.clients), func(a, b *client) int { return cmp.Compare(a.lastUse, b.lastUse) })
-}
-
-type keyHash [keyHashBytes]byte
-
-// idempotencyRecord has no pointers, so the garbage collector does not scan the table.
-type idempotencyRecord struct {
-	key      keyHash
-	bodyHash uint64
-	version  uint64
-}
-
-type idempotencyTable struct {
-	records boundedLog[idempotencyRecord]
-	// positions maps a key to its index in records plus droppedCount, modulo 2^32.
-	positions    map[keyHash]uint32
-	droppedCount uint32
-}
-
-func newIdempotencyTable(retainedCount int) idempotencyTable {
-	return idempotencyTable{
-		records:   boundedLog[idempotencyRecord]{retainedCount: retainedCount},
-		positions: map[keyHash]uint32{},
-	}
-}
-
-func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
-	position, exists := t.positions[key]
-	if !exists {
-		return nil, false
-	}
-	return t.records.getValue(int(position - t.droppedCount)), true
-}
-
-func (t *idempotencyTable) addRecord(record idempotencyRecord) {
-	t.positions[record.key] = t.droppedCount + uint32(t.records.getLength())
-	for _, dropped := range t.records.appendValue(record) {
-		delete(t.positions, dropped.key)
-		t.droppedCount++
-	}
 }

@@ -1,0 +1,68 @@
+package state
+
+import "hash/maphash"
+
+// Retention is by count and not by age, so that memory is bounded at any write
+// rate and no leader's clock can shorten it.
+const (
+	// RetainedKeyCount is how many of the latest idempotency keys are remembered.
+	RetainedKeyCount = 500_000
+	// RetainedCriticalKeyCount is how many keys of safety and admin tokens are
+	// remembered as well, so that routine writes cannot displace them.
+	RetainedCriticalKeyCount = 20_000
+
+	keyHashBytes = 16
+)
+
+// bucketSeed affects only the length of chains, never the result of a lookup.
+var bucketSeed = maphash.MakeSeed()
+
+type keyHash [keyHashBytes]byte
+
+// idempotencyRecord has no pointers, so the garbage collector does not scan the table.
+type idempotencyRecord struct {
+	key      keyHash
+	bodyHash uint64
+	version  uint64
+	// previousNumber is the number of the next older record in the same bucket.
+	previousNumber uint64
+}
+
+// idempotencyTable is a chained hash table over a log whose records are numbered
+// from 1. A chain ends at the first record that the log has dropped, so nothing is
+// ever deleted. A Go map grows under constant deletion; see journal/soak.md.
+type idempotencyTable struct {
+	records boundedLog[idempotencyRecord]
+	// buckets has the number of each chain's newest record. It is nil until first used.
+	buckets      []uint64
+	droppedCount uint64
+}
+
+func newIdempotencyTable(retainedCount int) idempotencyTable {
+	return idempotencyTable{records: boundedLog[idempotencyRecord]{retainedCount: retainedCount}}
+}
+
+func (t *idempotencyTable) getBucket(key keyHash) *uint64 {
+	if t.buckets == nil {
+		t.buckets = make([]uint64, t.records.retainedCount)
+	}
+	return &t.buckets[maphash.Comparable(bucketSeed, key)%uint64(len(t.buckets))]
+}
+
+func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
+	for number := *t.getBucket(key); number > t.droppedCount; {
+		record := t.records.getValue(int(number - t.droppedCount - 1))
+		if record.key == key {
+			return record, true
+		}
+		number = record.previousNumber
+	}
+	return nil, false
+}
+
+func (t *idempotencyTable) addRecord(record idempotencyRecord) {
+	bucket := t.getBucket(record.key)
+	record.previousNumber = *bucket
+	t.droppedCount += uint64(len(t.records.appendValue(record)))
+	*bucket = t.droppedCount + uint64(t.records.getLength())
+}
