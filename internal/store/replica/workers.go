@@ -5,6 +5,8 @@ import (
 	"io"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 	"github.com/veltra-depots/ampgrant/internal/wait"
@@ -139,12 +141,32 @@ func (r *Replica) runSnapshots() error {
 func (r *Replica) saveSnapshot(job snapshotJob) error {
 	start := time.Now()
 	sizeBytes, err := r.directory.SaveSnapshot(job.header, job.serialize)
+	if err == nil {
+		err = r.copyEntriesAfter(job.header.GetLast().GetIndex())
+	}
 	if err != nil {
 		return fmt.Errorf("save the snapshot at index %d: %w", job.header.GetLast().GetIndex(), err)
 	}
 	r.metrics.snapshotSeconds.Observe(time.Since(start).Seconds())
 	r.metrics.snapshotBytes.Set(float64(sizeBytes))
 	r.update(func() { r.core.FinishSnapshot(job.header, sizeBytes) })
+	return nil
+}
+
+// copyEntriesAfter gives a new snapshot's log the entries that were committed while
+// the snapshot was written, which would otherwise stall one group commit. Each
+// pass copies those that were committed during the previous one.
+func (r *Replica) copyEntriesAfter(snapshotIndex uint64) error {
+	const passCount = 3
+	copiedIndex := snapshotIndex
+	for range passCount {
+		var entries []*raftpb.Entry
+		r.update(func() { entries = r.core.GetAppliedEntries(copiedIndex) })
+		if err := r.directory.CopyEntries(snapshotIndex, entries); err != nil {
+			return err
+		}
+		copiedIndex += uint64(len(entries))
+	}
 	return nil
 }
 

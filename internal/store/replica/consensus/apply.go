@@ -50,6 +50,7 @@ type applierState struct {
 	isSnapshotting     bool
 	bytesSinceSnapshot int
 	snapshotBytes      int
+	bytesSinceDrop     int
 }
 
 // HasTasks reports whether TakeTasks would return any.
@@ -79,22 +80,6 @@ func (n *Node) FinishTask(task Task) {
 	n.advance()
 }
 
-// FinishSnapshot reports that the snapshot that a task asked for is stored.
-func (n *Node) FinishSnapshot(header *replicapb.SnapshotHeader, sizeBytes int) {
-	n.applier.isSnapshotting, n.applier.snapshotBytes = false, sizeBytes
-	if header.GetLast().GetIndex() <= n.log.snapshot.GetLast().GetIndex() {
-		return
-	}
-	retainedBytes := n.getSnapshotThresholdBytes() / 4
-	if n.isAnyFollowerCatchingUp() {
-		// Otherwise it could need another snapshot by the time it has this one.
-		retainedBytes = 2 * n.getSnapshotThresholdBytes()
-	}
-	n.log.compact(header, retainedBytes)
-	n.log.isSnapshotRequested = false
-	n.writer.isDirty, n.writer.isSnapshotDirty = true, true
-}
-
 // restoreSnapshot queues a snapshot that is durable as the base of the log.
 func (n *Node) restoreSnapshot(header *replicapb.SnapshotHeader) {
 	a := &n.applier
@@ -107,6 +92,7 @@ func (n *Node) queueEntries(message *raftpb.Message) {
 	a, entries := &n.applier, message.GetEntries()
 	for _, entry := range entries {
 		a.bytesSinceSnapshot += getEntryBytes(entry)
+		a.bytesSinceDrop += getEntryBytes(entry)
 		if entry.GetType() == raftpb.EntryConfChange {
 			n.applyConfiguration(entry)
 		}
@@ -114,22 +100,6 @@ func (n *Node) queueEntries(message *raftpb.Message) {
 	last := entries[len(entries)-1]
 	a.queued = &replicapb.EntryID{Term: last.GetTerm(), Index: last.GetIndex()}
 	a.tasks = append(a.tasks, Task{Entries: entries, responses: message.GetResponses()})
-}
-
-func (n *Node) queueSnapshotIfDue() {
-	a := &n.applier
-	isDue := n.log.isSnapshotRequested || a.bytesSinceSnapshot >= n.getSnapshotThresholdBytes()
-	if !isDue || a.isSnapshotting || a.queued.GetIndex() <= n.log.snapshot.GetLast().GetIndex() {
-		return
-	}
-	a.isSnapshotting, a.bytesSinceSnapshot = true, 0
-	a.tasks = append(a.tasks, Task{Snapshot: &replicapb.SnapshotHeader{Last: a.queued, Configuration: a.configuration}})
-}
-
-// getSnapshotThresholdBytes grows with the state, so that snapshots stay at most
-// a third of all bytes written.
-func (n *Node) getSnapshotThresholdBytes() int {
-	return max(n.config.SnapshotLogBytes, 2*n.applier.snapshotBytes)
 }
 
 // publishLeadership queues a change of leadership behind the entries before it.

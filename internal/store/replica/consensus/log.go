@@ -53,8 +53,10 @@ func loadLog(stored Stored) (*memoryLog, error) {
 
 // Snapshot implements raft.Storage. A follower refuses a snapshot that does not
 // list its ID, so a snapshot from before the last membership change is withheld.
+// So is one from which the entries in memory do not continue.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
-	if l.snapshot.GetConfiguration().GetIndex() < l.getCommittedConfiguration().GetIndex() {
+	if l.snapshot.GetConfiguration().GetIndex() < l.getCommittedConfiguration().GetIndex() ||
+		l.snapshot.GetLast().GetIndex() < l.getDroppedIndex() {
 		l.isSnapshotRequested = true
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
@@ -103,19 +105,28 @@ func (l *memoryLog) installSnapshot(header *replicapb.SnapshotHeader) {
 	l.configurations = []*replicapb.Configuration{header.GetConfiguration()}
 }
 
-// compact records a snapshot of this log and drops the entries that it covers,
-// except for about retainedBytes that let a slow follower do without it.
-func (l *memoryLog) compact(header *replicapb.SnapshotHeader, retainedBytes int) {
+// recordSnapshot records a stored snapshot of this log.
+func (l *memoryLog) recordSnapshot(header *replicapb.SnapshotHeader) {
 	_, err := l.CreateSnapshot(header.GetLast().GetIndex(), buildConfState(header.GetConfiguration()), encodeHeader(header))
 	requireSuccess("record snapshot", err)
 	l.snapshot = header
-	firstIndex, _ := l.FirstIndex()
-	for _, entry := range slices.Backward(l.getEntries(firstIndex, header.GetLast().GetIndex())) {
+}
+
+// dropEntries frees the entries up to appliedIndex, except for about retainedBytes
+// that let a slow follower do without a snapshot.
+func (l *memoryLog) dropEntries(appliedIndex uint64, retainedBytes int) {
+	for _, entry := range slices.Backward(l.getEntries(l.getDroppedIndex()+1, appliedIndex)) {
 		if retainedBytes -= getEntryBytes(entry); retainedBytes < 0 {
 			requireSuccess("compact log", l.Compact(entry.GetIndex()))
 			return
 		}
 	}
+}
+
+// getDroppedIndex returns the index that precedes the entries in memory.
+func (l *memoryLog) getDroppedIndex() uint64 {
+	firstIndex, _ := l.FirstIndex()
+	return firstIndex - 1
 }
 
 // getEntries returns the entries from firstIndex to lastIndex inclusive.
@@ -136,7 +147,7 @@ func (l *memoryLog) getLast() *replicapb.EntryID {
 
 // contains reports whether the log has the entry, or committed state beyond it.
 func (l *memoryLog) contains(id *replicapb.EntryID) bool {
-	if id.GetIndex() <= l.snapshot.GetLast().GetIndex() {
+	if id.GetIndex() <= max(l.snapshot.GetLast().GetIndex(), l.getDroppedIndex()) {
 		return true
 	}
 	term, err := l.Term(id.GetIndex())

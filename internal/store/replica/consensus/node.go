@@ -138,6 +138,7 @@ func (n *Node) Tick() {
 		return
 	}
 	n.queueSnapshotIfDue()
+	n.dropEntriesIfDue()
 	n.tickElection()
 	n.advance()
 	n.reconcileMembers()

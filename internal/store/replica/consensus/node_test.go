@@ -62,3 +62,18 @@ func TestReadInProgressEndsWhenTheLastFollowerIsRemoved(t *testing.T) {
 	s.waitUntil("the read is confirmed", func() bool { return leader.Node.reads.confirmedRound >= round })
 	assert.Len(t, leader.applier.configuration.GetMembers(), 1)
 }
+
+func TestFollowerCatchesUpAfterEntriesLeaveMemory(t *testing.T) {
+	s := newScenario(t, 3)
+	s.kill(s.followers[0])
+	log := s.leader.process.log
+	followerIndex := log.getLast().GetIndex()
+	for writeCount := 0; log.getDroppedIndex() <= max(followerIndex, log.snapshot.GetLast().GetIndex()); writeCount++ {
+		require.Less(t, writeCount, 200, "entries after the snapshot leave memory")
+		s.write()
+	}
+	s.start(s.followers[0])
+	s.waitUntil("the follower has applied the log", func() bool {
+		return s.followers[0].process.applier.appliedIndex == log.getLast().GetIndex()
+	})
+}

@@ -19,6 +19,13 @@ import (
 // walHeaderBytes is well above the size of the records in a new WAL.
 const walHeaderBytes = 4096
 
+// checkpoint is the log that follows a stored snapshot.
+type checkpoint struct {
+	*wal.WAL
+	// copiedCount is the number of entries that CopyEntries has written.
+	copiedCount int
+}
+
 // SaveSnapshot stores the output of serialize under header and returns its size.
 func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize func(io.Writer) error) (sizeBytes int, err error) {
 	temporaryPath, err := d.writeTemporaryFile(func(file *os.File) error {
@@ -32,6 +39,27 @@ func (d *Directory) SaveSnapshot(header *replicapb.SnapshotHeader, serialize fun
 	}
 	// The next WAL will probably grow as large as the active one.
 	return sizeBytes, d.addCheckpoint(header.GetLast(), temporaryPath, d.activeBytes.Load())
+}
+
+// CopyEntries appends committed entries to the log of the inactive checkpoint at
+// index, if it exists. The write that activates it then skips them. It must not run
+// concurrently with that write or with Prune.
+func (d *Directory) CopyEntries(index uint64, entries []*raftpb.Entry) error {
+	d.mutex.Lock()
+	log := d.checkpoints[index]
+	d.mutex.Unlock()
+	for log != nil && len(entries) > 0 {
+		count := 0
+		for sizeBytes := 0; count < len(entries) && sizeBytes < syncIntervalBytes; count++ {
+			sizeBytes += len(entries[count].GetData()) + recordOverheadBytes
+		}
+		if err := log.Save(&raftpb.HardState{}, entries[:count]); err != nil {
+			return err
+		}
+		log.copiedCount += count
+		entries = entries[count:]
+	}
+	return nil
 }
 
 // ReceiveSnapshot stores a file from another node's OpenSnapshotFile, which must
@@ -84,7 +112,7 @@ func (d *Directory) Prune(appliedIndex uint64) error {
 	}
 }
 
-func (d *Directory) findObsoleteCheckpoint(appliedIndex uint64) (uint64, *wal.WAL) {
+func (d *Directory) findObsoleteCheckpoint(appliedIndex uint64) (uint64, *checkpoint) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for index, log := range d.checkpoints {
@@ -116,7 +144,7 @@ func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string,
 	if err != nil {
 		return fmt.Errorf("create %s: %w", d.getWALPath(index), err)
 	}
-	d.checkpoints[index] = log
+	d.checkpoints[index] = &checkpoint{WAL: log}
 	if err := log.SaveSnapshot(getWALStart(last)); err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@
 //	DATA/raft/INDEX/wal/         the hard state and the entries after INDEX
 //
 // Each INDEX directory is a checkpoint. It is prepared in the background and
-// becomes the active one with the first write to its WAL, so replacing the log
-// costs the commit path no extra fsync, and no WAL holds entries from before
+// becomes the active one with the first hard state in its WAL, so replacing the
+// log costs the commit path no extra fsync, and no WAL holds entries from before
 // its snapshot.
 package disk
 
@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -52,20 +51,20 @@ type Directory struct {
 	lock *fileutil.LockedFile
 
 	// active and hardState belong to the goroutine that calls Write.
-	active    *wal.WAL
+	active    *checkpoint
 	hardState *raftpb.HardState
 	// activeBytes is about how much this process has written to active.
 	activeBytes atomic.Int64
 
 	mutex sync.Mutex
-	// checkpoints maps the index of each stored snapshot to its WAL.
-	checkpoints map[uint64]*wal.WAL
+	// checkpoints is by the index of the snapshot.
+	checkpoints map[uint64]*checkpoint
 	activeIndex uint64
 }
 
 // Lock opens the data directory at path, creating it if needed.
 func Lock(path string) (*Directory, error) {
-	d := &Directory{path: path, checkpoints: map[uint64]*wal.WAL{}}
+	d := &Directory{path: path, checkpoints: map[uint64]*checkpoint{}}
 	if err := os.MkdirAll(d.getPath(), 0o700); err != nil {
 		return nil, err
 	}
@@ -131,6 +130,7 @@ func (d *Directory) Write(write *consensus.Write) error {
 			return err
 		}
 	}
+	entries := write.Entries
 	if write.SnapshotIndex != 0 {
 		d.mutex.Lock()
 		d.active, d.hardState = d.checkpoints[write.SnapshotIndex], nil
@@ -139,11 +139,12 @@ func (d *Directory) Write(write *consensus.Write) error {
 		if d.active == nil {
 			return fmt.Errorf("no snapshot is stored at index %d", write.SnapshotIndex)
 		}
+		entries = entries[d.active.copiedCount:]
 	}
 	if write.HardState == nil {
 		return nil
 	}
-	if err := d.writeLog(write.HardState, write.Entries); err != nil {
+	if err := d.writeLog(write.HardState, entries); err != nil {
 		return err
 	}
 	if write.SnapshotIndex != 0 {

@@ -228,3 +228,21 @@ func TestFailedRepairOfATornWriteIsNotCorruption(t *testing.T) {
 	require.ErrorContains(t, err, "cannot cut off the torn write")
 	assert.NotErrorIs(t, err, ErrCorrupt)
 }
+
+func TestCopiedEntriesDoNotActivateACheckpoint(t *testing.T) {
+	for _, expectedIndex := range []uint64{1, 5} {
+		d := createDirectory(t)
+		d.saveSnapshot(5, "second")
+		require.NoError(t, d.CopyEntries(5, buildEntries(1, 6, 7)))
+		if expectedIndex == 5 {
+			require.NoError(t, d.Write(&consensus.Write{SnapshotIndex: 5, Entries: buildEntries(1, 6, 9), HardState: buildHardState(1, 7)}))
+		}
+		stored, err := d.reload(func() {})
+		require.NoError(t, err)
+		assert.Equal(t, expectedIndex, stored.Snapshot.GetLast().GetIndex())
+		require.Len(t, stored.Entries, int(9-expectedIndex))
+		for offset, expected := range buildEntries(1, expectedIndex+1, 9) {
+			assert.Equal(t, expected.GetData(), stored.Entries[offset].GetData())
+		}
+	}
+}

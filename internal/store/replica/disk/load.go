@@ -64,7 +64,8 @@ func (d *Directory) Load() (consensus.Stored, error) {
 		if err != nil {
 			return stored, err
 		}
-		d.checkpoints[index], d.active, d.activeIndex = log, log, index
+		d.active, d.activeIndex = &checkpoint{WAL: log}, index
+		d.checkpoints[index] = d.active
 		// After a kill, the write that activated this checkpoint may be in the page
 		// cache only. Until it is durable, the previous checkpoint is needed.
 		if err := log.Sync(); err != nil {
