@@ -55,10 +55,10 @@ type writer struct {
 	written  []record // As last sent.
 	bindings []binding
 
-	// changed lists the chargers whose record differs from written. They are
-	// sent at flushAt.
-	changed indexList
-	flushAt time.Duration
+	// These list the chargers whose record differs from written. The next write
+	// has the urgent ones, and from flushAt on the deferred ones too.
+	urgent, deferred indexList
+	flushAt          time.Duration
 
 	lastNumber uint64
 	// unresolved is in number order. Each write repeats the chargers of the one
@@ -83,7 +83,8 @@ func newWriter(chargerCount int) writer {
 		usable:   make([]ceilings, chargerCount),
 		written:  make([]record, chargerCount),
 		bindings: make([]binding, chargerCount),
-		changed:  newIndexList(chargerCount),
+		urgent:   newIndexList(chargerCount),
+		deferred: newIndexList(chargerCount),
 		flushAt:  noDeadline,
 	}
 }
@@ -136,18 +137,18 @@ func (r *Reconciler) reviewRecord(now time.Duration, index int) {
 		current.isResponsive == written.isResponsive && current.isBound == written.isBound
 	switch {
 	case hasSameInputs && current.ceilings == written.ceilings && current.targetAmps == written.targetAmps:
-		return
 	case hasSameInputs && written.covers(r.getRequiredCeilings(index)) && !r.layout.Chargers[index].Draining:
 		w.flushAt = min(w.flushAt, now+r.config.WriteBehindDelay)
+		w.deferred.add(index)
 	default:
-		w.flushAt = now
+		w.urgent.add(index)
 	}
-	w.changed.add(index)
 }
 
 func (w *writer) isWriteDue(now time.Duration) bool {
 	count := len(w.unresolved)
-	return now >= w.flushAt && count < maxUnresolvedWrites || count > 0 && now-w.unresolved[count-1].sentAt >= writeRetryDelay
+	return (len(w.urgent.indexes) > 0 || now >= w.flushAt) && count < maxUnresolvedWrites ||
+		count > 0 && now-w.unresolved[count-1].sentAt >= writeRetryDelay
 }
 
 // buildWrite returns the write that is due, if any.
@@ -157,25 +158,31 @@ func (r *Reconciler) buildWrite(now time.Duration) *wire.DepotWrite {
 		return nil
 	}
 	w.repeatUnresolved()
+	if now >= w.flushAt {
+		for _, index := range w.deferred.indexes {
+			w.urgent.add(index)
+		}
+		w.deferred.clear()
+		w.flushAt = noDeadline
+	}
 	if len(w.unresolved) == maxRetriedWrites {
 		// Forgetting the oldest is safe: usable stays within its ceilings, and
 		// only the success of a later write raises usable again.
 		w.unresolved = slices.Delete(w.unresolved, 0, 1)
 	}
 	w.lastNumber++
-	pending := write{number: w.lastNumber, sentAt: now, entries: make([]writeEntry, len(w.changed.indexes))}
+	pending := write{number: w.lastNumber, sentAt: now, entries: make([]writeEntry, len(w.urgent.indexes))}
 	message := &wire.DepotWrite{DepotId: r.depotID, Epoch: r.epoch, Number: w.lastNumber}
-	message.Records = make([]*wire.ChargerRecord, len(w.changed.indexes))
-	encoded := make([]wire.ChargerRecord, len(w.changed.indexes))
-	for position, index := range w.changed.indexes {
+	message.Records = make([]*wire.ChargerRecord, len(w.urgent.indexes))
+	encoded := make([]wire.ChargerRecord, len(w.urgent.indexes))
+	for position, index := range w.urgent.indexes {
 		current := r.buildRecord(index)
 		w.written[index] = current
 		w.usable[index] = w.usable[index].intersect(current.ceilings)
 		pending.entries[position] = writeEntry{index, current.isBound, current.ceilings}
 		message.Records[position] = r.encodeRecord(index, &encoded[position])
 	}
-	w.changed.clear()
-	w.flushAt = noDeadline
+	w.urgent.clear()
 	w.unresolved = append(w.unresolved, pending)
 	return message
 }
@@ -198,7 +205,7 @@ func (r *Reconciler) encodeRecord(index int, encoded *wire.ChargerRecord) *wire.
 func (w *writer) repeatUnresolved() {
 	if count := len(w.unresolved); count > 0 {
 		for _, entry := range w.unresolved[count-1].entries {
-			w.changed.add(entry.index)
+			w.urgent.add(entry.index)
 		}
 	}
 }
@@ -234,6 +241,6 @@ func (r *Reconciler) resolveWrite(number uint64) {
 func (r *Reconciler) HandleStreamReset() {
 	if w := &r.writer; len(w.unresolved) > 0 {
 		w.repeatUnresolved()
-		w.unresolved, w.flushAt = nil, never
+		w.unresolved = nil
 	}
 }
