@@ -209,7 +209,7 @@ func (r *Reconciler) promoteAnchor(c *chargerState) {
 // acceptFence replaces the inherited ceiling with the charger's report (S8).
 func (r *Reconciler) acceptFence(now time.Duration, index int) {
 	c := &r.chargers[index]
-	isOnTime := now-c.fenceSentAt <= r.config.AcknowledgementTimeout
+	isOnTime := now-c.lastSentAt <= r.config.AcknowledgementTimeout
 	c.isFenced = true
 	r.adoptReport(now, index)
 	// A charger that stayed responsive has seconds left of its lease. Spreading

@@ -46,7 +46,7 @@ type outbound struct {
 	unacknowledged []transmission // In sequence order.
 	lane           wire.Lane
 	resendCount    int
-	fenceSentAt    time.Duration
+	lastSentAt     time.Duration
 }
 
 type transmission struct {
@@ -65,10 +65,8 @@ func (c *chargerState) stopAwaiting() {
 
 // sendFence asks the charger for a report that no earlier grant can overtake.
 func (r *Reconciler) sendFence(now time.Duration, index int) {
-	c := &r.chargers[index]
 	// Answers to fences look alike, so the latest fence is the one that is timed.
 	// overdueAt still runs from the start of the epoch.
-	c.fenceSentAt = now
 	r.queueFrame(now, index, wire.Lane_LANE_CUT, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: r.epoch}})
 }
 
@@ -113,7 +111,7 @@ func (r *Reconciler) sendGrant(now time.Duration, index int, granted terms, lane
 
 func (r *Reconciler) queueFrame(now time.Duration, index int, lane wire.Lane, frame *chargerpb.Downlink) {
 	c := &r.chargers[index]
-	c.lane, c.needsResend = lane, false
+	c.lane, c.needsResend, c.lastSentAt = lane, false, now
 	r.scheduleResend(now, c)
 	r.output.Deliveries = append(r.output.Deliveries,
 		Delivery{Route: c.route, ChargerID: r.layout.Chargers[index].ID, Lane: lane, Frame: frame})

@@ -4,13 +4,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 const (
 	// scanPeriod is the resolution of all timers but resends.
 	scanPeriod = 100 * time.Millisecond
-	// congestedResendDelay is the least age of a grant that is resent while
+	// congestedResendDelay is the least age of a frame that is resent while
 	// isCongested. See journal/flip.md.
 	congestedResendDelay = 400 * time.Millisecond
 	minCongestedCount    = 8
@@ -26,7 +27,7 @@ func (r *Reconciler) scanTimers(now time.Duration) {
 			c.overdueAt = noDeadline
 			r.setResponsive(index, false)
 		}
-		if now >= c.resendAt && c.isAwaiting() && now-c.unacknowledged[0].sentAt < congestedResendDelay && isCongested() {
+		if now >= c.resendAt && c.isAnswerPending() && now-c.lastSentAt < c.getCongestedResendDelay() && isCongested() {
 			c.resendAt = now + r.config.ResendDelay/2
 		}
 		if now >= c.resendAt {
@@ -51,12 +52,27 @@ func (r *Reconciler) expireLeases() {
 	}
 }
 
-// isCongested reports whether more grants are unacknowledged than loss explains.
-// They are then most likely in a queue, which resends would only lengthen.
+// isAnswerPending reports whether the current connection has an unanswered Grant or Fence.
+func (c *chargerState) isAnswerPending() bool {
+	return c.isConnected && (c.isAwaiting() || !c.isFenced)
+}
+
+// getCongestedResendDelay allows one resend before the charger is overdue. Only a
+// safety cut keeps that rate. See journal/separate-machines.md.
+func (c *chargerState) getCongestedResendDelay() time.Duration {
+	if c.resendCount > 1 && c.lane != wire.Lane_LANE_SAFETY {
+		return maxResendDelay
+	}
+	return congestedResendDelay
+}
+
+// isCongested reports whether more frames are unanswered than loss explains. They
+// are then most likely in a queue or awaiting TCP's retransmission, and resends
+// would only add to the load.
 func (r *Reconciler) isCongested() bool {
 	awaitingCount := 0
 	for index := range r.chargers {
-		if r.chargers[index].isAwaiting() {
+		if r.chargers[index].isAnswerPending() {
 			awaitingCount++
 		}
 	}
