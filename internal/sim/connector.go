@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -151,7 +151,7 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*tls.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	wrapped, err := socket.Wrap(plain)
+	wrapped, err := prepareSocket(plain.(*net.TCPConn))
 	if err != nil {
 		plain.Close()
 		return nil, err

@@ -22,10 +22,11 @@ const (
 	// ConnectResendDelay is the same for the first Status of a connection. It is
 	// longer because many chargers reconnect at once when a gateway fails.
 	ConnectResendDelay = time.Second
-	// HeartbeatPeriod is the longest time for which a gateway sends no frame.
-	HeartbeatPeriod = 5 * time.Second
-	// SilenceTimeout is the time without any frame after which a charger moves
-	// to another gateway.
+	// HeartbeatPeriod is the time without a frame after which a gateway sends a
+	// Heartbeat. The rest of SilenceTimeout allows for four TCP retransmissions.
+	HeartbeatPeriod = 3 * time.Second
+	// SilenceTimeout is the time without any frame, or with sent data that TCP has
+	// not acknowledged, after which a charger moves to another gateway.
 	SilenceTimeout = 7 * time.Second
 )
 

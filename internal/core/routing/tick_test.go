@@ -148,6 +148,14 @@ func TestHeartbeatFollowsSilenceAndNeverSupersedesAGrant(t *testing.T) {
 	h.requireFrames()
 }
 
+func TestHeartbeatLeavesTimeForFourRetransmissions(t *testing.T) {
+	// Linux retransmits after at least 200 ms, and doubles that each time.
+	const retransmissionDelay = (200 + 400 + 800 + 1600) * time.Millisecond
+	h, _ := newServingHarness(t)
+	h.advanceTime(charger.SilenceTimeout - retransmissionDelay)
+	h.requireFrames("1: heartbeat")
+}
+
 func TestHeartbeatsAndDrainAreSpreadOverTicks(t *testing.T) {
 	const connectionCount = 1500
 	h := newHarness(t)
