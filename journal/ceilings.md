@@ -55,5 +55,9 @@ writes: five silent 80 A chargers would then block a 400 A panel.
 
 - **Fewer writes would mean less work everywhere.** Grants rose by 7%. Faster increases are merged less often,
   and a large increase first took its 4 A of slack and then the rest. `1342aa0` removed that second cause.
+- **A write that is sent anyway may as well carry every changed record.** In a busy depot that shrank ceilings
+  which the next increase had to raise again. Since `8373b13` an urgent write has only the urgent records. In one
+  pair of runs at 50,000 changes/s the leader allocated 11% less and used 9% less CPU. The number of writes did
+  not fall, as we had hoped: 26,753 and 26,584 in 6 s.
 - **Slack could be added to whatever the ceiling is.** An unfenced charger's exposure is its old ceiling, so
   each takeover would have added another 4 A. Only fenced, responsive chargers get slack.

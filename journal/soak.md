@@ -61,9 +61,10 @@ A bare map with a constant key count, one insert and one delete per step, reprod
 With 500,000 keys the first step also came between 8 and 16 replacements. One replacement takes 100 s at peak, so
 this predicts one more step within 14 hours, and then none for at least four days. No real store has run that long.
 
-The map was left as it is. Two maps that are filled and cleared in turn would need no deletes and stay constant, but
-would hold twice the keys from the start, which is the size after the first step. Rebuilding the map would insert
-500,000 keys on the path that applies writes. Neither was measured.
+Two maps that are filled and cleared in turn would need no deletes, but would hold twice the keys from the start.
+Rebuilding the map would insert 500,000 keys on the path that applies writes. Neither was built. Since `b9f19b2` the
+records, which already form a log, also form the chains of a hash table. A chain ends where the log has dropped its
+records, so nothing is deleted, and the index takes a constant 7.6 MiB.
 
 ## Reads under load
 

@@ -45,8 +45,33 @@ cache misses in three hash maps keyed by charger id and a small map of rules for
 | Three maps, and a map for each charger (efefa08) | 116, 117, 112 ms | 41, 36, 45 ms |
 | One entry for each charger, reached from the saved rule (6514472) | 61, 54, 59 ms | 30, 27, 28 ms |
 
-Capturing a snapshot of that state takes 19 µs, since it copies only the depots' headers and the lists of log chunks.
-Encoding its 7.5 MB takes 31 ms on another goroutine.
+## 600,000 chargers in one state machine
+
+At [ten times the fleet](scale-out.md) the applier saturated, beside a garbage collector that took most of a core. A
+profile at 50,000 changes/s gave 8.5 µs for each write, nearly all in cache misses of 200 to 500 ns. Each rule was seven
+heap objects, and each snapshot built a message for every charger and then one buffer for everything.
+
+`BenchmarkTenTimesTheFleet`, three rounds with the three builds side by side, on four threads each:
+
+| Build | Apply, µs for each write | Full collection, ms | Heap, MiB | Snapshot, ms |
+|---|---|---|---|---|
+| `a98f7ba` | 4.1, 4.6, 4.7 | 433, 495, 627 | 535 | 760, 879, 1,139 |
+| Idempotency keys in [hash chains](soak.md) | 3.1, 4.1, 4.9 | 429, 471, 484 | 522 | 878, 1,083, 1,089 |
+| Also rules kept encoded, and a streamed snapshot (`b9f19b2`) | 3.5, 3.7, 4.0 | 182, 220, 234 | 377 | 154, 304, 310 |
+
+We expected the apply to halve, since a write that changes only effects no longer reads the old rule. It fell by a fifth:
+the misses in the map of ids remain. The gain is in the collector and the snapshot. The price is decoding: handing 60,000
+chargers' rules to a new owner takes 44 to 51 ms instead of 22 to 26.
+
+Two changes to the log (`2d926eb`) were measured only together with these:
+
+- The entries since the last snapshot, 42 MB, were the largest part of the heap. Applied ones now leave memory between
+  snapshots, and a follower that needs them gets a new snapshot.
+- The write that activated a new log carried every entry that was committed while its snapshot was written. The snapshot's
+  goroutine now copies those beforehand.
+
+At `peak --rate 50000`, in three alternating runs on an idle machine, all of it took the three stores from 1,153 to 1,343
+MiB down to 760 to 791, and from 3.7 to 3.9 cores down to 3.2 to 3.5.
 
 ## Safety writes beside routine ones
 
