@@ -115,7 +115,7 @@ func (c *Config) applyDefaults() error {
 func (r *run) runOnCluster(ctx context.Context, config localcluster.Config) (err error) {
 	r.network = newNetwork()
 	defer r.network.close()
-	config.DistinctSourceAddresses, config.StartProxy, config.OnUnexpectedExit = true, r.startProxy, r.recordCrash
+	config.StartProxy, config.OnUnexpectedExit = r.startProxy, r.recordCrash
 	if r.cluster, err = bench.StartCluster(ctx, r.config, config); err != nil {
 		return err
 	}

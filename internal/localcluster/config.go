@@ -73,9 +73,6 @@ type Config struct {
 	// controllers and simulators.
 	HistoryDirectory string
 
-	// DistinctSourceAddresses gives each node its own source address in
-	// 127.1.0.0/16, by which a proxy can tell its clients apart.
-	DistinctSourceAddresses bool
 	// StartProxy, if set, is called once for each store, controller and gateway
 	// before it first starts. It returns the address that the other nodes dial
 	// instead of node.ListenAddress. A store's proxy address becomes part of the

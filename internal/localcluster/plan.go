@@ -61,9 +61,7 @@ func (c *Cluster) defineNode(role Role) *Node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.nodes = append(c.nodes, node)
-	if c.config.DistinctSourceAddresses {
-		node.SourceAddress = fmt.Sprintf("127.1.%d.%d", len(c.nodes)>>8, len(c.nodes)&0xff)
-	}
+	node.SourceAddress = fmt.Sprintf("127.1.%d.%d", len(c.nodes)>>8, len(c.nodes)&0xff)
 	return node
 }
 

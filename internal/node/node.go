@@ -84,7 +84,7 @@ func Start(options Options) (*Node, error) {
 		if ip == nil {
 			return nil, fmt.Errorf("--source-address %q is not an IP address", options.SourceAddress)
 		}
-		n.dialer.LocalAddr = &net.TCPAddr{IP: ip}
+		n.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}, Control: deferPortSelection}
 	}
 	if options.CredentialsDirectory != "" {
 		if err := n.loadCredentials(options.CredentialsDirectory); err != nil {
