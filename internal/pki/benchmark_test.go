@@ -11,7 +11,7 @@ import (
 // result is their CPU time. journal/credentials.md has the figures.
 func BenchmarkChargerHandshake(b *testing.B) {
 	authority := newTestAuthority(b)
-	for _, curve := range []tls.CurveID{tls.X25519, tls.X25519MLKEM768} {
+	for _, curve := range []tls.CurveID{tls.CurveP256, tls.X25519, tls.X25519MLKEM768} {
 		for _, kind := range []string{"full", "resumed"} {
 			b.Run(curve.String()+"/"+kind, func(b *testing.B) {
 				client, server := newChargerConfig(b, authority, "c1"), newGatewayConfig(b, authority, RoleCharger)

@@ -12,7 +12,7 @@ func newConfig(peerRoles ...Role) *tls.Config {
 		// The default also offers ML-KEM, which costs CPU and a kilobyte each
 		// way in every handshake, resumed ones included. These links need
 		// authenticity; their traffic has no long-term secrecy to protect.
-		CurvePreferences:            []tls.CurveID{tls.X25519},
+		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
 		DynamicRecordSizingDisabled: true,
 		// Unlike VerifyPeerCertificate, this also runs for resumed sessions.
 		VerifyConnection: func(state tls.ConnectionState) error {

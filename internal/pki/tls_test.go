@@ -82,6 +82,18 @@ func TestServerAcceptsOnlyAllowedRoles(t *testing.T) {
 	assert.ErrorContains(t, err, `peer "gateway-1" has role "gateway"`)
 }
 
+func TestGatewayAcceptsEitherCurveWithoutAFurtherRoundTrip(t *testing.T) {
+	authority := newTestAuthority(t)
+	for _, offered := range [][]tls.CurveID{{tls.CurveP256}, {tls.X25519}, {tls.X25519, tls.CurveP256}} {
+		client := newChargerConfig(t, authority, "c1")
+		client.CurvePreferences = offered
+		state, err := connect(t, client, newGatewayConfig(t, authority, RoleCharger))
+		require.NoError(t, err)
+		assert.Equal(t, offered[0], state.CurveID)
+		assert.False(t, state.HelloRetryRequest)
+	}
+}
+
 func TestHandshakeGuards(t *testing.T) {
 	authority, otherAuthority := newTestAuthority(t), newTestAuthority(t)
 	gateway := issueNode(t, authority, RoleGateway)
