@@ -214,8 +214,9 @@ func (r *Reconciler) acceptFence(now time.Duration, index int) {
 	r.adoptReport(now, index)
 	// A charger that stayed responsive has seconds left of its lease. Spreading
 	// those renewals keeps a takeover's grants out of the way of real changes.
-	c.needsGrant = !isOnTime || !c.isResponsive
-	c.renewAt = now + r.getJitter(firstRenewalSpread)
+	// The spread runs from the takeover, so a charger that reconnects later does not wait.
+	c.renewAt = r.startedAt + r.getJitter(firstRenewalSpread)
+	c.needsGrant = !isOnTime || !c.isResponsive || now >= c.renewAt
 	r.setResponsive(index, isOnTime)
 }
 

@@ -53,3 +53,16 @@ func TestChargerRecoversFromGrantsWhoseAnchorArrivedLate(t *testing.T) {
 		f.requireLimits(demandAmps)
 	}
 }
+
+func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a")
+	d := f.devices["a"]
+	d.dropsDownlink = true
+	f.takeOver()
+	f.run(700 * time.Millisecond)
+	d.dropsDownlink = false
+	d.route.ConnectionID++
+	f.perform(d, d.HandleConnect(f.now.Microseconds()))
+	f.run(2 * stepDuration)
+	require.Equal(t, []uint64{f.owner.GetEpoch(), 1}, []uint64{d.GetLimit().Epoch, d.GetLimit().Sequence})
+}
