@@ -15,6 +15,10 @@ import (
 // entry, and reuse the decoded form.
 const proposalIDBytes = 8
 
+// maxGroupBytes bounds the entries for which a reply may wait after its own entry
+// is applied: about 250 rule writes. A larger entry is a group by itself.
+const maxGroupBytes = 32 << 10
+
 // machine adapts a state.State to replica.StateMachine and guards it.
 type machine struct {
 	mutex sync.RWMutex
@@ -36,39 +40,64 @@ func notifyChange(changed *chan struct{}) {
 
 // Apply panics on an entry that it cannot read, since skipping it would make this
 // member diverge.
-func (m *machine) Apply(index uint64, data []byte) {
-	if err := m.applyEntry(data); err != nil {
-		panic(fmt.Sprintf("apply log entry %d: %v", index, err))
+func (m *machine) Apply(entries [][]byte) {
+	if err := m.applyEntries(entries); err != nil {
+		panic(fmt.Sprintf("apply a log entry: %v", err))
 	}
 }
 
-func (m *machine) applyEntry(data []byte) error {
-	if len(data) < proposalIDBytes {
-		return fmt.Errorf("its %d bytes hold no proposal id", len(data))
+func (m *machine) applyEntries(entries [][]byte) error {
+	ids := make([]uint64, len(entries))
+	for index, data := range entries {
+		if len(data) < proposalIDBytes {
+			return fmt.Errorf("its %d bytes hold no proposal id", len(data))
+		}
+		ids[index] = binary.BigEndian.Uint64(data)
 	}
 	term, _ := m.getTerm()
-	var applied *proposal
+	proposals := make([]*proposal, len(entries))
 	if term != nil {
-		applied = term.proposer.takeProposal(binary.BigEndian.Uint64(data))
+		proposals = term.proposer.takeProposals(ids...)
 	}
-	if applied == nil {
-		applied = &proposal{entry: &wire.Entry{}}
-		if err := applied.entry.UnmarshalVT(data[proposalIDBytes:]); err != nil {
+	groupStart, groupBytes := 0, 0
+	for index, data := range entries {
+		if proposals[index] == nil {
+			proposals[index] = &proposal{entry: &wire.Entry{}}
+			if err := proposals[index].entry.UnmarshalVT(data[proposalIDBytes:]); err != nil {
+				return err
+			}
+		}
+		groupBytes += len(data)
+		// A new session's complete update must show the state just after its registration.
+		if index+1 == len(entries) || groupBytes+len(entries[index+1]) > maxGroupBytes || len(proposals[index].entry.ControllerCommands) > 0 {
+			if err := m.applyGroup(term, proposals[groupStart:index+1]); err != nil {
+				return err
+			}
+			clear(proposals[groupStart : index+1])
+			groupStart, groupBytes = index+1, 0
+		}
+	}
+	return nil
+}
+
+// applyGroup publishes the effects only after the last entry, so that each stream
+// is woken once and sends one message. term is nil on a follower.
+func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	effects := make([]*state.Effects, len(group))
+	for index, applied := range group {
+		if effects[index], err = m.state.Apply(applied.entry); err != nil {
 			return err
 		}
 	}
-
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	effects, err := m.state.Apply(applied.entry)
-	if err != nil {
-		return err
-	}
-	if term != nil {
-		term.publishEffectsLocked(applied, effects)
-	}
-	if effects.DirectoryChanged {
-		notifyChange(&m.directoryChanged)
+	for index, applied := range group {
+		if term != nil {
+			term.publishEffectsLocked(applied, effects[index])
+		}
+		if effects[index].DirectoryChanged {
+			notifyChange(&m.directoryChanged)
+		}
 	}
 	return nil
 }

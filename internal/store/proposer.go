@@ -143,20 +143,24 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	return nil
 }
 
-// takeProposal returns the committed proposal with this id, or nil if it is from
-// another term, and refills the routine window.
-func (p *proposer) takeProposal(id uint64) *proposal {
+// takeProposals returns the committed proposals with these ids, with nil for those
+// of another term, and refills the routine window.
+func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	committed := p.inLog[id]
-	if committed == nil {
-		return nil
-	}
-	delete(p.inLog, id)
-	p.metrics.commitSeconds[committed.lane].Observe(time.Since(committed.submittedAt).Seconds())
-	p.backlogBytes[committed.lane] -= committed.getBacklogBytes()
-	if committed.lane == laneRoutine {
-		p.routineInLogBytes -= committed.sizeBytes
+	proposals := make([]*proposal, len(ids))
+	for index, id := range ids {
+		committed := p.inLog[id]
+		if committed == nil {
+			continue
+		}
+		proposals[index] = committed
+		delete(p.inLog, id)
+		p.metrics.commitSeconds[committed.lane].Observe(time.Since(committed.submittedAt).Seconds())
+		p.backlogBytes[committed.lane] -= committed.getBacklogBytes()
+		if committed.lane == laneRoutine {
+			p.routineInLogBytes -= committed.sizeBytes
+		}
 	}
 	for len(p.routineQueue) > 0 && p.routineInLogBytes < routineWindowBytes {
 		next := p.routineQueue[0]
@@ -167,7 +171,7 @@ func (p *proposer) takeProposal(id uint64) *proposal {
 			next.handleFailure(err)
 		}
 	}
-	return committed
+	return proposals
 }
 
 // addTimeZone makes the next entry carry the zone's UTC offset.

@@ -55,7 +55,7 @@ func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
 
 	expected := append([]*proposal{routine[0], routine[1], safety, control}, routine[2:]...)
 	for index, proposal := range expected {
-		require.Same(t, proposal, proposer.takeProposal(binary.BigEndian.Uint64(log.entries[index])), "entry %d", index)
+		require.Same(t, proposal, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[index]))[0], "entry %d", index)
 	}
 	assert.Zero(t, proposer.backlogBytes)
 	assert.NoError(t, proposer.submitProposal(newSizedProposal(100), laneRoutine))
@@ -70,7 +70,7 @@ func TestLargeBatchDoesNotGetOtherWritesRefused(t *testing.T) {
 	require.NoError(t, proposer.submitProposal(queued, laneRoutine))
 
 	log.err = replica.ErrNotLeader
-	proposer.takeProposal(binary.BigEndian.Uint64(log.entries[0]))
+	proposer.takeProposals(binary.BigEndian.Uint64(log.entries[0]))
 
 	assert.ErrorIs(t, failure, replica.ErrNotLeader)
 	assert.Zero(t, proposer.backlogBytes)

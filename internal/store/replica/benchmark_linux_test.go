@@ -30,10 +30,12 @@ type latencyRecorder struct {
 
 var fleetSnapshot = make([]byte, 8<<20)
 
-func (m *latencyMachine) Apply(_ uint64, data []byte) {
-	if r := m.recorder; m.isLeader {
-		r.latencies = append(r.latencies, time.Since(r.start)-time.Duration(binary.BigEndian.Uint64(data)))
-		r.pending.Done()
+func (m *latencyMachine) Apply(proposals [][]byte) {
+	for _, data := range proposals {
+		if r := m.recorder; m.isLeader {
+			r.latencies = append(r.latencies, time.Since(r.start)-time.Duration(binary.BigEndian.Uint64(data)))
+			r.pending.Done()
+		}
 	}
 }
 

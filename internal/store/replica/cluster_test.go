@@ -33,10 +33,12 @@ type listMachine struct {
 	values []string
 }
 
-func (m *listMachine) Apply(_ uint64, data []byte) {
+func (m *listMachine) Apply(proposals [][]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.values = append(m.values, string(data))
+	for _, data := range proposals {
+		m.values = append(m.values, string(data))
+	}
 }
 
 func (m *listMachine) Snapshot() func(io.Writer) error {

@@ -30,9 +30,8 @@ const (
 // StateMachine is the replicated state. Its methods and the callbacks in Config
 // are called one at a time, in log order.
 type StateMachine interface {
-	// Apply applies a committed proposal. It may retain data but not modify it.
-	// Indexes increase, with gaps.
-	Apply(index uint64, data []byte)
+	// Apply applies committed proposals in order. It may retain them but not modify them.
+	Apply(proposals [][]byte)
 	// Snapshot captures the current state cheaply. serialize runs on another
 	// goroutine, concurrently with later calls of Apply.
 	Snapshot() (serialize func(io.Writer) error)

@@ -91,9 +91,11 @@ func withDirectory(dataDirectory string, use func(*disk.Directory) error) error 
 }
 
 func applyEntries(stateMachine StateMachine, entries []*raftpb.Entry) {
+	proposals := make([][]byte, 0, len(entries))
 	for _, entry := range entries {
 		if consensus.IsProposal(entry) {
-			stateMachine.Apply(entry.GetIndex(), entry.GetData())
+			proposals = append(proposals, entry.GetData())
 		}
 	}
+	stateMachine.Apply(proposals)
 }
