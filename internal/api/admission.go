@@ -6,10 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/wire"
-
-	"github.com/veltra-depots/ampgrant/internal/node"
 )
 
 const (
@@ -44,7 +43,7 @@ type admission struct {
 
 func newAdmission() *admission {
 	return &admission{
-		decoderSlots:         make(chan struct{}, max(node.ProcessorCount/2, 1)),
+		decoderSlots:         make(chan struct{}, max(governor.ProcessorCount/2, 1)),
 		reservedBytes:        map[string]int64{},
 		hostConnectionCounts: map[string]int{},
 	}

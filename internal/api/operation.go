@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/token"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -138,6 +139,9 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 			return
 		}
 		defer s.admission.release(caller.Id, cost)
+		if cost > 0 || request.ContentLength > maxUnqueuedBytes {
+			governor.ExpectBurst()
+		}
 		next(huma.WithValue(ctx, callerKey{}, caller))
 		observeRequest(ctx.Status(), startTime)
 	}

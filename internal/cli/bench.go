@@ -58,7 +58,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
-	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims", "save-cpu"} {
+	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 		command.MarkFlagsMutuallyExclusive("token-file", name)
 	}

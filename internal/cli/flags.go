@@ -53,7 +53,6 @@ func addLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config, his
 	flags.StringVar(historyDirectory, "history-dir", "", "keep the history in this `directory`")
 	flags.StringVar(&config.Directory, "data-dir", "", "keep the cluster's data and logs in this `directory`")
 	flags.IntVar(&config.BasePort, "base-port", 0, "first `port` of the cluster (default: any free range)")
-	flags.BoolVar(&config.SaveCPU, "save-cpu", false, "start the servers with --save-cpu")
 }
 
 // addNodeCountAndNetworkFlags adds the flags that dev, bench and chaos share.

@@ -38,7 +38,7 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, options gatewayOptions) error {
-	localNode, err := node.Start(options.node)
+	localNode, err := node.StartServer(options.node)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,13 @@
 package controller
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -81,6 +81,9 @@ func (c *Controller) stepDepotsSoon(depots []*depot) {
 		c.stepDepots(depots)
 		return
 	}
+	if len(depots) >= parallelStepCount {
+		governor.ExpectBurst()
+	}
 	for _, d := range depots {
 		d.deadline.Store(0)
 	}
@@ -98,7 +101,7 @@ func (c *Controller) stepDepots(depots []*depot) {
 	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
 	// The runtime polls the network only while a processor is idle.
-	for range max(runtime.GOMAXPROCS(0)-1, 1) {
+	for range max(governor.ProcessorCount-1, 1) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(len(depots)); index = nextIndex.Add(1) - 1 {
 				c.stepDepot(depots[index])

@@ -19,6 +19,8 @@ import (
 const (
 	// confirmationPeriod is also the period of the controller's heartbeat.
 	confirmationPeriod = 50 * time.Millisecond
+	// requestInterval lets writes accumulate after a request. No cut waits for a write.
+	requestInterval = time.Millisecond
 	// streamTimeout is the time without a confirmation after which a stream is replaced.
 	streamTimeout = 3 * time.Second
 	reopenDelay   = 20 * time.Millisecond
@@ -113,7 +115,7 @@ func (s *session) sendRequests(ctx context.Context, stream storeclient.SessionSt
 			if err := stream.Send(request); err != nil {
 				return err
 			}
-			time.Sleep(s.controller.config.Node.BatchInterval)
+			time.Sleep(requestInterval)
 		}
 		select {
 		case <-ctx.Done():

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
@@ -138,7 +139,7 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 // processors stay free. One must stay idle for a safety cut to be noticed: the
 // runtime otherwise polls the network only every 10 ms.
 func getWorkerCount(reservedCount int) int {
-	return min(max(node.ProcessorCount-reservedCount, 1), maxWorkerCount)
+	return min(max(governor.ProcessorCount-reservedCount, 1), maxWorkerCount)
 }
 
 // unlockAndSignal releases the mutex after a call that may have changed the

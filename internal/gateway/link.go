@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/pki"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
@@ -20,6 +21,8 @@ const (
 	reopenDelay = 50 * time.Millisecond
 	// keepalivePeriod lets a controller tell an idle gateway from a lost one.
 	keepalivePeriod = time.Second
+	// burstDeliveryCount frames take one writer about 4 ms.
+	burstDeliveryCount = 200
 )
 
 var errStreamTimeout = fmt.Errorf("no message for %v", routing.StreamTimeout)
@@ -126,6 +129,9 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		message, err := transport.Recv()
 		if err != nil {
 			return err
+		}
+		if len(message.Deliveries) >= burstDeliveryCount {
+			governor.ExpectBurst()
 		}
 		g.mutex.Lock()
 		g.router.HandleDownlink(stream.routed, message)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 	"unsafe"
@@ -12,12 +13,15 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/socket"
 )
 
-// poller is a level-triggered epoll instance. It is itself registered with the
-// runtime's network poller, so waiting occupies no thread, and the thread that
-// reads the chargers' frames can go on to relay them.
+// poller is a level-triggered epoll instance. The runtime's network poller waits
+// for it, so waiting occupies no thread, and the thread that reads the chargers'
+// frames can go on to relay them.
 type poller struct {
 	descriptor int
-	file       *os.File
+	// notifier is a second epoll instance, which reports the first only while the
+	// reader waits for it. If the runtime watched the first, each frame would wake
+	// a thread, also while the reader is busy or asleep.
+	notifier *os.File
 }
 
 func newPoller() (*poller, error) {
@@ -25,11 +29,24 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	// os.NewFile registers only a non-blocking descriptor.
-	if err := unix.SetNonblock(descriptor, true); err != nil {
-		return nil, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(descriptor))
+	notifier, err := newNotifier(descriptor)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create epoll notifier: %w", err), unix.Close(descriptor))
 	}
-	return &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll")}, nil
+	return &poller{descriptor: descriptor, notifier: notifier}, nil
+}
+
+func newNotifier(watchedDescriptor int) (*os.File, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	// os.NewFile registers only a non-blocking descriptor.
+	err = errors.Join(unix.SetNonblock(descriptor, true), unix.EpollCtl(descriptor, unix.EPOLL_CTL_ADD, watchedDescriptor, &unix.EpollEvent{}))
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), "epoll"), nil
 }
 
 // add watches descriptor until it is closed.
@@ -40,20 +57,23 @@ func (p *poller) add(descriptor int) error {
 
 // run calls handle with batches of readable descriptors. It returns nil when ctx ends.
 func (p *poller) run(ctx context.Context, handle func(descriptors []int)) error {
-	raw, err := p.file.SyscallConn()
+	raw, err := p.notifier.SyscallConn()
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { _ = p.file.SetReadDeadline(time.Now()) })()
+	defer context.AfterFunc(ctx, func() { _ = p.notifier.SetReadDeadline(time.Now()) })()
 	var events [readBatchSize]unix.EpollEvent
 	var descriptors [readBatchSize]int
-	var waitErr error
-	err = raw.Read(func(uintptr) (isDone bool) {
-		for ctx.Err() == nil {
+	var callErr error
+	err = raw.Read(func(notifier uintptr) (isDone bool) {
+		// Consuming the notifier's event disarms it.
+		_, callErr = pollEvents(int(notifier), events[:])
+		for callErr == nil && ctx.Err() == nil {
 			var eventCount int
-			eventCount, waitErr = socket.CallNonblocking(unix.SYS_EPOLL_PWAIT, p.descriptor, unsafe.Pointer(&events), len(events))
+			eventCount, callErr = pollEvents(p.descriptor, events[:])
 			if eventCount == 0 {
-				return waitErr != nil
+				callErr = errors.Join(callErr, p.armNotifier(notifier))
+				return callErr != nil
 			}
 			for index := range eventCount {
 				descriptors[index] = int(events[index].Fd)
@@ -65,9 +85,25 @@ func (p *poller) run(ctx context.Context, handle func(descriptors []int)) error 
 	if ctx.Err() != nil {
 		return nil
 	}
-	return errors.Join(err, os.NewSyscallError("epoll_pwait", waitErr))
+	return errors.Join(err, os.NewSyscallError("epoll", callErr))
+}
+
+func pollEvents(descriptor int, events []unix.EpollEvent) (eventCount int, err error) {
+	return socket.CallNonblocking(unix.SYS_EPOLL_PWAIT, descriptor, unsafe.Pointer(&events[0]), len(events))
+}
+
+// armNotifier makes notifier report the poller once. It is a raw call for the
+// reason that package socket gives.
+func (p *poller) armNotifier(notifier uintptr) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, notifier, unix.EPOLL_CTL_MOD, uintptr(p.descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func (p *poller) close() {
-	p.file.Close()
+	p.notifier.Close()
+	unix.Close(p.descriptor)
 }

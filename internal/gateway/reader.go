@@ -13,6 +13,9 @@ import (
 // readBatchSize bounds the sockets that are read before their frames are relayed.
 const readBatchSize = 64
 
+// readInterval lets frames accumulate after a partial batch. It delays no cut.
+const readInterval = 500 * time.Microsecond
+
 // reader moves frames from readable sockets to the router. It reads a whole
 // batch before it locks the gateway, so it rarely contends with the writers,
 // and the batch reaches each controller in one message.
@@ -45,7 +48,7 @@ func (g *gateway) runReader(ctx context.Context) error {
 		g.mutex.Unlock()
 		r.readBatch()
 		if len(descriptors) < readBatchSize {
-			time.Sleep(g.node.BatchInterval)
+			time.Sleep(readInterval)
 		}
 	})
 }

@@ -28,9 +28,6 @@ func (c *Cluster) setCommand(node *Node) {
 		"--metrics-listen", formatAddress(node.monitorPort),
 	}
 	command = appendFlag(command, "--source-address", node.SourceAddress)
-	if c.config.SaveCPU && node.Role != RoleSimulator {
-		command = append(command, "--save-cpu")
-	}
 	node.Command = slices.Concat(command, c.getRoleArguments(node))
 
 	// The last value of a variable wins.

@@ -63,8 +63,6 @@ type Config struct {
 	// ThreadCounts overrides the GOMAXPROCS of a role.
 	ThreadCounts map[Role]int
 
-	// SaveCPU is the servers' flag.
-	SaveCPU bool
 	// Network, Seed and Churn are the simulators' flags.
 	Network string
 	Seed    uint64

@@ -10,7 +10,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/pki"
 )
 
@@ -35,12 +35,6 @@ type Options struct {
 	SourceAddress string
 	// LogLevel is "debug", "info" (also if empty), "warn" or "error".
 	LogLevel string
-	// SaveCPU nearly halves the servers' CPU use at peak, by batching for 1 ms and
-	// by running on one processor except in bursts. It is off because that adds
-	// 3 to 6 ms to the p99 of convergence, and more on a contended machine. Turn it
-	// on where cores are scarcer than milliseconds, as with cellular chargers. See
-	// journal/wakeups.md.
-	SaveCPU bool
 }
 
 // AddFlags binds the options to flags.
@@ -50,7 +44,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.MetricsAddress, "metrics-listen", "", "`address` of /metrics, /healthz and /readyz (plain HTTP), and on loopback of /debug/pprof")
 	flags.StringVar(&o.SourceAddress, "source-address", "", "source `IP` address of outgoing connections")
 	flags.StringVar(&o.LogLevel, "log-level", "info", "`level`: debug, info, warn or error")
-	flags.BoolVar(&o.SaveCPU, "save-cpu", false, "use about half the CPU, for a few milliseconds more latency")
+	flags.Bool("save-cpu", false, "")
+	cobra.CheckErr(flags.MarkDeprecated("save-cpu", "nodes always save CPU"))
 	cobra.CheckErr(cobra.MarkFlagRequired(flags, "credentials"))
 }
 
@@ -61,9 +56,6 @@ type Node struct {
 	Registry *prometheus.Registry
 	// Credentials is nil if Options.CredentialsDirectory is empty.
 	Credentials *pki.Credentials
-	// BatchInterval is how long to collect further work after a batch. It is 0
-	// without Options.SaveCPU.
-	BatchInterval time.Duration
 
 	stopGovernor   func()
 	dialer         net.Dialer
@@ -98,13 +90,20 @@ func Start(options Options) (*Node, error) {
 			return nil, fmt.Errorf("--metrics-listen %q: %w", options.MetricsAddress, err)
 		}
 	}
-	if options.SaveCPU {
-		n.BatchInterval = saveCPUBatchInterval
-		ctx, cancel := context.WithCancel(context.Background())
-		var running sync.WaitGroup
-		running.Go(func() { runGovernor(ctx) })
-		n.stopGovernor = func() { cancel(); running.Wait() }
+	return n, nil
+}
+
+// StartServer is Start for a server role that has the process to itself. It also
+// runs the governor.
+func StartServer(options Options) (*Node, error) {
+	n, err := Start(options)
+	if err != nil {
+		return nil, err
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { governor.Run(ctx) })
+	n.stopGovernor = func() { cancel(); running.Wait() }
 	return n, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 	"github.com/veltra-depots/ampgrant/internal/wait"
@@ -14,8 +15,8 @@ import (
 
 // minBatchInterval limits the rate of group commits on a fast disk, since each
 // costs three fsyncs and four messages whatever its size. A proposal that finds the
-// leader idle does not wait. See journal/store-choice.md.
-const minBatchInterval = 700 * time.Microsecond
+// leader idle does not wait. See journal/wakeups.md.
+const minBatchInterval = 1600 * time.Microsecond
 
 type snapshotJob struct {
 	header    *replicapb.SnapshotHeader
@@ -50,7 +51,7 @@ func (r *Replica) runWrites() error {
 			isPaced = r.core.IsPaced()
 		})
 		if isPaced {
-			time.Sleep(minBatchInterval + r.config.Node.BatchInterval - time.Since(start))
+			time.Sleep(minBatchInterval - time.Since(start))
 			r.update(r.core.ReleaseBatch)
 		}
 	}
@@ -128,7 +129,7 @@ func (r *Replica) runSnapshots() error {
 		case <-r.lifetime.Done():
 			return nil
 		case job := <-r.snapshots:
-			err = r.saveSnapshot(job)
+			governor.RunParallel(func() { err = r.saveSnapshot(job) })
 		case <-r.pruneSignal:
 			err = r.directory.Prune(r.GetStatus().AppliedIndex)
 		}

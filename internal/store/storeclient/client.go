@@ -62,7 +62,7 @@ func New(localNode *node.Node, addresses []string) (*Client, error) {
 	client := &Client{ctx: ctx, cancel: cancel}
 	client.tracker = newLeaderTracker(ctx, localNode, &client.goroutines)
 	client.safetyLane = newWriteLane(client, maxPendingSafetyWrites, 0)
-	client.routineLane = newWriteLane(client, maxPendingRoutineWrites, localNode.BatchInterval)
+	client.routineLane = newWriteLane(client, maxPendingRoutineWrites, routineBatchInterval)
 	for _, address := range addresses {
 		if err := client.tracker.addSeed(address); err != nil {
 			client.Close()

@@ -23,6 +23,8 @@ const (
 	maxPendingBytes         = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
 	maxBatchBytes = 64 << 10
+	// routineBatchInterval lets routine writes accumulate after a partial batch.
+	routineBatchInterval = time.Millisecond
 	// Beyond smallBatchCount unanswered batches, each must have one more write
 	// than the last. Batches thus grow when the store slows down, for which a log
 	// entry costs about as much as a write. See journal/write-throughput.md.
@@ -210,7 +212,9 @@ func (l *writeLane) sendBatches(ctx context.Context, stream rpc.Store_WriteClien
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		time.Sleep(l.batchInterval)
+		if batch.SizeVT() < maxBatchBytes {
+			time.Sleep(l.batchInterval)
+		}
 	}
 	return ctx.Err()
 }
