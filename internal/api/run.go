@@ -87,16 +87,21 @@ func listen(config Config) (net.Listener, error) {
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
-	s := newServer(localNode, store, ctx.Done())
+	backlog, err := newBacklog()
+	if err != nil {
+		return err
+	}
+	s := newServer(localNode, store, backlog, ctx.Done())
 	defer s.directory.close()
 	localNode.SetReadinessCheck(s.checkReadiness)
 
-	// The watch outlives ctx, because draining requests still need it.
+	// The watch and the probes outlive ctx, because draining requests still need them.
 	watchCtx, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer stopWatch()
 	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.directory.update) })
+	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
 
 	httpServer := &http.Server{
 		Handler:           s.newHandler(),

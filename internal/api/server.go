@@ -36,12 +36,13 @@ type server struct {
 	directory     *directoryCache
 	authenticator *authenticator
 	admission     *admission
+	backlog       *backlog
 	metrics       *metrics
 	// draining is closed when the node starts to shut down.
 	draining <-chan struct{}
 }
 
-func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}) *server {
+func newServer(localNode *node.Node, store storeClient, backlog *backlog, draining <-chan struct{}) *server {
 	directory := newDirectoryCache(localNode)
 	admission := newAdmission()
 	return &server{
@@ -50,6 +51,7 @@ func newServer(localNode *node.Node, store storeClient, draining <-chan struct{}
 		directory:     directory,
 		authenticator: newAuthenticator(store, directory),
 		admission:     admission,
+		backlog:       backlog,
 		metrics:       newMetrics(localNode.Registry, admission),
 		draining:      draining,
 	}

@@ -45,6 +45,11 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 	if !parameters.DryRun {
 		write.IdempotencyKey = parameters.IdempotencyKey
 	}
+	if !write.IsSafety() {
+		if err := s.backlog.admitRoutineWrite(ctx); err != nil {
+			return nil, err
+		}
+	}
 	result, err := s.store.Write(ctx, write)
 	if err == nil && result.Refusal != nil {
 		return nil, refusalError{result.Refusal}
