@@ -22,8 +22,8 @@ const walHeaderBytes = 4096
 // checkpoint is the log that follows a stored snapshot.
 type checkpoint struct {
 	*wal.WAL
-	// copiedCount is the number of entries that CopyEntries has written.
-	copiedCount int
+	// These describe the entries that CopyEntries has written.
+	copiedCount, copiedBytes int
 }
 
 // SaveSnapshot stores the output of serialize under header and returns its size.
@@ -49,14 +49,15 @@ func (d *Directory) CopyEntries(index uint64, entries []*raftpb.Entry) error {
 	log := d.checkpoints[index]
 	d.mutex.Unlock()
 	for log != nil && len(entries) > 0 {
-		count := 0
-		for sizeBytes := 0; count < len(entries) && sizeBytes < syncIntervalBytes; count++ {
+		count, sizeBytes := 0, 0
+		for ; count < len(entries) && sizeBytes < syncIntervalBytes; count++ {
 			sizeBytes += len(entries[count].GetData()) + recordOverheadBytes
 		}
 		if err := log.Save(&raftpb.HardState{}, entries[:count]); err != nil {
 			return err
 		}
 		log.copiedCount += count
+		log.copiedBytes += sizeBytes
 		entries = entries[count:]
 	}
 	return nil

@@ -135,10 +135,10 @@ func (d *Directory) Write(write *consensus.Write) error {
 		d.mutex.Lock()
 		d.active, d.hardState = d.checkpoints[write.SnapshotIndex], nil
 		d.mutex.Unlock()
-		d.activeBytes.Store(0)
 		if d.active == nil {
 			return fmt.Errorf("no snapshot is stored at index %d", write.SnapshotIndex)
 		}
+		d.activeBytes.Store(int64(d.active.copiedBytes))
 		entries = entries[d.active.copiedCount:]
 	}
 	if write.HardState == nil {

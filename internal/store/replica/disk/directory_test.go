@@ -246,3 +246,15 @@ func TestCopiedEntriesDoNotActivateACheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiedEntriesCountTowardTheNextPrefill(t *testing.T) {
+	var activeBytes []int64
+	for _, copiedCount := range []int{0, 2} {
+		d, entries := createDirectory(t), buildEntries(1, 6, 9)
+		d.saveSnapshot(5, "second")
+		require.NoError(t, d.CopyEntries(5, entries[:copiedCount]))
+		require.NoError(t, d.Write(&consensus.Write{SnapshotIndex: 5, Entries: entries, HardState: buildHardState(1, 7)}))
+		activeBytes = append(activeBytes, d.activeBytes.Load())
+	}
+	assert.Equal(t, activeBytes[0], activeBytes[1])
+}
