@@ -89,3 +89,17 @@ With recovery bypassed, a few dozen schedules are enough to lose a write
 - The mark cannot detect a restore of memory and disk together.
 - The argument assumes that a message cannot reach a process that started after its sender ended. TLS
   connections give that, and the simulation models it.
+
+## A slow follower that needed one snapshot after another
+
+The leader kept extra entries only during a snapshot's transfer, or for a learner. A voter that had the snapshot but not
+yet the entries after it could lose those, and then needed the next snapshot. We simulated a follower whose link is
+slightly faster than the log grows, with a snapshot of six times Raft's window, which corresponds to 96 MiB.
+
+| Link / log rate | `a98f7ba` | `2d926eb` | Entries kept for every live follower |
+|---|---|---|---|
+| 1.15 | Behind after 19 snapshots | Behind after 24 snapshots | 21 s, 1 snapshot |
+| 1.25 | Behind after 19 snapshots | Behind after 26 snapshots | 12 s, 1 snapshot |
+| 1.5 | 10 s, 2 snapshots | 6 s, 1 snapshot | 6 s, 1 snapshot |
+
+The leader now keeps what a follower with a recent beacon still needs, up to the bound that a transfer already had.

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
@@ -22,7 +24,7 @@ func (n *Node) getSnapshotThresholdBytes() int {
 	return max(n.config.SnapshotLogBytes, 2*n.applier.snapshotBytes)
 }
 
-// getRetainedBytes is how far a follower may fall behind without needing a snapshot.
+// getRetainedBytes is how far a silent follower may fall behind without needing a snapshot.
 func (n *Node) getRetainedBytes() int {
 	return n.getSnapshotThresholdBytes() / 4
 }
@@ -43,26 +45,34 @@ func (n *Node) FinishSnapshot(header *replicapb.SnapshotHeader, sizeBytes int) {
 	if header.GetLast().GetIndex() <= n.log.snapshot.GetLast().GetIndex() {
 		return
 	}
-	retainedBytes := n.getRetainedBytes()
-	if n.isAnyFollowerCatchingUp() {
-		// Otherwise it could need another snapshot by the time it has this one.
-		retainedBytes = 2 * n.getSnapshotThresholdBytes()
-	}
 	n.log.recordSnapshot(header)
-	n.log.dropEntries(header.GetLast().GetIndex(), retainedBytes)
+	// The first call bounds the memory that a slow follower can occupy.
+	n.log.dropEntries(header.GetLast().GetIndex(), 2*n.getSnapshotThresholdBytes())
+	n.log.dropEntries(min(header.GetLast().GetIndex(), n.getDroppableIndex()), n.getRetainedBytes())
 	n.log.isSnapshotRequested = false
 	n.writer.isDirty, n.writer.isSnapshotDirty = true, true
 }
 
 // dropEntriesIfDue frees applied entries between snapshots. They stay on disk.
-// The entries after a new snapshot are kept until they are in its log, and until
-// every follower that receives it has had time to fetch them.
+// The entries after a new snapshot are kept until they are in its log.
 func (n *Node) dropEntriesIfDue() {
 	a := &n.applier
-	if a.isSnapshotting || n.writer.isSnapshotDirty || n.isAnyFollowerCatchingUp() {
-		a.bytesSinceDrop = 0
-	} else if a.bytesSinceDrop >= n.getRetainedBytes() {
-		n.log.dropEntries(a.appliedIndex, n.getRetainedBytes())
+	if a.bytesSinceDrop >= n.getRetainedBytes() && !a.isSnapshotting && !n.writer.isSnapshotDirty {
+		n.log.dropEntries(n.getDroppableIndex(), n.getRetainedBytes())
 		a.bytesSinceDrop = 0
 	}
+}
+
+// getDroppableIndex returns the last applied index that no live follower needs.
+// A slow one could otherwise need a new snapshot after each one that it receives.
+func (n *Node) getDroppableIndex() uint64 {
+	index := n.applier.appliedIndex
+	if n.role == raft.StateLeader {
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if progress.State == tracker.StateSnapshot || n.getRecentBeacon(n.findName(id)) != nil {
+				index = min(index, progress.Match)
+			}
+		})
+	}
+	return index
 }

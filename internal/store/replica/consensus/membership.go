@@ -191,14 +191,6 @@ func (n *Node) isCaughtUp(raftID uint64) bool {
 	return n.getProgress(raftID).Match >= max(n.peers.beaconCommitIndex, n.applier.configuration.GetIndex())
 }
 
-func (n *Node) isAnyFollowerCatchingUp() bool {
-	isCatchingUp := false
-	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isCatchingUp = isCatchingUp || progress.State == tracker.StateSnapshot || progress.IsLearner && progress.RecentActive
-	})
-	return isCatchingUp
-}
-
 func (n *Node) getProgress(raftID uint64) tracker.Progress {
 	var result tracker.Progress
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {
@@ -76,4 +77,20 @@ func TestFollowerCatchesUpAfterEntriesLeaveMemory(t *testing.T) {
 	s.waitUntil("the follower has applied the log", func() bool {
 		return s.followers[0].process.applier.appliedIndex == log.getLast().GetIndex()
 	})
+}
+
+func TestEntriesForASlowFollowerStayInMemoryUpToABound(t *testing.T) {
+	s := newScenario(t, 3)
+	log, follower := s.leader.process.log, s.followers[0]
+	s.network.isHeld = func(p packet) bool { return p.To == follower.name && p.Raft.GetType() == raftpb.MsgApp }
+	followerIndex := log.getLast().GetIndex()
+	entriesPerSnapshot := s.snapshotLogBytes / entryOverheadBytes
+	for range 2 * entriesPerSnapshot {
+		s.write()
+	}
+	assert.LessOrEqual(t, log.getDroppedIndex(), followerIndex)
+	for range 2 * entriesPerSnapshot {
+		s.write()
+	}
+	assert.Greater(t, log.getDroppedIndex(), followerIndex)
 }
