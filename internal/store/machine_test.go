@@ -1,0 +1,30 @@
+package store
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
+
+// A complete update that included later entries would be followed by their
+// incremental updates, and the controller could start an epoch twice (S10).
+func TestRegistrationIsPublishedBeforeTheNextEntryIsApplied(t *testing.T) {
+	m, log := newMachine(), &stalledLog{}
+	term := newLeaderTerm(1, termConfig{log: log, machine: m, logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), m)})
+	m.replaceTerm(term)
+	defer m.replaceTerm(nil)
+	var controllerCounts []int
+	for _, name := range []string{"a", "b"} {
+		registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, state.ControllerID{Name: name, Incarnation: 1})
+		registration.handleEffects = func(*state.Effects) { controllerCounts = append(controllerCounts, m.state.GetCounts().ControllerCount) }
+		require.NoError(t, term.proposer.submitProposal(registration, laneControl))
+	}
+	m.Apply(log.entries)
+	assert.Equal(t, []int{1, 2}, controllerCounts)
+}
