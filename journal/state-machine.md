@@ -63,6 +63,9 @@ We expected the apply to halve, since a write that changes only effects no longe
 the misses in the map of ids remain. The gain is in the collector and the snapshot. The price is decoding: handing 60,000
 chargers' rules to a new owner takes 44 to 51 ms instead of 22 to 26.
 
+Creating a rule costs 2 to 3 µs more than replacing one, for the B-tree of ids. Keys with the first 24 bytes of the id inline
+were to save its cache misses. They gave 8.9 µs against 7.4 to 8.4, and 35 MiB more heap, and were not committed.
+
 Two changes to the log (`2d926eb`) were measured only together with these:
 
 - The entries since the last snapshot, 42 MB, were the largest part of the heap. Applied ones now leave memory between

@@ -27,8 +27,8 @@ func encodeKeyedWrites(b *testing.B, chargers []*wire.Charger) []byte {
 	return data
 }
 
-// BenchmarkTenTimesTheFleet replaces the rules of 600,000 chargers in random order,
-// as a follower does. It then times a garbage collection and a snapshot.
+// BenchmarkTenTimesTheFleet creates and then replaces the rules of 600,000 chargers
+// in random order. It then times a garbage collection and a snapshot.
 func BenchmarkTenTimesTheFleet(b *testing.B) {
 	const writesPerEntry = 10
 	h := newHarness(b)
@@ -54,8 +54,9 @@ func BenchmarkTenTimesTheFleet(b *testing.B) {
 		}
 		return applyTime
 	}
-	replaceRules()
+	createTime := replaceRules()
 	for b.Loop() {
+		b.ReportMetric(float64(createTime)/float64(len(chargers)), "create-ns/write")
 		b.ReportMetric(float64(replaceRules())/float64(len(chargers)), "apply-ns/write")
 	}
 	runtime.GC()
