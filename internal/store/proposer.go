@@ -35,6 +35,11 @@ const (
 	// routineWindowBytes bounds the routine entries in the log that are not yet
 	// applied, and so the work ahead of a safety write: about 1,000 rule writes.
 	routineWindowBytes = 128 << 10
+	// smallEntryWindowBytes replaces it for entries up to maxSmallEntryBytes. Those
+	// arrive evenly, so most of them await replication and not the state machine. It
+	// admits 50,000 writes/s while a commit takes 70 ms. See journal/scale-out.md.
+	smallEntryWindowBytes = 512 << 10
+	maxSmallEntryBytes    = 16 << 10
 	// maxQueuedEntryBytes is the backlog that a queue of large batches may reach.
 	// They count toward maxPendingBytes with routineWindowBytes each, so that one
 	// large batch does not get all other routine writes refused.
@@ -66,6 +71,14 @@ func (p *proposal) getBacklogBytes() int {
 		return min(p.sizeBytes, routineWindowBytes)
 	}
 	return p.sizeBytes
+}
+
+// getWindowBytes is the size of the routine entries in the log at which this one waits.
+func (p *proposal) getWindowBytes() int {
+	if p.sizeBytes <= maxSmallEntryBytes {
+		return smallEntryWindowBytes
+	}
+	return routineWindowBytes
 }
 
 // proposer orders one term's proposals. Safety and control proposals enter the log
@@ -105,7 +118,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) error {
 	if p.backlogBytes[lane] >= maxPendingBytes[lane] || lane == laneRoutine && p.queuedBytes >= maxQueuedEntryBytes {
 		return replica.ErrOverloaded
 	}
-	if lane == laneRoutine && p.routineInLogBytes >= routineWindowBytes {
+	if lane == laneRoutine && (len(p.routineQueue) > 0 || p.routineInLogBytes >= submitted.getWindowBytes()) {
 		p.routineQueue = append(p.routineQueue, submitted)
 		p.queuedBytes += submitted.sizeBytes
 	} else if err := p.proposeLocked(submitted); err != nil {
@@ -162,7 +175,7 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 			p.routineInLogBytes -= committed.sizeBytes
 		}
 	}
-	for len(p.routineQueue) > 0 && p.routineInLogBytes < routineWindowBytes {
+	for len(p.routineQueue) > 0 && p.routineInLogBytes < p.routineQueue[0].getWindowBytes() {
 		next := p.routineQueue[0]
 		p.routineQueue[0], p.routineQueue = nil, p.routineQueue[1:]
 		p.queuedBytes -= next.sizeBytes

@@ -61,6 +61,23 @@ func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
 	assert.NoError(t, proposer.submitProposal(newSizedProposal(100), laneRoutine))
 }
 
+func TestSmallEntriesHaveALargerWindowAndKeepTheirOrder(t *testing.T) {
+	proposer, log := newTestProposer()
+	const smallCount = 3 * routineWindowBytes / 1000
+	var submitted []*proposal
+	for range smallCount {
+		submitted = append(submitted, newSizedProposal(1000))
+	}
+	submitted = append(submitted, newSizedProposal(maxSmallEntryBytes), newSizedProposal(1000))
+	for _, next := range submitted {
+		require.NoError(t, proposer.submitProposal(next, laneRoutine))
+	}
+	require.Len(t, log.entries, smallCount)
+	for index, expected := range submitted {
+		require.Same(t, expected, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[index]))[0], "entry %d", index)
+	}
+}
+
 func TestLargeBatchDoesNotGetOtherWritesRefused(t *testing.T) {
 	proposer, log := newTestProposer()
 	require.NoError(t, proposer.submitProposal(newSizedProposal(2*maxPendingBytes[laneRoutine]), laneRoutine))
