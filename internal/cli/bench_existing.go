@@ -34,7 +34,7 @@ func (o *existingClusterOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.apiURLs, "api-url", nil, "`URLs` of the running cluster's api nodes; without any, no rules are sent")
 	flags.StringSliceVar(&o.simulatorURLs, "sim-url", nil, "`URLs` of the running cluster's simulators on this machine")
 	flags.StringSliceVar(&o.processes, "process", nil, "`ROLE=PID` of nodes on this machine whose CPU and memory are measured")
-	flags.StringVar(&o.shard, "shard", "", "send the rules of share `I/N` of the depots, with I from 0")
+	flags.StringVar(&o.shard, "shard", "", "send the changes of share `I/N` of the rules, with I from 0")
 	flags.Int64Var(&o.startUnixSeconds, "start-at", 0, "Unix time in `seconds` at which all generators start to measure")
 }
 

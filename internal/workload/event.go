@@ -16,7 +16,7 @@ type Event struct {
 	// OffsetMicros counts from the start of the measured interval. It is
 	// negative during the warm-up.
 	OffsetMicros int64 `json:"at_us"`
-	// Depot decides which of several generator processes sends a rule change.
+	// Depot decides which of several generator processes sends a batch.
 	Depot string `json:"depot,omitempty"`
 
 	Put     *RulePut       `json:"put,omitempty"`

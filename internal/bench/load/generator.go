@@ -48,7 +48,7 @@ type Config struct {
 	Workload *workload.Workload
 	History  *history.Writer
 	Progress *log.Logger
-	// The generator sends the rule changes of one in ShardCount depots. Shard 0
+	// The generator sends the changes of one in ShardCount rules. Shard 0
 	// also creates the topology and the initial rules, and reads the rules back.
 	ShardIndex, ShardCount int
 	// ConnectionCount is the number of connections for routine writes. Safety
@@ -112,8 +112,21 @@ func (g *Generator) RecordMarker(kind, description string) {
 
 func (g *Generator) isCoordinator() bool { return g.config.ShardIndex == 0 && len(g.apiEndpoints) > 0 }
 
-func (g *Generator) sendsRulesOf(depotID string) bool {
-	return len(g.apiEndpoints) > 0 && int(crc32.ChecksumIEEE([]byte(depotID)))%g.config.ShardCount == g.config.ShardIndex
+// isInShard reports whether this generator sends the requests for a rule or depot id.
+func (g *Generator) isInShard(id string) bool {
+	return len(g.apiEndpoints) > 0 && int(crc32.ChecksumIEEE([]byte(id)))%g.config.ShardCount == g.config.ShardIndex
+}
+
+// getShardKey prefers the rule's id, because one depot can have a tenth of all changes.
+func getShardKey(event *workload.Event) string {
+	switch {
+	case event.Put != nil:
+		return event.Put.ID
+	case event.Delete != nil:
+		return event.Delete.ID
+	default:
+		return event.Depot
+	}
 }
 
 func (g *Generator) newRequest(method, path string, body any, scheduled time.Time) *Request {

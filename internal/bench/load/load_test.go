@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -127,6 +128,21 @@ func TestShardsSendEachWriteOnceAndRecordIt(t *testing.T) {
 	}
 	assert.Equal(t, expectedCount, requestCount)
 	assert.ElementsMatch(t, []string{history.MarkerMeasureStart, history.MarkerMeasureEnd}, markers)
+}
+
+func TestShardsShareTheRulesOfOneDepot(t *testing.T) {
+	generator := newTestGenerator(t, Config{Target: Target{APIURLs: []string{startServer(t, nil)}}, ShardCount: 4})
+	sender, ownCount := &Sender{generator: generator}, 0
+	for index := range 400 {
+		put := &workload.Event{Depot: "north", Put: &workload.RulePut{ID: fmt.Sprint("cap.north-", index)}}
+		_, isPutOwn := sender.newAction(put)
+		_, isDeleteOwn := sender.newAction(&workload.Event{Depot: "north", Delete: &workload.RuleDelete{ID: put.Put.ID}})
+		require.Equal(t, isPutOwn, isDeleteOwn)
+		if isPutOwn {
+			ownCount++
+		}
+	}
+	assert.InDelta(t, 100, ownCount, 25)
 }
 
 func readEvents(t *testing.T, directory string) []*historypb.Event {

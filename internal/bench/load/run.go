@@ -147,7 +147,7 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 		}
 		next.pool = s.simulatorPools[simulatorIndex]
 		next.request = generator.newChargerRequest([]sim.BatchItem{*event.Charger}, next.scheduled)
-	case !generator.sendsRulesOf(event.Depot):
+	case !generator.isInShard(getShardKey(event)):
 		return action{}, false
 	default:
 		next.pool, next.request = s.routinePool, generator.newRuleRequest(event, next.scheduled)
