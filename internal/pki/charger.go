@@ -91,7 +91,7 @@ func parsePublicKey(request []byte) (any, error) {
 // It caches the latest session ticket, and offers it to any gateway.
 func (i *ChargerIssuer) ClientConfig(certificate tls.Certificate) *tls.Config {
 	config := newClientConfig(certificate, i.nodeCAs, RoleGateway)
-	// Go's P-256 takes half the CPU of its X25519. See journal/tls-resumption.md.
+	// Go's P-256 takes 30% less CPU than its X25519. See journal/storm.md.
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	return config

@@ -16,10 +16,6 @@ const (
 	// pauseThreshold is the gap between two checks that shows that the leader
 	// itself did not run, and so could not receive any request.
 	pauseThreshold = 5 * timerInterval
-	// registrationDelay is how long after a takeover a new controller waits. Its
-	// registration moves depots again, which would repeat the fences of a takeover
-	// in progress. It is below the controller's stream timeout. See journal/storm.md.
-	registrationDelay = 2500 * time.Millisecond
 )
 
 type controllerLiveness struct {
@@ -42,10 +38,7 @@ type livenessTable struct {
 
 	mutex       sync.Mutex
 	controllers map[state.ControllerID]*controllerLiveness
-	isDraining  map[state.ControllerID]bool
 	checkedAt   time.Time
-	// takeoverAt is when a controller that was not draining last expired.
-	takeoverAt time.Time
 }
 
 func newLivenessTable(timeout time.Duration, now time.Time) *livenessTable {
@@ -57,10 +50,8 @@ func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.
 	defer l.mutex.Unlock()
 	previous := maps.Clone(l.controllers)
 	clear(l.controllers)
-	l.isDraining = map[state.ControllerID]bool{}
 	for _, entry := range entries {
 		id := state.ControllerID{Name: entry.Name, Incarnation: entry.Incarnation}
-		l.isDraining[id] = entry.Draining
 		if l.controllers[id] = previous[id]; previous[id] == nil {
 			l.controllers[id] = &controllerLiveness{deadline: now.Add(l.timeout)}
 		}
@@ -95,22 +86,6 @@ func (l *livenessTable) hasOtherLiveIncarnation(id state.ControllerID, now time.
 	return false
 }
 
-// isRegistrationDelayed reports whether id is new within registrationDelay of a
-// takeover, while a live controller can keep the depots.
-func (l *livenessTable) isRegistrationDelayed(id state.ControllerID, now time.Time) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.controllers[id] != nil || now.Sub(l.takeoverAt) >= registrationDelay {
-		return false
-	}
-	for other, controller := range l.controllers {
-		if controller.isLive(now) && !l.isDraining[other] {
-			return true
-		}
-	}
-	return false
-}
-
 // takeExpired returns the controllers whose timeout has passed, and restarts it.
 // It returns none unless a live controller can take their depots: without one,
 // expiry would only cost the silent ones their epochs. Call it every timerInterval.
@@ -136,9 +111,6 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 		}
 		if hasSuccessor {
 			expired = append(expired, id)
-			if !l.isDraining[id] {
-				l.takeoverAt = now
-			}
 			*controller = controllerLiveness{deadline: now.Add(l.timeout)}
 		} else {
 			// When a stall of all streams ends, the first controller to send a request must

@@ -70,31 +70,3 @@ func TestPausedLeaderExpiresNoController(t *testing.T) {
 	assert.Empty(t, test.runFor(DefaultControllerTimeout/2, controllerA))
 	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(DefaultControllerTimeout, controllerA))
 }
-
-func TestRegistrationWaitsAfterATakeoverUnlessTheControllerIsNeeded(t *testing.T) {
-	for name, endDelay := range map[string]func(*livenessTest){
-		"delay has passed":    func(test *livenessTest) { test.runFor(registrationDelay, controllerA) },
-		"successor is silent": func(test *livenessTest) { test.runFor(DefaultControllerTimeout) },
-		"successor has ended": func(test *livenessTest) { test.recordBrokenStream(controllerA, test.now) },
-		"successor drains": func(test *livenessTest) {
-			test.setRegistered([]*wire.ControllerEntry{{Name: "a", Draining: true}}, test.now)
-		},
-	} {
-		test, restarted := newLivenessTest(), state.ControllerID{Name: "b", Incarnation: 2}
-		test.runFor(timerInterval, controllerA)
-		assert.False(t, test.isRegistrationDelayed(restarted, test.now))
-		assert.NotEmpty(t, test.runFor(DefaultControllerTimeout, controllerA))
-		test.setRegistered([]*wire.ControllerEntry{{Name: "a"}}, test.now)
-		assert.True(t, test.isRegistrationDelayed(restarted, test.now))
-		assert.False(t, test.isRegistrationDelayed(controllerA, test.now))
-		endDelay(test)
-		assert.False(t, test.isRegistrationDelayed(restarted, test.now), name)
-	}
-}
-
-func TestExpiryOfADrainedControllerDelaysNoRegistration(t *testing.T) {
-	test := newLivenessTest()
-	test.setRegistered([]*wire.ControllerEntry{{Name: "a"}, {Name: "b", Draining: true}}, test.now)
-	assert.NotEmpty(t, test.runFor(DefaultControllerTimeout, controllerA))
-	assert.False(t, test.isRegistrationDelayed(state.ControllerID{Name: "b", Incarnation: 2}, test.now))
-}

@@ -79,11 +79,6 @@ func (t *leaderTerm) openSession(stream rpc.Store_SessionServer, open *wire.Sess
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}
 	ctx, cancel := t.bindContext(stream.Context())
-	for t.liveness.isRegistrationDelayed(id, time.Now()) {
-		if wait.Sleep(ctx, timerInterval) != nil {
-			return nil, context.Cause(ctx)
-		}
-	}
 	opened := &session{
 		id: id, term: t, stream: stream, ctx: ctx, cancel: cancel,
 		outbox:                 newOutbox[*wire.SessionUpdate](maxSessionWeight, cancel),

@@ -143,18 +143,6 @@ func TestDepotsMoveToTheRemainingController(t *testing.T) {
 	}
 }
 
-func TestDepotsDoNotMoveBackDuringATakeover(t *testing.T) {
-	c := newCluster(t, 1)
-	failed, remaining := c.openNewSession("controller-1"), c.openNewSession("controller-2")
-	failedAt := time.Now()
-	failed.cancel()
-	remaining.waitForUpdate(isAssignment)
-	remaining.waitForUpdate(isAssignment)
-	startSession(t, c.newClient(pki.RoleController, "controller-1"), &wire.SessionOpen{Name: "controller-1", Incarnation: 2})
-	remaining.waitForUpdate((*wire.DepotUpdate).GetRevoked)
-	assert.Greater(t, time.Since(failedAt), 2*time.Second)
-}
-
 func TestSessionNeedsItsOwnUnusedName(t *testing.T) {
 	c := newCluster(t, 1)
 	client := c.newClient(pki.RoleController, "controller-1")
