@@ -15,12 +15,11 @@ import (
 const (
 	// probeSpacing is the number of routine writes between two probes.
 	probeSpacing = 128
-	// Shedding starts at maxBacklogCount, about 70 ms of a node's work, and then
-	// holds the backlog at sheddingBacklogCount.
+	// A backlog above maxBacklogCount, about 70 ms of a node's work, lowers the
+	// limit to sheddingBacklogCount for sheddingDuration.
 	maxBacklogCount      = 2_048
 	sheddingBacklogCount = 128
-	// sheddingTimeout is the time without a refusal after which shedding ends.
-	sheddingTimeout = time.Second
+	sheddingDuration     = 5 * time.Second
 	// A refusal is delayed by one to three times minRefusalDelay.
 	minRefusalDelay = 500 * time.Millisecond
 )
@@ -36,7 +35,7 @@ type backlog struct {
 	mutex sync.Mutex
 	// writeCount counts the routine writes since the last probe arrived.
 	writeCount      int
-	lastRefusalTime time.Time
+	sheddingEndTime time.Time
 }
 
 func newBacklog() (*backlog, error) {
@@ -68,15 +67,11 @@ func (b *backlog) countWrite(now time.Time) (isAdmitted bool) {
 	if b.writeCount++; b.writeCount == probeSpacing {
 		_, _ = b.probeWriter.Write([]byte{0}) // The pipe is empty, so this fails only after shutdown.
 	}
-	limit := maxBacklogCount
-	if now.Sub(b.lastRefusalTime) < sheddingTimeout {
-		limit = sheddingBacklogCount
+	backlogCount := b.writeCount - probeSpacing
+	if backlogCount > maxBacklogCount {
+		b.sheddingEndTime = now.Add(sheddingDuration)
 	}
-	if b.writeCount-probeSpacing <= limit {
-		return true
-	}
-	b.lastRefusalTime = now
-	return false
+	return backlogCount <= sheddingBacklogCount || !now.Before(b.sheddingEndTime)
 }
 
 // admitRoutineWrite delays a refusal, which costs nearly as much as a write. A client

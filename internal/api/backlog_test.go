@@ -46,7 +46,7 @@ func TestBacklogHasALowerLimitWhileItSheds(t *testing.T) {
 	b.writeCount = 0
 	assert.Equal(t, probeSpacing+sheddingBacklogCount, countAdmittedWrites(b, now))
 	b.writeCount = 0
-	assert.Equal(t, probeSpacing+maxBacklogCount, countAdmittedWrites(b, now.Add(sheddingTimeout)))
+	assert.Equal(t, probeSpacing+maxBacklogCount, countAdmittedWrites(b, now.Add(sheddingDuration)))
 }
 
 func TestSaturatedNodeDelaysAndRefusesOnlyRoutineWrites(t *testing.T) {
