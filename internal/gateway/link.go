@@ -21,8 +21,8 @@ const (
 	reopenDelay = 50 * time.Millisecond
 	// keepalivePeriod lets a controller tell an idle gateway from a lost one.
 	keepalivePeriod = time.Second
-	// burstDeliveryCount frames take one writer about 4 ms.
-	burstDeliveryCount = 200
+	// burstFrameCount frames take one writer about 4 ms.
+	burstFrameCount = 200
 )
 
 var errStreamTimeout = fmt.Errorf("no message for %v", routing.StreamTimeout)
@@ -130,17 +130,18 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		if err != nil {
 			return err
 		}
-		if len(message.Deliveries) >= burstDeliveryCount {
-			governor.ExpectBurst()
-		}
 		g.mutex.Lock()
 		g.router.HandleDownlink(stream.routed, message)
+		queuedCount := g.router.GetQueuedFrameCount()
 		// Writing a few frames here avoids the wakeup of a writer for most messages.
 		// Behind many, the next message may hold a safety cut and must not wait.
-		if g.router.GetQueuedFrameCount() <= writeBatchSize {
+		if queuedCount <= writeBatchSize {
 			w.popBatchLocked()
 		}
 		g.unlockAndSignal()
+		if queuedCount >= burstFrameCount {
+			governor.ExpectBurst()
+		}
 		w.writeBatch()
 	}
 }

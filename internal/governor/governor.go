@@ -20,8 +20,13 @@ var ProcessorCount = runtime.GOMAXPROCS(0)
 
 const (
 	samplePeriod = 10 * time.Millisecond
-	// burstDuration is how long all processors stay in use after a sign of load.
-	burstDuration = 50 * time.Millisecond
+	// All processors stay in use for holdDuration after a sample that shows load,
+	// and for burstDuration, about the length of a flip, after ExpectBurst.
+	holdDuration  = 50 * time.Millisecond
+	burstDuration = 250 * time.Millisecond
+	// maxSchedulingDelay detects the saturation of a process that gets less than a
+	// whole core from a busy host.
+	maxSchedulingDelay = 4 * time.Millisecond
 	// saturationCores in one period ends the serial state.
 	saturationCores = 0.95
 	// The process stays parallel while its moving average exceeds sustainedCores. On
@@ -38,6 +43,7 @@ type governor struct {
 	// taskCount is the number of calls of RunParallel in progress.
 	taskCount    int
 	burstEndTime time.Time
+	holdEndTime  time.Time
 	averageCores float64
 }
 
@@ -64,7 +70,7 @@ func (g *governor) update(change func()) {
 }
 
 func (g *governor) isQuietLocked(now time.Time) bool {
-	return g.taskCount == 0 && !now.Before(g.burstEndTime)
+	return g.taskCount == 0 && !now.Before(g.burstEndTime) && !now.Before(g.holdEndTime)
 }
 
 func (g *governor) setSerialLocked(isSerial bool) {
@@ -78,13 +84,13 @@ func (g *governor) setSerialLocked(isSerial bool) {
 	}
 }
 
-// observeUsage takes the CPU use of the latest period. Only it enters the serial state.
-func (g *governor) observeUsage(now time.Time, usedCores float64) {
+// observeLoad takes the latest period's sample. Only it enters the serial state.
+func (g *governor) observeLoad(now time.Time, usedCores float64, schedulingDelay time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.averageCores += (usedCores - g.averageCores) / averagedPeriodCount
-	if g.averageCores > sustainedCores || g.isSerial && usedCores > saturationCores {
-		g.burstEndTime = now.Add(burstDuration)
+	if schedulingDelay > maxSchedulingDelay || g.averageCores > sustainedCores || g.isSerial && usedCores > saturationCores {
+		g.holdEndTime = now.Add(holdDuration)
 	}
 	g.setSerialLocked(g.isQuietLocked(now))
 }
@@ -96,14 +102,16 @@ func Run(ctx context.Context) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		startTime, startCPU := time.Now(), readCPUTime()
-		<-ticker.C
+		dueTime := <-ticker.C
+		runtime.Gosched() // A timer's goroutine otherwise overtakes the run queue.
+		schedulingDelay := time.Since(dueTime)
 		// A late tick is followed by a short period, in which one batch would look like saturation.
 		usedCores := float64(readCPUTime()-startCPU) / float64(max(time.Since(startTime), samplePeriod))
 		if runtime.GOMAXPROCS(0) < ProcessorCount && isCollectionNear() {
 			RunParallel(runtime.GC)
 			ticker.Reset(samplePeriod)
 		}
-		process.observeUsage(time.Now(), usedCores)
+		process.observeLoad(time.Now(), usedCores, schedulingDelay)
 	}
 }
 

@@ -9,26 +9,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestUsageSelectsAllProcessorsOnlyAroundSaturation(t *testing.T) {
+func TestLoadSelectsAllProcessorsOnlyAroundSaturation(t *testing.T) {
 	defer runtime.GOMAXPROCS(ProcessorCount)
 	var g governor
 	now := time.Unix(0, 0)
 	for _, step := range []struct {
 		elapsed          time.Duration
 		usedCores        float64
+		schedulingDelay  time.Duration
 		expectedIsSerial bool
 	}{
-		{samplePeriod, 0.6, true},
-		{samplePeriod, 1, false},
-		{samplePeriod, 0.1, false},
-		{burstDuration, 1.2, true},
-		{samplePeriod, 1, false},
-		{burstDuration, 4, false},
-		{burstDuration, 1.2, false},
-		{burstDuration, 0.1, true},
+		{samplePeriod, 0.6, time.Millisecond, true},
+		{samplePeriod, 1, 0, false},
+		{samplePeriod, 0.1, 0, false},
+		{holdDuration, 1.2, 0, true},
+		{samplePeriod, 0.5, 2 * maxSchedulingDelay, false},
+		{holdDuration, 4.5, 0, false},
+		{holdDuration, 1.2, 0, false},
+		{holdDuration, 0.1, 0, true},
 	} {
 		now = now.Add(step.elapsed)
-		g.observeUsage(now, step.usedCores)
+		g.observeLoad(now, step.usedCores, step.schedulingDelay)
 		require.Equal(t, step.expectedIsSerial, g.isSerial, step)
 	}
 }
@@ -58,7 +59,7 @@ func TestRunRestoresGOMAXPROCS(t *testing.T) {
 }
 
 func TestExpectBurstSwitchesAtOnce(t *testing.T) {
-	process.observeUsage(time.Now().Add(burstDuration), 0)
+	process.observeLoad(time.Now().Add(burstDuration), 0, 0)
 	require.Equal(t, 1, runtime.GOMAXPROCS(0))
 	ExpectBurst()
 	require.Equal(t, ProcessorCount, runtime.GOMAXPROCS(0))
