@@ -1,4 +1,4 @@
-# Credentials: two CAs, roles instead of host names, X25519 only
+# Credentials: two CAs, roles instead of host names, no ML-KEM
 
 ## Problem
 
@@ -35,4 +35,4 @@ up secrecy against a future quantum computer, for traffic that consists of curre
 
 Resumption saves less than expected, under 40%. `crypto/tls` resumes only with a fresh key exchange,
 and in a profile the four X25519 multiplications were 42% of a resumed connection and system calls 22%.
-Going lower means leaving TLS 1.3 as the standard library implements it.
+Chargers may therefore also use P-256 ([storm.md](storm.md)).

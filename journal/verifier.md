@@ -37,6 +37,14 @@ A wrong guess caused a false alarm on `cellular`: that a `Status` reports the la
 its clock. Several grants can be applied within one microsecond, and their reports then carry
 consecutive clocks.
 
+The repair, one `Status` for each state of that microsecond, was a second wrong guess. One `storm` run on `cellular`
+reported a single violation, and its history was not kept. Six more at full scale and ten at scale 0.05 had none. At scale 0.15
+with 2,000 changes/s, confined to four cores, three of twelve runs had one or two of `raising_grants`. In the one traced, a charger
+at 20 A answered a resent `Fence` and applied a cut to 13 A in the same microsecond. That answer has no state. The verifier took
+its echo for the cut's acknowledgement, and so the next grant, of 19 A, for a raise. Each state now records the clock of the
+preceding `Status`, and with that field the same twelve histories have no violation. That the lost run had this cause
+is likely, since a full-scale history showed the same misreading below a cap, but cannot be proved.
+
 The exemption stops at what the owner could know. In a `majority-loss` run, a charger's 80 A lease
 expired, and its `Status` said so. After the outage the owner sent 26 A, which took the transformer to
 1,209 A under a new cap of 1,200 A. Exempting the expired grant was considered and rejected, because
