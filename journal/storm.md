@@ -41,7 +41,8 @@ for a core almost as long as they run, although the kernel leaves four to six co
 | The first two changes | 1,784, 1,888, 2,238 |
 | All three | 1,531, 1,686, 2,046, and later 1,643, 1,338, 1,677 |
 
-The third round of the last two rows had the most other work beside it.
+The third round of the last two rows had the most other work beside it. At `89568fb`, three more runs took 1,685, 1,465
+and 1,558 ms, and two on `cellular` 1,749 and 2,156 ms. The p99 of safety cuts in these five runs was 0.5 to 1.1 s.
 
 ## What failed
 

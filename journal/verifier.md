@@ -38,7 +38,7 @@ its clock. Several grants can be applied within one microsecond, and their repor
 consecutive clocks.
 
 The repair, one `Status` for each state of that microsecond, was a second wrong guess. One `storm` run on `cellular`
-reported a single violation, and its history was not kept. Six more at full scale and ten at scale 0.05 had none. At scale 0.15
+reported a single violation, and its history was not kept. Six more at full scale and 13 at scale 0.05 had none. At scale 0.15
 with 2,000 changes/s, confined to four cores, three of twelve runs had one or two of `raising_grants`. In the one traced, a charger
 at 20 A answered a resent `Fence` and applied a cut to 13 A in the same microsecond. That answer has no state. The verifier took
 its echo for the cut's acknowledgement, and so the next grant, of 19 A, for a raise. Each state now records the clock of the
