@@ -83,6 +83,17 @@ One run each, in this order, at `GOMAXPROCS=4` and a load average of 5 to 7:
 - The epoll descriptor is registered with Go's own poller, so no thread blocks in `epoll_wait`. Each
   socket is duplicated and its `net.TCPConn` closed, or both pollers would see every frame.
 
+## A sleeping reader still woke its thread
+
+The reader sleeps 0.5 ms after a partial batch. But Go's poller watched the epoll descriptor all the time, so each frame
+woke a thread that found no goroutine to run. Go now watches a second epoll instance, which holds the first as a one-shot
+entry that is armed only when the reader has found nothing. That saves 0.2 to 0.3 cores on six gateways
+([wakeups.md](wakeups.md)), which now use 0.26 to 0.29 cores each.
+
+The first version switched the entry's event mask and never consumed the event. It lost a wakeup within a few thousand
+rounds of a stress test, most likely because arming an entry that is still on the ready list wakes nobody.
+`TestPollerLosesNoWakeup` is that test.
+
 ## What failed
 
 - **Parallel readers.** We guessed that one reader limited a push, and split large batches over four
@@ -97,4 +108,7 @@ One run each, in this order, at `GOMAXPROCS=4` and a load average of 5 to 7:
 
 About 9 KiB of each connection is live heap, three quarters of it held by `crypto/tls`: the parsed
 certificate, two AES-GCM states and two buffers. The rest of the RSS is the collector's headroom.
-Going lower needs a lower `GOGC` or a record layer of our own; we tried neither.
+In a cluster at `peak`, a gateway's live heap is 11 KiB for each connection: 3.1 of TLS buffers, 2.2 of certificate, 2.2 of
+cipher state and 1.2 of `tls.Conn`, none of which `crypto/tls` has a call to release. The governor collects at two thirds of
+the headroom, and the RSS in 60 s runs is 19.5 to 20.1 KiB. Going lower needs a lower `GOGC` or a record layer of our own;
+we tried neither.

@@ -50,3 +50,27 @@ connection without one of them getting 429.
 
 `netutil.LimitListener` was tried for the connection limit and removed. It hides `CloseWrite`, so `net/http` closed
 with unread input and a test's client got a reset in the middle of its 431.
+
+## A node whose CPU is saturated
+
+With `peak --rate 150000 --apis 1`, safety cuts took 7 to 10 s. They spent that time in the generator's queue, but the api
+caused it. A saturated node serves ready connections in turn, so the 3,000 safety connections, a fifth of all, got less
+than the 15,000 writes a second that they were offered. Few routine writes got 429, because they waited in the kernel and
+not in the store client's lane. An immediate 429 frees little, since it costs most of a write and the generator sends its
+next request at once.
+
+Go reads the network poller when it runs out of goroutines, so its run queues do not show that backlog. The api measures
+it with a probe: a byte written to a pipe waits in the same queue, and the routine writes handled meanwhile are the
+backlog. Above 2,048 the node sheds for 5 s: it refuses routine writes that find a backlog above 128, and sends each 429
+after 0.5 to 1.5 s. That limits a refused connection to about one request a second. We did not answer at once and then
+pause the connection, because a client's pool could put a safety write on it.
+
+| 9 s runs | Safety cut p50 / p99 | Saved/s |
+|---|---|---|
+| Before (`12eef89`) | 6.5 / 8.2 s | 24,900 |
+| Shedding until 1 s passes without a refusal (`abe67c2`) | 26 / 203 ms | 31,900 |
+| **Shedding for 5 s after a backlog of 2,048** | 30 / 177 ms | 32,800 |
+
+No lease expired. The last two rows include the changes of [wakeups.md](wakeups.md). The second is not kept because each
+refusal at the low limit extended the shedding, so a busy node might never have left it. All three runs fail P4: the
+generator's routine writes wait for up to 10 s for a connection, and their latency counts from the scheduled time.

@@ -37,7 +37,7 @@ and only the library allows that. See [store-recovery.md](store-recovery.md).
 - **Asynchronous storage.** The leader sends while it syncs, and a committed entry is applied while
   the next batch is being synced.
 - **The disk paces batches.** Proposals wait while a write is in progress and then leave as one
-  append, at most once in 700 µs. A proposal that finds the leader idle does not wait.
+  append, at most once in 1.6 ms (700 µs at first; see [wakeups.md](wakeups.md)). A proposal that finds the leader idle does not wait.
 - **No commit notices.** The library follows each commit with an empty append to each follower, which
   answers it. Only the leader serves clients, so these are dropped, except one per heartbeat
   interval (they also detect loss) and during a membership change.

@@ -32,7 +32,7 @@ A change's median latency, from the differences between the figures of one run (
 | Change stream, allocation, relay, cut in force | 0.8 more |
 | Acknowledgement, ceiling commit, increase in force | 1.9 more; 1.2 with slack |
 
-## What we tried
+## First attempts
 
 Runs of 10 or 12 s on an otherwise idle machine, three of each, in two sessions of alternating runs. A row
 includes the rows above it, unless it starts with "or".
@@ -50,31 +50,91 @@ includes the rows above it, unless it starts with "or".
 | or: also a governor (below), and the waits in the api only | 5.3 to 5.4 | 14.4 to 21.1 | |
 | or: the governor and all the waits | 4.6 to 4.8 | 15.4 to 18.1 | With `--save-cpu` |
 
-We did not separate the three changes of the seventh row on an idle machine. Raw socket calls alone took 19% off
-a gateway in its own benchmark, and the allocator's share fell by about 0.2 cores.
+That left two modes, and each missed a target. The default gave a convergence p99 of 8.6 ms and a safety cut p99 of
+7.3 ms on 8.3 cores; `--save-cpu` gave 14.3 ms, 10.8 ms and 4.2 cores. Commit `175e2b6` has both.
 
-**The governor.** With `GOMAXPROCS=1` nothing is handed between threads, and a node needs half the CPU. But the
-collector then runs in 10 ms slices, which gave maxima of 75 ms, and a flip or a storm needs all processors. The
-governor keeps one processor while the process uses less than 0.95 cores, switches to all for 50 ms otherwise,
-and runs each collection itself, with all processors, just before the runtime would start one. In steady state
-the nodes spent 0 to 18% of the time in parallel.
+## The governor
 
-## Choice
+With `GOMAXPROCS=1` nothing is handed between threads, and a node needs about 60% of the CPU. But the collector then runs
+in 10 ms slices, which gave maxima of 75 ms, and a flip or a storm needs all processors. The governor keeps one
+processor, except in these cases:
 
-The default favours latency, because convergence is the main number and the governor leaves it no slack: on a
-machine with other work, its p99 was 29 ms in both runs, where the default's ranged from 11 to 21. The idle-thread overhead also
-shrinks by itself as load grows, so it does not limit how many chargers a machine serves. `--save-cpu` is there
-for deployments with cellular chargers, where 5 ms is lost in a 300 ms path.
+| All processors | Why |
+|---|---|
+| During a collection, which the governor starts just before the runtime would; a snapshot; a unary call | Each would take time slices from the streams. |
+| For 250 ms after a large message, request or batch | Sampling notices a burst after 10 to 20 ms, in each of a flip's four stages. |
+| For 50 ms after 10 ms at more than 0.95 cores | One processor is saturated. |
+| For 50 ms after a scheduling delay of 4 ms | On a busy host, a saturated process never gets 0.95 cores. |
+| While the moving average exceeds 1.1 cores | One processor would be saturated again at once. |
 
-The default therefore misses the CPU target. The next step would be to replace gRPC on the relay streams with
-frames written by the goroutine that has them, which removes four of the handovers in each round trip. By the
-table above it could save at most about 2 cores, which is not enough by itself.
+## Where to wait
+
+`peak` for 10 s with the governor, one run each on one seed. The columns are the least intervals between batches.
+
+| Api, routine | Controller's writes | Group commits | Controller to gateway, routine | Convergence p99 | Safety cut p99 | Cores |
+|---|---|---|---|---|---|---|
+| 2.5 ms | 2 ms | 0.7 ms | | 14.2 ms | 7.4 ms | 5.24 |
+| 2.5 ms | 2 ms | 0.7 ms | 1 ms | 16.6 ms | 9.5 ms | 5.42, under `perf` |
+| 1.5 ms | 1 ms | 1.2 ms | | 11.7 ms | 8.2 ms | 5.30 |
+| **1 ms** | **1 ms** | **1.6 ms** | | 12.0 ms | 7.9 ms | 4.76 |
+
+The guess was that only routine work should wait. But 500 safety writes a second and the controllers' writes kept the
+store at 1,000 group commits a second, and each costs about 2 ms of CPU on the three nodes together. Spacing all commits
+gives 560 a second and costs a safety cut about 1 ms at the median. Spacing the controller's messages to gateways
+changed the CPU of neither role.
+
+## Each change by itself
+
+A temporary build reverted one change at a time, a different one in each second of a 56 s run of `peak`, so every variant
+alternated with the complete design five times in a run. Each cell gives three runs, with different seeds and orders, as the
+median difference that the revert makes. The complete design used 3.99, 4.23 and 4.42 cores, with a convergence p50 of 6.0,
+6.1 and 6.2 ms. The noise is about 0.15 cores and 0.3 ms.
+
+| Reverted | Cores | Mostly in | Convergence p50, ms |
+|---|---|---|---|
+| The governor | +2.66, +2.85, +2.32 | All roles | -0.3, -0.3, -0.5 |
+| Raw socket calls under gRPC and HTTP (`cda2de9`) | +1.63, +1.77, +1.75 | Gateways, +0.9 to 1.1 | +0.1, +0.4, +0.2 |
+| Group commits 1.6 ms apart, instead of 0.7 | +1.26, +1.23, +1.17 | Stores, +0.8 to 1.1 | -1.4, -1.4, -1.7 |
+| The gateway's one-shot notifier ([gateway-io.md](gateway-io.md)) | +0.24, +0.38, +0.21 | Gateways, +0.19 to 0.31 | -0.4, 0.0, -0.4 |
+| Routine batches 1 ms apart in the api | +0.22, +0.55, +0.13 | Stores, +0.04 to 0.28 | -0.8, -0.2, -0.5 |
+| Deferred acknowledgements (`813185f`) | +0.28, +0.28, +0.11 | Gateways and controllers, +0.12 to 0.19 | +0.1, 0.0, -0.1 |
+| A gateway's reads 0.5 ms apart | +0.20, +0.24, +0.13 | Gateways, +0.13 to 0.26 | -0.4, -0.3, -0.6 |
+| A controller's writes 1 ms apart | +0.22, +0.25, +0.02 | Within the noise; kept for large fleets | +0.1, 0.0, -0.1 |
+| The faster allocator (`7e1a50b`) | +0.23, +0.06, +0.04 | Controllers, +0.02 to 0.09 | +0.2, +0.3, +0.2 |
+
+The api's 48 MiB of heap ballast cannot be switched within a run. It took the api from 3.6 collections a second to 0.6;
+its effect on CPU and latency was not measured by itself. Nor were the governor's rules measured one by one.
+
+## Result
+
+The design is the default, and `--save-cpu` has no effect. Other work shared the machine, and the host took up to 1.4
+cores from it. "Before" is `12eef89` and "after" is `89568fb`. Figures are p99.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| `peak`, 60 s | Convergence, ms | | 12.5, 13.3, 13.3 |
+| | Safety cut, ms | | 7.8, 9.5, 8.7 |
+| | Cores | | 4.63, 4.56, 4.23 |
+| | KiB for each charger | | 35.7, 35.1, 35.2 |
+| `peak --rate 50000`, 8 s | Convergence, safety cut, ms | 76, 61 | 46, 34 |
+| `flip`, 46 s | Convergence, safety cut, ms | 269, 29 | 223, 26 |
+| `storm`, 12 s | Recovery, ms | 1,586 | 1,265; 1,530 at `abe67c2` |
+| `hub`, 10 s | Plug to limit, ms | | 7.9 |
+| `failover`, 42 s | Convergence, ms | | 314 |
+
+The price is 3 to 4 ms of convergence at p99. The margins depend on the host: in one 10 s run in which the unchanged
+simulators needed 29% more CPU than in the run before, the servers took 5.46 cores instead of 4.27.
 
 ## Wrong guesses
 
 - **Too many grants.** `peak` sends 22,000 changed limits a second at first, not the 12,000 that the design's
   simulation gave, and we suspected partial increases. Counting showed that 5% were partial and none were
   resends. The rest were real changes of target, and they decline as priorities accumulate.
+- **CPU use alone tells when to use all processors.** The first governor returned to one processor below 1.8 cores. At
+  50,000 changes/s most nodes need 1.5, and convergence took 957 ms against 109 without it; 5 cores of other work ran
+  beside the first run only. With the moving average, two runs gave 114 and 44 ms. A fleet-wide flip then still took
+  296 ms at p50 against 159. Using the gateway's queue length instead of its messages' size, the 250 ms and the
+  scheduling delay together removed that difference.
 - **A fixed resend delay is harmless.** On a starved machine, resends after 100 ms were 48,000 of 55,000 grants a
   second and kept it starved: a cellular run reached a p99 of 10 s. The delay now follows each depot's round trip.
 - **Measuring on a shared machine at a raised priority.** It gave usable CPU figures and useless tails, and it

@@ -70,5 +70,5 @@ With 8,192, the generator ran out of connections before any lane was full, so th
 most of what a write does, which lowers the saved rate. The generator still drops the requests for which it has no
 connection within 10 s.
 
-**The last row is a known miss.** An api node whose CPU is saturated serves its connections in turn, and cannot tell a
-safety write before it has read it. Safety writers that must survive such a flood need an api node of their own.
+**The last row was a miss.** An api node whose CPU is saturated serves its connections in turn, and cannot tell a
+safety write before it has read it. It now [sheds routine writes](rest-api.md#a-node-whose-cpu-is-saturated).
