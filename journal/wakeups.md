@@ -108,7 +108,8 @@ its effect on CPU and latency was not measured by itself. Nor were the governor'
 ## Result
 
 The design is the default, and `--save-cpu` has no effect. Other work shared the machine, and the host took up to 1.4
-cores from it. "Before" is `12eef89` and "after" is `89568fb`. Figures are p99.
+cores from it. "Before" is `12eef89` and "after" is `89568fb`; a few changes to the store also lie between them.
+Figures are p99, each from one run.
 
 | Workload | Figure | Before | After |
 |---|---|---|---|
