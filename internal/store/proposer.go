@@ -150,7 +150,10 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	p.zones.markProposed(now)
 	next.data = nil
 	p.inLog[p.nextID] = next
-	if next.lane == laneRoutine {
+	switch next.lane {
+	case laneSafety:
+		p.log.ExpediteCommit()
+	case laneRoutine:
 		p.routineInLogBytes += next.sizeBytes
 	}
 	return nil

@@ -16,8 +16,9 @@ import (
 
 // stalledLog accepts proposals and commits none by itself.
 type stalledLog struct {
-	entries [][]byte
-	err     error
+	entries       [][]byte
+	err           error
+	expediteCount int
 }
 
 func (l *stalledLog) Propose(data []byte) error {
@@ -26,6 +27,8 @@ func (l *stalledLog) Propose(data []byte) error {
 	}
 	return l.err
 }
+
+func (l *stalledLog) ExpediteCommit() { l.expediteCount++ }
 
 func (l *stalledLog) ReadIndex(context.Context) error { return l.err }
 
@@ -52,6 +55,7 @@ func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
 	safety, control := newSizedProposal(100), newSizedProposal(100)
 	require.NoError(t, proposer.submitProposal(safety, laneSafety))
 	require.NoError(t, proposer.submitProposal(control, laneControl))
+	assert.Equal(t, 1, log.expediteCount)
 
 	expected := append([]*proposal{routine[0], routine[1], safety, control}, routine[2:]...)
 	for index, proposal := range expected {

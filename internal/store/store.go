@@ -3,8 +3,8 @@
 //
 // A write passes three goroutines on the leader: the receiver of its stream checks
 // and proposes it, the log's applier queues the replies and session updates, and
-// the sender of each stream sends them. No step waits for a timer; a batch is
-// whatever arrived while the previous one was being sent.
+// the sender of each stream sends them. A sender's batch is whatever arrived while
+// the previous one was being sent.
 //
 // The lock order is machine.mutex, leaderTerm.mutex, then any other.
 package store
@@ -54,6 +54,7 @@ type Config struct {
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
 type replicatedLog interface {
 	Propose(data []byte) error
+	ExpediteCommit()
 	ReadIndex(ctx context.Context) error
 }
 

@@ -54,9 +54,10 @@ type Replica struct {
 	metrics    *metrics
 
 	// Each signal has capacity 1 and wakes one of Run's goroutines.
-	writeSignal chan struct{}
-	taskSignal  chan struct{}
-	pruneSignal chan struct{}
+	writeSignal    chan struct{}
+	taskSignal     chan struct{}
+	pruneSignal    chan struct{}
+	expediteSignal chan struct{}
 	// snapshots has capacity 1, since the core asks for one at a time.
 	snapshots chan snapshotJob
 	// lifetime ends when the replica stops; its cause is the failure, if any.
@@ -89,13 +90,14 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		config:      config,
-		coreConfig:  coreConfig,
-		writeSignal: make(chan struct{}, 1),
-		taskSignal:  make(chan struct{}, 1),
-		pruneSignal: make(chan struct{}, 1),
-		snapshots:   make(chan snapshotJob, 1),
-		peers:       map[string]*peer{},
+		config:         config,
+		coreConfig:     coreConfig,
+		writeSignal:    make(chan struct{}, 1),
+		taskSignal:     make(chan struct{}, 1),
+		pruneSignal:    make(chan struct{}, 1),
+		expediteSignal: make(chan struct{}, 1),
+		snapshots:      make(chan snapshotJob, 1),
+		peers:          map[string]*peer{},
 	}
 	if r.directory, err = disk.Lock(config.DataDirectory); err != nil {
 		return nil, err

@@ -18,6 +18,12 @@ func (r *Replica) Propose(data []byte) error {
 	return err
 }
 
+// ExpediteCommit starts the next group commit as soon as the disk is free, without
+// the wait that lets proposals accumulate.
+func (r *Replica) ExpediteCommit() {
+	wait.Notify(r.expediteSignal)
+}
+
 // ReadIndex returns once the state machine holds every write committed before
 // the call. Concurrent calls share one quorum round. Only the leader answers.
 func (r *Replica) ReadIndex(ctx context.Context) error {

@@ -51,7 +51,10 @@ func (r *Replica) runWrites() error {
 			isPaced = r.core.IsPaced()
 		})
 		if isPaced {
-			time.Sleep(minBatchInterval - time.Since(start))
+			select {
+			case <-time.After(minBatchInterval - time.Since(start)):
+			case <-r.expediteSignal:
+			}
 			r.update(r.core.ReleaseBatch)
 		}
 	}
