@@ -83,6 +83,19 @@ store at 1,000 group commits a second, and each costs about 2 ms of CPU on the t
 gives 560 a second and costs a safety cut about 1 ms at the median. Spacing the controller's messages to gateways
 changed the CPU of neither role.
 
+On an idle machine that left safety cuts at 10.3 to 10.7 ms, so a safety write now ends the wait. Three alternating
+runs of 12 s each there, where the host took up to 0.7 cores:
+
+| Group commits | Safety cut p50, ms | Safety cut p99, ms | Convergence p99, ms | Cores |
+|---|---|---|---|---|
+| 1.0 ms apart | 4.9, 5.3, 5.3 | 8.6, 9.9, 11.4 | 13.8, 15.7, 16.0 | 5.0, 5.3, 5.5 |
+| 1.6 ms apart | 5.2, 5.4, 5.8 | 9.5, 10.0, 10.3 | 14.3, 15.3, 16.2 | 4.7, 4.9, 5.1 |
+| **1.6 ms, or at once for a safety write** | 4.2, 4.8, 4.8 | 8.8, 11.3, 11.4 | 13.9, 15.4, 16.1 | 4.6, 5.1, 5.1 |
+| 2.4 ms, or at once for a safety write | 4.6, 4.7, 5.0 | 8.9, 9.4, 9.7 | 15.1, 16.0, 16.4 | 4.7, 4.7, 4.7 |
+
+A run this short has about 250 cuts, so we chose by their median, which gains 0.6 to 1 ms at no cost in CPU. The first seconds of
+`peak` are also its heaviest, which is why these figures are above those of 60 s runs.
+
 ## Each change by itself
 
 A temporary build reverted one change at a time, a different one in each second of a 56 s run of `peak`, so every variant
@@ -107,7 +120,7 @@ its effect on CPU and latency was not measured by itself. Nor were the governor'
 
 ## Result
 
-The design is the default, and `--save-cpu` has no effect. Other work shared the machine, and the host took up to 1.4
+The design is the default. Other work shared the machine, and the host took up to 1.4
 cores from it. "Before" is `12eef89` and "after" is `89568fb`; a few changes to the store also lie between them.
 Figures are p99, each from one run.
 

@@ -35,6 +35,9 @@ type Options struct {
 	SourceAddress string
 	// LogLevel is "debug", "info" (also if empty), "warn" or "error".
 	LogLevel string
+	// SaveCPU runs the governor, which saves 40% of the CPU for 0.4 ms of latency.
+	// Without it, GOMAXPROCS follows a container's CPU limit. See journal/wakeups.md.
+	SaveCPU bool
 }
 
 // AddFlags binds the options to flags.
@@ -44,8 +47,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.MetricsAddress, "metrics-listen", "", "`address` of /metrics, /healthz and /readyz (plain HTTP), and on loopback of /debug/pprof")
 	flags.StringVar(&o.SourceAddress, "source-address", "", "source `IP` address of outgoing connections")
 	flags.StringVar(&o.LogLevel, "log-level", "info", "`level`: debug, info, warn or error")
-	flags.Bool("save-cpu", false, "")
-	cobra.CheckErr(flags.MarkDeprecated("save-cpu", "nodes always save CPU"))
+	flags.BoolVar(&o.SaveCPU, "save-cpu", true, "use one core while the load is light")
 	cobra.CheckErr(cobra.MarkFlagRequired(flags, "credentials"))
 }
 
@@ -94,11 +96,11 @@ func Start(options Options) (*Node, error) {
 }
 
 // StartServer is Start for a server role that has the process to itself. It also
-// runs the governor.
+// applies Options.SaveCPU.
 func StartServer(options Options) (*Node, error) {
 	n, err := Start(options)
-	if err != nil {
-		return nil, err
+	if err != nil || !options.SaveCPU {
+		return n, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
