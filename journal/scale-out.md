@@ -1,39 +1,108 @@
 # Ten times the fleet
 
 The target is `peak --scale 10` (600,000 chargers, 50,000 changes/s) on 24 machines of 8 cores, with a
-convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. **The latency target is
-missed.** Scales 1 and 3 meet it. At scale 10 the store's apply goroutine saturates.
+convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. **One run met both, with 89 ms.** It
+needed 24 GiB for each store's heap and a warm-up of 65 s, and was not repeated. With a smaller heap or a
+3 s warm-up, three runs took 318 to 543 ms. The limit is the store leader's apply goroutine.
 
 ## Setup
 
-Virtual machines whose processors differ by up to a factor of two, joined by a tunnel with a round trip of
-about 3 ms. That tunnel already dropped packets with 30,000 charger connections on a machine
-([separate-machines.md](separate-machines.md)). So each edge machine ran three gateways, three simulators,
-an api node and a generator, and **charger links and REST requests used loopback**, with TLS. All links to
-stores and controllers crossed the network. Three stores had a machine each.
+Virtual machines with 32 GiB, joined by a tunnel with a round trip of 2 ms or more. Their speed differs by up to a
+factor of two, and each lost between 0 and 3.5 cores to steal, changing within minutes. The tunnel cannot carry 40,000 charger
+links on a machine ([separate-machines.md](separate-machines.md)). So each edge machine ran three gateways, three
+simulators, an api node and a generator, and **charger links and REST requests used loopback**, with TLS. All links
+to stores and controllers crossed the network. Three stores had a machine each.
 
-Each history was copied to one machine and verified whole: all depots, up to 32 million events, in about a
-minute. Each column is one run of 20 s.
+Each column is one run at e784cce, with transparent huge pages, `--connections 1000`, and `GOMAXPROCS=4` for gateways, api
+nodes and simulators.
 
 | | Scale 1 | Scale 3 | Scale 10 |
 |---|---|---|---|
-| Commit, seed | e83c34e, 202 | 5e774eb, 206 | 5e774eb, 205 |
+| Seed | 412 | 411 | 410 |
+| Warm-up, duration | 3 s, 30 s | 3 s, 30 s | 65 s, 125 s |
+| Stores' collector | Default | Default | `GOGC=off GOMEMLIMIT=24GiB` |
 | Controller and edge machines | 1, 2 | 2, 5 | 6, 15 |
-| Changes/s | 4,983 | 14,989 | 39,245; 224,753 writes failed, nearly all with 429 |
-| Convergence p50, p99 | 13, 44 ms | 26, 67 ms | 555, 9,647 ms |
-| Safety cut p99 | 31 ms | 45 ms | 156 ms |
-| Plug-to-limit p99 | 32 ms | 56 ms | 112 ms |
-| Clock error | 3.3 ms | 3.0 ms | 3.5 ms |
-| Grants/s | 26,855 | 79,335 | 194,205 |
-| Cores: store, api, controller, gateway | 3.0, 1.2, 1.2, 1.9 | 4.3, 4.3, 3.7, 6.3 | 5.9, 11.0, 9.6, 18.7 |
-| Server CPU per grant | 273 µs | 235 µs | 233 µs |
-| Server memory, per charger | 2.2 GiB, 39 KiB | 7.6 GiB, 44 KiB | 27.4 GiB, 48 KiB |
-| Expired leases | 0 | 0 | 0 |
-| Violations | 0 | 0 | P4 `p99`; 212 of P1, see below |
+| Verified depots | All | All | One in eight; P2 for all 9.5 million writes |
+| Changes/s | 5,023 | 15,006 | 49,962 |
+| Convergence p50, p99 | 22, 45 ms | 19, 47 ms | 26, 89 ms |
+| Safety cut p99 | 32 ms | 31 ms | 60 ms |
+| Plug-to-limit p99 | 34 ms | 41 ms | 75 ms |
+| Clock error | 2.4 ms | 3.0 ms | 6.7 ms |
+| Grants/s | 25,662 | 75,257 | 180,500, by the controllers' metrics |
+| Cores: store, api, controller, gateway | 1.7, 1.1, 0.6, 2.2 | 2.6, 2.4, 3.3, 4.9 | 4.6, 8.1, 9.2, 16.9 |
+| Server CPU per grant | 216 µs | 174 µs | 215 µs |
+| Server memory, per charger | 2.1 GiB, 36 KiB | 5.9 GiB, 34 KiB | 79 GiB, 138 KiB; 60 GiB is the stores' |
+| Violations, failed writes, expired leases | 0 | 0 | 0 |
 
-The stores ran with `GOGC=400` at scales 3 and 10. The first build is e83c34e as it was before a rebase, without the few commits just below it.
+The workload causes fewer grants as a run goes on. Over the first 20 s (run 405), scale 10 cost 153 µs per grant.
+
+| Stage in run 410 | Time |
+|---|---|
+| Log write | Mean 1.3 ms |
+| Proposal until applied | Mean 7.1 ms |
+| Request inside the api node | Mean 16 ms |
+| Scheduled send until the reply | p50 16 ms, p99 64 ms |
+| Grant from controller to charger, above the fastest one | p50 3 ms, p99 19 ms |
+
+The leader collected every 113 s, so the 125 s include one collection, in which a second's p99 reached 170 ms, and seven snapshots.
 
 ## The runs at scale 10
+
+Runs without a convergence figure kept only metrics. Steal differs between runs, so the rows do not isolate each change.
+
+| Seed | Change | Changes/s | Requests over 64 ms | Convergence p99 |
+|---|---|---|---|---|
+| 401 | a7db2c8, servers with defaults | 35,700; 82,461 writes failed | 89% | 10.2 s, which violates P4 |
+| 402 | Routine window of 512 KiB, `GOGC=400`, writes batched for 3 to 4 ms | 49,900 | 13% | |
+| 403 | Also huge pages, and 1,500 connections for each generator | 50,000 | 8% | |
+| 404 | 8cd5fdb with that window and its own 1 ms batches; five threads for each store | 47,400; one generator missed the start | 8% | |
+| 405 | 2755cff, eight threads | 49,975 | 12% | 320 ms |
+| 407 | 89568fb, `GOGC=off GOMEMLIMIT=10GiB`, api batches 2 ms longer, five controllers, 90 s; the leader lost 1.4 cores to steal | 50,012 | 8% | 318 ms |
+| 408 | b402efa, 10 GiB, 26 s with two faults | 49,842 | 2.4% | 64 ms outside the faults, which is too short to count |
+| 409 | 24 GiB, 130 s | 49,990 | 19% | 543 ms |
+| 410 | e784cce, a warm-up of 65 s | 49,962 | 0.9% | 89 ms |
+
+Runs 401, 405 and 408 were verified whole, and 407, 409 and 410 for one depot in eight. None has another violation. Run 406 and a
+first 407 sent no load, because their setup took longer than scheduled. From 405 on, the stores ran on the three machines that were fastest in
+a short test.
+
+**The routine window.** 128 KiB admit about 1,000 writes per commit, which took 34 ms in run 401. Entries of up to 16 KiB now have 512 KiB. Large
+batches keep 128 KiB, so that `flip` puts no more work ahead of a safety write.
+
+**Uneven generators.** They shared the writes by depot, so one of 15 sent 18% of them over 7% of the connections. Its median
+in run 401 was 9.9 s, against 0.3 s for the least loaded. They now share them by rule id.
+
+**Garbage collection on the leader.** Applying takes 0.6 cores in one goroutine, and the leader allocates 190 MB/s. During a mark of 0.3 to
+1.1 s, commits take 60 to 150 ms instead of 8. Assists were small in most marks, so write barriers and cache misses probably saturate that
+goroutine. With `GOGC=400` this happens every 8.5 s, and between collections and snapshots run 405 converged in 48 to 63 ms. Five threads, meant to leave
+cores for the tunnel, doubled the marks. A large heap only makes them rarer.
+
+**First use of memory.** Run 409 was slow for the 49 s until the leader's first collection, and then converged in about 60 ms in most seconds. Until then every
+allocation touches new pages, which is probably expensive on these virtual machines. Touching the memory from another process beforehand did not
+prevent it. The warm-up of run 410 covers that phase; a new leader may go through it again.
+
+**Periodic collections on the edge.** In run 407, grants took up to 1 s to arrive about two minutes after the simulators started, when Go
+forces a collection in every process that has had none. Simulators then ran with `GOGC=off GOMEMLIMIT=6GiB`. Runs 409 and 410 still have a peak
+of 0.3 s at that age, probably from the gateways.
+
+**Not tried.** Records without pointers, preparing more outside the apply goroutine, or one Raft group for each share of the depots.
+Depots are independent except for fleet rules and batches, so the last would scale, at the price of one version order.
+
+## Killing a machine
+
+In run 408, a controller's machine with about 100,000 chargers lost power, and 11 s later the store leader's. Neither came back. The worst p99 of a
+second's changes was 903 ms and 779 ms, and it was below 90 ms again after 2 s and 1 s. No write failed, no lease expired, and
+the 38 million events have no violation.
+
+## A topology of 600,000 chargers
+
+One `PUT /v1/topology` of 49 MB got a 504 on every attempt, and leadership moved several times meanwhile. A write of over 200,000 chargers is
+now refused. `PUT /v1/depots/{id}` for all 4,000 depots took 8 to 13 s with the default collector, and about 40 s with `GOGC=off`, in which
+the leader allocated over 8 GB.
+
+## Before the store's rework
+
+At e83c34e and 5e774eb, scales 1 and 3 converged in 44 and 67 ms, at 273 and 235 µs per grant. Scale 10 saturated:
 
 | Seed | Change | Changes/s | Convergence p99 | Safety cut p99 |
 |---|---|---|---|---|
@@ -54,36 +123,7 @@ intervals, after a log write took over 125 ms.
 **Wrong guesses.** The snapshot's fsync looked like the cause of those slow writes, but it is already
 synced every 512 KiB. The routine window admits about 1,000 writes per commit round, or 43,000/s at 23 ms,
 which matched run 207 well. Yet four times the window gave no more throughput and tripled the median
-safety cut, from 43 to 137 ms: the queue only moved into the log. The window stays.
+safety cut, from 43 to 137 ms: the queue only moved into the log.
 
-**Not tried.** Preparing entries outside the apply goroutine, or one Raft group for each share of the depots.
-Depots are independent except for fleet rules and batches, so the second would scale, at the price of one
-version order.
-
-## Killing a machine
-
-In runs 207 and 208, a controller's machine, with about 100,000 chargers, lost power 21 s into the load. Its depots
-moved to the other five. No lease expired, and P1, P2, P3 and P5 held. The slowest safety cut of those runs took
-1.2 s and 1.3 s. The store was already saturated, so they give no failover figure for routine changes.
-
-## A topology of 600,000 chargers
-
-One `PUT /v1/topology` of 49 MB got a 504 on every attempt and was never saved, and leadership moved several
-times meanwhile. It is a single log entry, which probably holds up the heartbeats. `PUT /v1/depots/{id}` for
-all 4,000 depots took 8 to 13 s. This is not fixed.
-
-## P1 reports within the clock error
-
-Runs 201 and 205 reported excesses of a few amperes, 212 of them in run 205. Those that were read all lie after the
-measured interval, when one generator ran alone and round trips fell to about 2 ms. In the one case traced, increases
-left 2 to 4 ms after the other grants of their circuit.
-
-The verifier bounds the delay from charger to controller only by grants that echo a `Status`, which
-seldom leave at once. The path from a cut's acknowledgement to another charger's increase can be faster than
-every such sample, and the estimated offset then puts the increase first. With each grant placed later
-by the clock error (3.3 ms), run 205 has no P1 violation in 14.3 million checks. Under load, where a round
-trip takes many times that error, the unchanged verifier found none.
-
-So these are very likely false alarms, but the history cannot prove it. The shift is not in the verifier,
-because it hides the real excess of 1 ms in `TestClockOffsetsHideNoViolation`. The sound fix is for
-controllers to record the receipt of a sample of `Status` messages.
+Runs 201 and 205 also reported P1 excesses of a few amperes within the clock error. Controllers now record
+[receipts](verifier.md#receipts), and no later run has one.
