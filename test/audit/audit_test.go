@@ -96,6 +96,22 @@ var forgeries = []forgery{
 	{"an acknowledged write is lost", checkAuditTrail, editLastResponse(kindRuleWrite, func(x *exchange) { x.response.Version += 1000 })},
 	{"a minority answers", checkMinority, extendOutage},
 	{"a minority renews leases", checkRenewal, extendOutage},
+	{"a refusal takes over 5 s", checkRefusalTime, delayResponsesInOutage},
+	{"a heartbeat is late", checkHeartbeat, insertSilence},
+	{"leases expire before their renewal", checkExpiry, editEvents(func(e *event) {
+		if e.Marker == markerMajorityLost {
+			e.Marker = ""
+		}
+		if e.Grant != nil {
+			e.Grant.ExpiresAt = e.Grant.SeenClock + time.Second.Microseconds()
+		}
+	})},
+	{"a safety write gets 429", checkBackpressure, editEvents(func(e *event) {
+		if e.Response != nil && e.Response.Code == http.StatusOK {
+			e.Response.Code, e.Response.RetryAfter = http.StatusTooManyRequests, "1"
+		}
+	})},
+	{"a 429 lacks Retry-After", checkBackpressure, editLastResponse(kindRuleRead, func(x *exchange) { x.response.Code = http.StatusTooManyRequests })},
 	{"rule versions decrease", checkVersionOrder, editEvents(func(e *event) {
 		if e.Grant != nil && e.Grant.Sequence%10 == 0 {
 			e.Grant.RuleVersion = 0

@@ -30,6 +30,9 @@ const (
 	checkLease        = "P5 lease"
 	checkRenewal      = "P5 no renewal without a majority"
 	checkGrant        = "grant within configuration"
+	checkExpiry       = "no expiry on a working link"
+	checkHeartbeat    = "heartbeat within 4.5 s"
+	checkBackpressure = "429 only for routine writes"
 	checkTier         = "tier of the token"
 	checkStatusCode   = "documented status code"
 	checkRecovery     = "no crash, and recovery"
@@ -40,6 +43,8 @@ const (
 	maxPrintedCount   = 5
 	maxRefusalTime    = 5 * time.Second
 	maxP99Convergence = time.Second
+	// maxSilence is the heartbeat period of 3 s, the 1 s by which a gateway may be late, and 0.5 s for delivery.
+	maxSilence = 4500 * time.Millisecond
 )
 
 // report counts how often each check was evaluated, so that a vacuous pass is visible.
@@ -198,6 +203,7 @@ func (h *history) checkResponseCode(x *exchange) {
 	}
 	isExpected := x.response.isSuccess() || x.response.isRetryable() || x.isConditionFailure() || code == http.StatusNotFound && x.Kind == kindRuleRead
 	h.require(isExpected, checkStatusCode, x.receiveTime, "%s %s got %d: %s", x.Method, x.Path, code, x.response.Detail)
+	h.checkBackpressure(x)
 
 	outage, isDuringOutage := h.findOutage(x.sendTime)
 	if !isDuringOutage || x.Kind == kindDepotStatus {
@@ -208,6 +214,16 @@ func (h *history) checkResponseCode(x *exchange) {
 	}
 	if x.IdempotencyKey != "" && x.sendTime+maxRefusalTime < outage.end {
 		h.require(x.receiveTime-x.sendTime <= maxRefusalTime, checkRefusalTime, x.sendTime, "%s %s took %v", x.Method, x.Path, x.receiveTime-x.sendTime)
+	}
+}
+
+// checkBackpressure requires that no safety write gets a 429, and that each 429 has a Retry-After header.
+func (h *history) checkBackpressure(x *exchange) {
+	isShed := x.response.Code == http.StatusTooManyRequests
+	isSafety := x.Batch != nil && (x.Role == "safety" || slices.ContainsFunc(x.Batch.Put, func(r rule) bool { return r.Tier == "safety" }))
+	if isShed || isSafety {
+		h.require(!isShed || !isSafety && x.response.RetryAfter != "", checkBackpressure, x.receiveTime,
+			"%s %s with the %s token got 429 and Retry-After %q", x.Method, x.Path, x.Role, x.response.RetryAfter)
 	}
 }
 

@@ -106,9 +106,10 @@ func (h *history) checkDevices() {
 	for id := range h.topologies[0].depots {
 		c.devicesByDepot[id] = map[*deviceState]bool{}
 	}
-	caps, convergence := newCapChecker(c), newConvergenceChecker(c)
+	caps, convergence, links := newCapChecker(c), newConvergenceChecker(c), newLinkChecker(c)
 	for _, e := range h.events {
 		c.now = e.Time
+		links.handleEvent(e)
 		switch {
 		case e.Boot != nil:
 			c.handleBoot(e)
@@ -126,6 +127,7 @@ func (h *history) checkDevices() {
 		convergence.handleEvent(e)
 	}
 	caps.addNote()
+	links.addNote()
 }
 
 func (c *deviceChecker) handleBoot(e *event) {

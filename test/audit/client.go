@@ -58,8 +58,9 @@ type batch struct {
 
 // response holds the fields of all response bodies that the checker uses.
 type response struct {
-	Code   int    `json:"code"`
-	Detail string `json:"detail,omitempty"`
+	Code       int    `json:"code"`
+	Detail     string `json:"detail,omitempty"`
+	RetryAfter string `json:"retry_after,omitempty"`
 
 	Version   uint64       `json:"version,omitempty"`
 	Status    string       `json:"status,omitempty"`
@@ -152,7 +153,7 @@ func (c *client) exchange(ctx context.Context, r *request) (*response, error) {
 		return nil, err
 	}
 	defer httpResponse.Body.Close()
-	result := &response{Code: httpResponse.StatusCode}
+	result := &response{Code: httpResponse.StatusCode, RetryAfter: httpResponse.Header.Get("Retry-After")}
 	var body any = result
 	if !result.isSuccess() {
 		// The status of a problem document is a number, so only its detail is decoded.

@@ -5,12 +5,15 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -22,11 +25,13 @@ const (
 	handshakeTimeout = 3 * time.Second
 	reconnectBackoff = 300 * time.Millisecond
 	refusalBackoff   = 2 * time.Second
+	// minRecordedSilence is below the heartbeat period, so that the record shows each heartbeat.
+	minRecordedSilence = 2900 * time.Millisecond
 )
 
 // maintainConnection keeps the device connected to one of gateways until ctx ends.
 func (d *device) maintainConnection(ctx context.Context, gateways []string) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: d.tlsConfig}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout, Control: setUserTimeout}, Config: d.tlsConfig}
 	for index := rand.IntN(len(gateways)); ctx.Err() == nil; index++ {
 		backoff := reconnectBackoff
 		connection, err := dialer.DialContext(ctx, "tcp", gateways[index%len(gateways)])
@@ -35,6 +40,14 @@ func (d *device) maintainConnection(ctx context.Context, gateways []string) {
 		}
 		sleep(ctx, backoff/2+rand.N(backoff))
 	}
+}
+
+// setUserTimeout makes a connection fail once its data is unacknowledged for silenceTimeout.
+func setUserTimeout(_, _ string, connection syscall.RawConn) (err error) {
+	controlErr := connection.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
 }
 
 // serveConnection returns the gateway's Close frame, if it sent one.
@@ -49,7 +62,11 @@ func (d *device) serveConnection(ctx context.Context, connection net.Conn) *char
 	d.mutex.Unlock()
 
 	for reader := bufio.NewReader(connection); connection.SetReadDeadline(time.Now().Add(silenceTimeout)) == nil; {
+		startTime := time.Now()
 		message, err := readFrame(reader)
+		if silence := time.Since(startTime); silence > minRecordedSilence {
+			d.record.addEvent(event{Device: d.id, Silence: silence})
+		}
 		switch {
 		case err != nil:
 			return nil

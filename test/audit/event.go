@@ -42,6 +42,10 @@ type event struct {
 	Grant  *chargerpb.Grant  `json:"grant,omitempty"`
 	Fence  *chargerpb.Fence  `json:"fence,omitempty"`
 	Close  *chargerpb.Close  `json:"close,omitempty"`
+	// Silence is the time for which a connection carried no frame to the device, if it exceeds minRecordedSilence.
+	Silence time.Duration `json:"silence_ns,omitempty"`
+	// ImpairmentDuration is the time for which the device's link drops or delays frames from now on.
+	ImpairmentDuration time.Duration `json:"impairment_ns,omitempty"`
 
 	// Attempt pairs a Request with its Response.
 	Attempt  int64     `json:"attempt,omitempty"`

@@ -92,6 +92,22 @@ func extendOutage(_ *testing.T, events []*event) []*event {
 	return append(events, &event{Time: events[len(events)-1].Time, Marker: markerMajorityRestored})
 }
 
+func delayResponsesInOutage(t *testing.T, events []*event) []*event {
+	events = extendOutage(t, events)
+	for _, e := range events {
+		if e.Response != nil || e.Marker == markerMajorityRestored {
+			e.Time += maxRefusalTime
+		}
+	}
+	return events
+}
+
+// insertSilence ends the healthy phase with a silence just over maxSilence.
+func insertSilence(_ *testing.T, events []*event) []*event {
+	index := slices.IndexFunc(events, func(e *event) bool { return e.Marker == markerEnd })
+	return slices.Insert(events, index, &event{Time: events[index].Time, Silence: maxSilence + 1})
+}
+
 func dropGrantsWhileHealthy(_ *testing.T, events []*event) []*event {
 	index := slices.IndexFunc(events, func(e *event) bool { return e.Marker == markerHealthy })
 	return append(events[:index], slices.DeleteFunc(events[index:], func(e *event) bool { return e.Grant != nil })...)

@@ -113,6 +113,7 @@ func (r *recorder) impairDevice(random *rand.Rand) {
 	default:
 		value.uplinkLoss, value.downlinkLoss, value.duplication, value.maxDelay = 0.2, 0.2, 0.2, 300*time.Millisecond
 	}
+	r.record.addEvent(event{Device: d.id, ImpairmentDuration: time.Until(value.endTime) + value.maxDelay})
 	d.setImpairment(value)
 }
 
