@@ -104,6 +104,8 @@ type history struct {
 	topologies  []*topology
 	// outages are the intervals in which a majority of the stores was down.
 	outages []interval
+	// areOutagesKnown is false if another program injected the faults.
+	areOutagesKnown bool
 }
 
 func checkRecord(events []*event) *report {
@@ -136,6 +138,7 @@ func (h *history) checkMarkers() {
 			}
 		}
 	}
+	h.areOutagesKnown = counts[markerMajorityRestored] > 0
 	endTime := h.events[len(h.events)-1].Time
 	h.require(counts[markerHealthy] == 1 && counts[markerEnd] == 1, checkRecovery, endTime, "the record has no complete healthy phase")
 	h.notes = append(h.notes, fmt.Sprintf("%d events in %.0f s; %d faults injected by the recorder", len(h.events), endTime.Seconds(), counts[markerFault]))

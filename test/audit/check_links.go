@@ -43,7 +43,7 @@ func (c *linkChecker) checkExpiry(s *deviceState) {
 	}
 	anchorTime := s.convertClock(l.ExpiresAt - grantDurationMicros)
 	overlapsLease := func(fault interval) bool { return fault.start < l.expiryTime && anchorTime < fault.end }
-	if !slices.ContainsFunc(c.impairments[s.id], overlapsLease) && !slices.ContainsFunc(c.outages, overlapsLease) {
+	if c.areOutagesKnown && !slices.ContainsFunc(c.impairments[s.id], overlapsLease) && !slices.ContainsFunc(c.outages, overlapsLease) {
 		c.require(!c.isExpired[l], checkExpiry, l.expiryTime, "%v got no renewal of %v", s.id, l.Grant)
 	}
 }
