@@ -23,7 +23,7 @@ unknown outcome behind a 503, so the client spells the header in lower case.
 
 ## The checker can fail
 
-`go test ./test/audit` alters a passing record in 22 ways, and requires the matching check to fail each time.
+`go test ./test/audit` alters a passing record in 27 ways, and requires the matching check to fail each time.
 Three faulty builds were also run for 30 s each:
 
 | Build | Violations of a rating | Of an enforced cap |
@@ -88,6 +88,58 @@ Faults overlapped in seed 32. A power loss killed the processes without closing 
 unsynced writes; the runtime directory was then cleared. `record` has no fault times, so the markers of the three
 lost majorities were inserted afterwards from the injector's log, 0.2 to 0.5 s after each fault and 0.1 s before
 its repair. The records pass with and without them. P4 is measured only in the last 10 s, without faults.
+
+## The repeat at commit 2a1d87d
+
+A model that wrote neither the product nor the audit compared the documents with the checker, and found these gaps:
+
+| Gap | Change |
+|---|---|
+| Heartbeats were ignored. | In the healthy phase, no connection may be silent for over 4.5 s. Build a98f7ba, whose period is 5 s, fails 142 of 381 evaluations (seed 5106). |
+| A lease could expire unnoticed. | One above 0 A may expire only if it overlaps an impairment of its link or a lost majority. |
+| Any request could get 429. | A safety write may not, and a 429 must have `Retry-After`. |
+| No altered record tested the 5 s refusal. | One does, and each new check has one. |
+| The chargers lacked `TCP_USER_TIMEOUT`. | They set it. |
+
+Besides what [docs/promises.md](../docs/promises.md#audit) lists, the audit still does not check resend intervals, the
+delay of a 429, the audit entries of topologies, token revocation, or that a takeover changes no limit.
+
+Each seed ran once, and **no promise was violated.** The 21 machines were those of
+[separate-machines.md](separate-machines.md#setup). Seeds 5104 and 5105 repeat its two runs, and were checked by the
+product's verifier, whose `enforced_caps` and `refused_writes` that load does not exercise. The local runs had eight
+cores of a machine that also ran the soak test. Rows P1 to P5 count evaluations.
+
+| | Audit, 5102 | Audit, 5103 | Audit, 5101 | Partitions, 5104 | Power, 5105 |
+|---|---|---|---|---|---|
+| Machines, stores, chargers | 1, 3, 480 | 1, 5, 960 | 21, 5, 960 | 21, 5, 60,000 | 21, 5, 60,000 |
+| Saved writes | 8,123 | 14,162 | 56,263 | 1,851,815 | 1,599,651 |
+| P1 | 1,153,163 | 2,583,554 | 7,336,989 | 12,591,926 | 11,981,011 |
+| P2 | 40,360 | 70,696 | 282,308 | 5,835,219 | 5,072,442 |
+| P3 | 121,615 | 233,644 | 687,129 | 17,815,463 | 16,334,743 |
+| P4: changes outside faults | 2,199 | 4,760 | 8,711 | 69,704 | 100,807 |
+| Their p50, p99 | 7, 15 ms | 11, 47 ms | 21, 48 ms | 31, 71 ms | 33, 187 ms |
+| P5 | 134,468 | 259,602 | 735,296 | 16,409,520 | 14,994,365 |
+| Heartbeats | 383 | 790 | 2,340 | | |
+| Expired leases | 274 | 538 | 374 | 0 | 0 |
+| Of those, on a working link with a majority | 0 | 0 | 0 | 0 | 0 |
+
+Seed 5101 had seven partitions, three of them one-way and one without a majority for 35 s. One, two and all five
+stores lost power, as did both controllers, a gateway and an api node. The leader was paused twice for 5 s, and a
+controller and a gateway for 34 s. The two lost majorities were marked afterwards from the injector's log, 0.1 s
+inside each. **Without those markers, the new expiry check at first reported 174 violations.** That was the checker's
+error, because leases must expire without a majority. It now runs only on a record with fault times; its counts on those
+did not change.
+
+Two delays break no promise:
+
+- **Safety writes took up to 3.1 s on a saturated api node.** In seed 5101, five other machines opened 7,000 TLS
+  connections to one api node with 2 cores, and sent routine writes with a failing `If-Match` for 25 s. The audit got 223
+  responses with 429, after 0.6 to 3.5 s. None was for a safety write, and none saved anything. Safety writes had taken at
+  most 26 ms just before, and still took up to 1.8 s near the end. [rest-api.md](rest-api.md) has 0.2 s for a local node.
+- **The power loss of all five stores delayed changes by 5.6 s** in seed 5105, against 3.6 s in seed 303. The stores were down for 2 s,
+  and had compared logs 1 s later. The election then waited 1.8 s, because Raft does not campaign before it has applied the
+  membership changes in its log, which the earlier rejoins had put there. The backlog outlasted the verifier's 5 s of recovery
+  time, so the slowest change outside faults took 935 ms.
 
 ## Changed tests
 
