@@ -121,7 +121,11 @@ func (r *Reconciler) Attach(chargerID string, deviceID []byte) (index int, err e
 func (r *Reconciler) HandleDetach(index int, route Route) {
 	if c := &r.chargers[index]; c.isConnected && c.route == route {
 		c.isConnected = false
-		r.setResponsive(index, false)
+		// An unfenced charger counts at its ceiling, so as a fixed load it would cut
+		// the others. It has until its fence is overdue to reconnect (S8).
+		if c.isFenced {
+			r.setResponsive(index, false)
+		}
 	}
 }
 

@@ -66,3 +66,26 @@ func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
 	f.run(2 * stepDuration)
 	require.Equal(t, []uint64{f.owner.GetEpoch(), 1}, []uint64{d.GetLimit().Epoch, d.GetLimit().Sequence})
 }
+
+// This one is from a rolling restart. See journal/chaos.md.
+func TestDisconnectDuringTakeoverCausesNoCutUntilTheFenceIsOverdue(t *testing.T) {
+	for _, reconnects := range []bool{true, false} {
+		config := reconciler.DefaultConfig
+		f := newFixture(t, config, 40, "a", "b")
+		moved := f.devices["a"]
+		moved.dropsDownlink = true
+		f.takeOver()
+		f.owner.HandleDetach(moved.index, moved.route)
+		f.clearLogs()
+		f.run(config.AcknowledgementTimeout / 2)
+		f.requireLimits(20, 20)
+
+		expectedLimits := []int32{20, 20 - config.CeilingSlackAmps}
+		if reconnects {
+			moved.dropsDownlink, expectedLimits = false, []int32{20}
+			f.perform(moved, moved.HandleConnect(f.now.Microseconds()))
+		}
+		f.run(config.AcknowledgementTimeout)
+		require.Equal(t, expectedLimits, f.devices["b"].limits)
+	}
+}
