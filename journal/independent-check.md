@@ -141,6 +141,42 @@ Two delays break no promise:
   membership changes in its log, which the earlier rejoins had put there. The backlog outlasted the verifier's 5 s of recovery
   time, so the slowest change outside faults took 935 ms.
 
+## The repeat at commit 588d4c7
+
+That commit keeps an unfenced charger responsive after a disconnect, until its fence is overdue. Another model that
+wrote none of the code reviewed it and ran each seed once. **No promise was violated.** The local runs had eight cores
+of a machine that also ran chaos scenarios.
+
+| | Seed 6201 | Seed 6202 |
+|---|---|---|
+| Machines, stores, chargers | 1, 3, 480 | 1, 5, 960 |
+| Faults | 21 in 150 s | 23 in 150 s |
+| Saved writes | 8,435 | 15,627 |
+| P1 | 1,410,229 | 2,583,291 |
+| P2 | 41,393 | 78,113 |
+| P3 | 131,037 | 238,113 |
+| P4: changes outside faults | 2,253 | 5,079 |
+| Their p50, p99 | 6, 13 ms | 9, 25 ms |
+| P5 | 141,762 | 266,146 |
+| Expired leases | 135 | 669 |
+| Of those, on a working link with a majority | 0 | 0 |
+
+**The change cannot break P1, but it can delay `enforced`.** A disconnect still releases nothing (S4), the charger still
+counts at its ceiling (S8), and headroom and `enforced` come from the exposures. Only the further cut of the reachable
+chargers waits. A temporary test on the reconciler's fixture lowered a cap from 60 to 36 A at a takeover, with one of three
+chargers unfenced. The other two were always cut to their shares in 20 ms. The simulated times until `enforced` were:
+
+| The unfenced charger | Epochs, 0.8 s apart | Before | At 588d4c7 |
+|---|---|---|---|
+| Disconnects | 1 | 0.02 s | 1.08 s |
+| Is silent | 1 | 1.08 s | 1.08 s |
+| Connects and disconnects in each epoch | 100 | 0.02 s | 80.2 s |
+| Is silent | 100 | 80.2 s | 80.2 s |
+
+Within an epoch the bound is 1.1 s, because only the fence's answer cancels the timeout. But every epoch restarts it,
+so a depot whose topology or owner changes more than once a second postpones that cut for as long as this lasts. In the
+80.2 s cases the limits exceeded the cap, which was not yet `enforced`, until the lease expired after 27.7 s.
+
 ## Changed tests
 
 **The recovery simulation counts a rejoining member as failed.** With that exemption removed, 23 of 2,500 seeds
