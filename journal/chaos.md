@@ -31,6 +31,11 @@ without root.
    The test of S6 had asserted that such a charger stays reserved; it now asserts that for a silent one.
 3. **A false P1 alarm in the verifier**, on cellular links. Three grants arrived within one microsecond,
    and the verifier matched the second Status to the third state (commit a7f3004).
+4. **A rolling restart on cellular links cut idle chargers by 1 A**, in one of 771 faults at 2a1d87d (seed 823). A
+   gateway closed connections 100 ms after a takeover, before their fences were answered. Those chargers became
+   fixed loads at their ceilings, slack included. They now stay responsive until the fence is overdue (commit 588d4c7).
+   `--scenario rolling-restart --network cellular --seed 825` changed limits in 83 of 106 restarts before, and in none of
+   107 after. The price: a cap that is lowered in that second cuts the others for such a charger up to 1.1 s later.
 
 Wrong guesses in the harness itself:
 
@@ -42,6 +47,36 @@ Wrong guesses in the harness itself:
   bottleneck, and it dropped 14,089 writes unsent (seed 41). Chaos now opens up to 2,048.
 
 ## Figures
+
+**786 faults** of all 26 kinds at commit 588d4c7, with no violation. The four runs shared a machine.
+
+```sh
+ampgrant chaos --seed 821 --scale 0.01 --rate 300 --duration 1500s
+```
+
+| Seed | Further flags | Faults | p99 between faults |
+|---|---|---|---|
+| 821 | | 230 | 17 ms |
+| 822 | `--stores 5` | 181 | 20 ms |
+| 823 | `--network cellular` | 189 | 318 ms |
+| 824 | `--controllers 3 --gateways 3` | 186 | 19 ms |
+
+| Check | Evaluations |
+|---|---|
+| P1: ratings, raising grants, enforced caps | 6,414,920; 1,553,311; 105,091 |
+| P2: acknowledged writes read back; linearizability | 1,772,278; 2,180,835 |
+| P3: grant order; rule version order | 4,474,278; 4,002,352 |
+| P4: every change converges; p99 between faults | 368,615; 25,419 |
+| P5: fallback by the end of the lease | 4,463,448 |
+| No failed write and no lease expiry outside outages | 714 faults |
+| No limit change in a takeover or a restart | 104 faults |
+| A write without a majority gets an error within 5 s | 362 |
+| All at fallbacks within 30 s | 7 outages |
+
+The slowest recovery took 5.2 s. A rolling restart with 60,000 chargers (seed 826) passed too, as did a million
+simulated schedules, and the simulation caught all 30 mutations.
+
+### An earlier round on small fleets
 
 **769 faults** of all 26 kinds, each at least five times, at commit 6511336. Every run is listed.
 
@@ -77,7 +112,7 @@ together, and their first three minutes also overlapped other full-size benchmar
 Seeds 206 and 207 ran later as a pair; the step from 145-178 ms to 13 ms shows how much the p99 depends on the
 machine. Faults follow each other closely, so only 6% of the changes count for that p99.
 
-### Earlier rounds
+### The first rounds
 
 These runs shared a 32-core machine with other full-size benchmarks, some at raised priority; the load
 average was 35 to 340. Latencies here say nothing about the system's speed.

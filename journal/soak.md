@@ -66,7 +66,27 @@ Rebuilding the map would insert 500,000 keys on the path that applies writes. Ne
 records, which already form a log, also form the chains of a hash table. A chain ends where the log has dropped its
 records, so nothing is deleted, and the index takes a constant 7.6 MiB.
 
+## After the fixes
+
+The same command with seed 811, at 2a1d87d. The history file's resident part is now bounded too. The run saved 8,997,003
+changes with no failed write, no expired lease and no violation in 96.8 million events. Medians in MiB, sampled every 15 s:
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| 3 stores, RSS | 626 | 673 | 670 | 682 | 667 | 668 |
+| 3 stores, live heap | 285 | 301 | 309 | 309 | 305 | 306 |
+| 2 controllers, RSS | 223 | 247 | 260 | 263 | 264 | 267 |
+| 2 controllers, live heap | 94 | 103 | 106 | 107 | 106 | 106 |
+| 6 gateways, RSS | 1,172 | 1,180 | 1,183 | 1,183 | 1,184 | 1,185 |
+| 1 api, RSS | 97 | 99 | 100 | 99 | 98 | 96 |
+| Disk of each store, lowest sample | 123 | 151 | 152 | 152 | 152 | 152 |
+
+That ends at 37.8 KiB for each charger; `bench` itself reported 41.0. Four chaos clusters, audits and the simulation
+shared the machine for the first 25 minutes, in which a minute's convergence p99 was 24 to 530 ms. In the last five it was 12 to 26 ms.
+
 ## Reads under load
+
+These figures are from the first run.
 
 Two headless Chromium windows showed the fleet and the hottest depot for five minutes. All 578 requests succeeded.
 

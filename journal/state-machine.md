@@ -81,6 +81,7 @@ MiB down to 760 to 791, and from 3.7 to 3.9 cores down to 3.2 to 3.5.
 The log is ordered, so a cut can overtake only what is not yet in it. Safety writes and controllers' writes are proposed
 at once. Routine entries wait in the leader while 128 KiB of them are unapplied. That admits about 1,000 writes per commit
 round, or 200,000 per second at 5 ms. A smaller window shortens the wait of a cut and lowers that ceiling.
+Small entries have 512 KiB, for [slower commits](scale-out.md).
 
 `BenchmarkSafetyWriteBesideBatches` submits 60,000 charger rules at once and times the safety writes meanwhile, with
 three members and the client in one process. With the first index, at a load average near 190, in two runs:
