@@ -1,8 +1,9 @@
 # Ten times the fleet
 
 The target is `peak --scale 10` (600,000 chargers, 50,000 changes/s) on 24 machines of 8 cores, with a
-convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. **One run met both, with 89 ms.** It
-needed 24 GiB for each store's heap and a warm-up of 65 s, and was not repeated. With a smaller heap or a
+convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. **The CPU target is met, but convergence
+is not met reliably.** With 24 GiB for each store's heap and a warm-up of 65 s, one run took 89 ms, and
+[three repetitions](#repeating-run-410) took 316, 79 and 361 ms. With a smaller heap or a
 3 s warm-up, three runs took 318 to 543 ms. The limit is the store leader's apply goroutine.
 
 ## Setup
@@ -45,6 +46,35 @@ The workload causes fewer grants as a run goes on. Over the first 20 s (run 405)
 | Grant from controller to charger, above the fastest one | p50 3 ms, p99 19 ms |
 
 The leader collected every 113 s, so the 125 s include one collection, in which a second's p99 reached 170 ms, and seven snapshots.
+
+## Repeating run 410
+
+Three consecutive runs at 2a1d87d with the settings of run 410, on one new set of 24 machines. The stores ran on the three that were
+fastest in a short test, and the same machine led each time. One depot in eight was verified, and P2 for all 9.5 million writes of each run.
+The latencies are those of the verified depots. A first attempt at 421 sent no load, because its stores were initialized with the wrong addresses.
+
+| Seed | 421 | 422 | 423 |
+|---|---|---|---|
+| Changes/s | 49,997 | 49,983 | 49,989 |
+| Convergence p50 | 33 ms | 24 ms | 38 ms |
+| Convergence p99 | **316 ms, missed** | 79 ms | **361 ms, missed** |
+| Safety cut p99 | 94 ms | 51 ms | 104 ms |
+| Plug-to-limit p99 | 158 ms | 69 ms | 85 ms |
+| Clock error | 5.4 ms | 5.3 ms | 6.5 ms |
+| Grants/s, by the controllers' metrics | 183,000 | 187,400 | 180,000 |
+| Server CPU per grant | 207 µs | 201 µs | 206 µs |
+| Server memory, the stores' part | 88, 69 GiB | 88, 69 GiB | 88, 69 GiB |
+| Violations, failed writes, expired leases | 0 | 0 | 0 |
+| Steal on the leader | 0.7 cores | 0.1 cores | 0.8 cores |
+| Routine proposal until applied, mean | 11.6 ms | 7.4 ms | 13.6 ms |
+| Mark phase of the leader's one collection | 1.1 s | 1.1 s | 1.3 s |
+| Worst p99 of a second during it | 717 ms | 157 ms | 668 ms |
+
+One collection decides the p99: it affects 2 to 3 s of the 125 s, which is more than 1% of the changes. In runs 421 and 423, no second
+outside it had a p99 as high as the whole run's. The leader lost 0.7 to 0.8 cores to steal in both misses, and at most 0.1 in runs 410 and 422.
+So it probably lacked the headroom to absorb a mark, but four runs do not establish that.
+
+Scale 10 has not been measured at this commit with the stores' default collector settings or without huge pages.
 
 ## The runs at scale 10
 
