@@ -147,19 +147,25 @@ That commit keeps an unfenced charger responsive after a disconnect, until its f
 wrote none of the code reviewed it and ran each seed once. **No promise was violated.** The local runs had eight cores
 of a machine that also ran chaos scenarios.
 
-| | Seed 6201 | Seed 6202 |
-|---|---|---|
-| Machines, stores, chargers | 1, 3, 480 | 1, 5, 960 |
-| Faults | 21 in 150 s | 23 in 150 s |
-| Saved writes | 8,435 | 15,627 |
-| P1 | 1,410,229 | 2,583,291 |
-| P2 | 41,393 | 78,113 |
-| P3 | 131,037 | 238,113 |
-| P4: changes outside faults | 2,253 | 5,079 |
-| Their p50, p99 | 6, 13 ms | 9, 25 ms |
-| P5 | 141,762 | 266,146 |
-| Expired leases | 135 | 669 |
-| Of those, on a working link with a majority | 0 | 0 |
+| | Seed 6201 | Seed 6202 | Seed 6203 |
+|---|---|---|---|
+| Machines, stores, chargers | 1, 3, 480 | 1, 5, 960 | 11, 5, 960 |
+| Faults | 21 in 150 s | 23 in 150 s | 16 in 155 s |
+| Saved writes | 8,435 | 15,627 | 35,106 |
+| P1 | 1,410,229 | 2,583,291 | 4,945,203 |
+| P2 | 41,393 | 78,113 | 175,004 |
+| P3 | 131,037 | 238,113 | 471,616 |
+| P4: changes outside faults | 2,253 | 5,079 | 4,223 |
+| Their p50, p99 | 6, 13 ms | 9, 25 ms | 20, 43 ms |
+| P5 | 141,762 | 266,146 | 503,912 |
+| Expired leases | 135 | 669 | 28 |
+| Of those, on a working link with a majority | 0 | 0 | 0 |
+
+Seed 6203 had five partitions, one of them one-way and one without a majority for 12 s. One, two and all five stores lost
+power. The leader was paused for 4 s, and a controller for 33 s. Five times a gateway was stopped 50 to 160 ms after a
+controller and both restarted, twice with a round trip of 300 ms to the chargers, to keep fences unanswered. The two lost
+majorities were marked as for seed 5101, and the record passes with and without the markers. The audit does not check that
+a takeover changes no limit, so these runs show that the fix is safe, not that it works.
 
 **The change cannot break P1, but it can delay `enforced`.** A disconnect still releases nothing (S4), the charger still
 counts at its ceiling (S8), and headroom and `enforced` come from the exposures. Only the further cut of the reachable
