@@ -63,8 +63,12 @@ A fleet rule is bound by the push. Charger rules now stream through, and are bou
 | 15 | 689 ms | 372 / 335 / 732 ms | 113 ms |
 
 **The convergence target is missed**, by the charger rules. On the idle machine their last batch was answered after
-257 ms. In a traced run, the leader applied them beside two garbage collections of 70 ms each and a snapshot. What
-remains to try is a cheaper apply, fewer allocations in the leader, and a snapshot that waits for a burst to end.
+257 ms. In a traced run, the leader applied them beside two garbage collections of 70 ms each and a snapshot.
+
+After [the store's rework](state-machine.md), three alternating runs gave 253, 256 and 298 ms against 262, 266 and 274; the host was
+busy during the 298. The depot rules are now nearly as slow as the charger rules: their three revisions are 150 ms apart, and one
+push takes 170 to 200 ms. In the push, `write` with its loopback delivery is 75% of a gateway's writer and 46% of a simulator's frame
+loop. [The target](../docs/performance.md) is still missed by 4 to 11%.
 
 ## Superseded grants
 

@@ -81,7 +81,7 @@ changes with no failed write, no expired lease and no violation in 96.8 million 
 | 1 api, RSS | 97 | 99 | 100 | 99 | 98 | 96 |
 | Disk of each store, lowest sample | 123 | 151 | 152 | 152 | 152 | 152 |
 
-That ends at 37.8 KiB for each charger; `bench` itself reported 41.0. Four chaos clusters, audits and the simulation
+That ends at 37.8 KiB for each charger; the roles' highest samples add up to 41.0. Four chaos clusters, audits and the simulation
 shared the machine for the first 25 minutes, in which a minute's convergence p99 was 24 to 530 ms. In the last five it was 12 to 26 ms.
 
 ## Reads under load
