@@ -129,3 +129,9 @@ alternating runs on an overloaded machine:
 
 Streaming the history was not built: events of one depot come from many files, and the order of writes
 is known only at the end. zstd reduces that history from 359 MB to 129 MB, and a tenth of its depots to 21 MB.
+
+## The history of a running cluster
+
+On two cores, an end-to-end test reported limits "which no controller granted". The verifier had opened a controller's file
+before a simulator's, and both were still growing. It now leaves out what its own host records after it has started. With one
+thread against a running benchmark, 6 of 8 checks had that false alarm before, and none of 8 after.

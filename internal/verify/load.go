@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,7 +62,13 @@ type marker struct {
 	kind string
 }
 
-func loadRecording(directory string, shard Shard) (*recording, error) {
+// loadRecording leaves out this host's events after cutoffTime. The files of a
+// running cluster are opened one after another, so such an event could lack its cause.
+func loadRecording(directory string, shard Shard, cutoffTime time.Time) (*recording, error) {
+	localHost, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
 	f, err := readFleet(filepath.Join(directory, history.TopologyFileName))
 	if err != nil {
 		return nil, err
@@ -80,7 +88,7 @@ func loadRecording(directory string, shard Shard) (*recording, error) {
 			receipts: make([]blockList[receipt], len(f.depots)),
 		}
 		r.files = append(r.files, file)
-		readers.Go((&fileLoader{file: file, fleet: f, shard: shard, parsers: &parsers}).loadFile)
+		readers.Go((&fileLoader{file: file, fleet: f, shard: shard, parsers: &parsers, localHost: localHost, cutoffTime: cutoffTime}).loadFile)
 	}
 	if err := errors.Join(readers.Wait(), parsers.Wait()); err != nil {
 		return nil, err
@@ -177,6 +185,9 @@ type fileLoader struct {
 	shard    Shard
 	parsers  *errgroup.Group
 	requests []*historypb.Event
+
+	localHost  string
+	cutoffTime time.Time
 }
 
 func (l *fileLoader) loadFile() error {
@@ -185,6 +196,7 @@ func (l *fileLoader) loadFile() error {
 		return err
 	}
 	defer reader.Close()
+	openTime := time.Now()
 	var event historypb.Event
 	var sent chargerpb.Grant
 	var reported historypb.ChargerState
@@ -201,7 +213,9 @@ func (l *fileLoader) loadFile() error {
 		// Decoding into existing messages saves an allocation for each event.
 		sent, reported = chargerpb.Grant{}, historypb.ChargerState{}
 		event = historypb.Event{GrantSent: &sent, ChargerState: &reported}
-		if err = event.UnmarshalVT(encoded); err == nil {
+		err = event.UnmarshalVT(encoded)
+		isAfterCutoff := event.UnixNanos > l.cutoffTime.UnixNano() && event.UnixNanos <= openTime.UnixNano() && reader.Host == l.localHost
+		if err == nil && !isAfterCutoff {
 			err = l.addEvent(&event)
 		}
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Check verifies the history in directory. It returns an error if the history is
@@ -23,7 +24,7 @@ func Check(directory string, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	r, err := loadRecording(directory, options.Shard)
+	r, err := loadRecording(directory, options.Shard, time.Now())
 	if err != nil {
 		return nil, err
 	}
