@@ -135,3 +135,19 @@ is known only at the end. zstd reduces that history from 359 MB to 129 MB, and a
 On two cores, an end-to-end test reported limits "which no controller granted". The verifier had opened a controller's file
 before a simulator's, and both were still growing. It now leaves out what its own host records after it has started. With one
 thread against a running benchmark, 6 of 8 checks had that false alarm before, and none of 8 after.
+
+That repair covered one of three causes. A write is recorded with its reply, so its effects can be in a history that lacks it. And
+files that are copied from a running cluster end at different times, whatever their hosts. With `peak` at scale 0.05 and 1,500 changes/s,
+copying the files 50 ms apart gave 98 to 430 false violations of P1 and P5 in each of ten checks. A write in flight caused none in ten
+checks of the open files; `TestEffectsOfAWriteInFlightAreSkipped` constructs it.
+
+| Option | Result |
+|---|---|
+| End every history at its earliest file end | Not built: one killed process would exempt the rest of a finished history. |
+| End a running history one request timeout early | Not built: the generator repeats a write with unknown outcome for up to 78 s. |
+| Discard the violations after a cutoff | Not built: the checks of P4 at the end, and every figure, would still use incomplete events. |
+| Find a cutoff, and load the files again up to it | The choice. None of ten checks of copies and ten of open files had a violation; they skipped 657 to 2,759 events. |
+
+A `flock` shows that a file has a writer, so a finished history is no longer subject to any comparison with the verifier's own clock. A
+`write_start` marker shows a write in flight. Earlier versions ignore it, so the format version stays 2. The costs are one more event for
+each write, a second loading of a running history, and the flag `--running` for copies, which look exactly like the files of killed processes.

@@ -41,6 +41,7 @@ benchmark figures. Exits with 1 if a promise is violated or the history is inval
 	flags := command.Flags()
 	addReportFlags(command, &options, &isJSON)
 	flags.DurationVar(&options.RecoveryTime, "recovery-time", verify.DefaultRecoveryTime, "time after a fault during which P4 does not apply")
+	flags.BoolVar(&options.IsRunning, "running", false, "the files were copied from a running cluster: check only the time that all of them cover")
 	flags.StringVar(&shard, "shard", "0/1", "check only every COUNT-th depot, as INDEX/COUNT")
 	flags.StringVar(&exportDirectory, "export", "", "write a compressed copy of the history, or of the shard, to this new directory and check nothing")
 	flags.BoolVar(&options.LatencyPerDepot, "latency-per-depot", false, "measure convergence for each depot of a change (flip)")

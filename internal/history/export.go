@@ -28,6 +28,10 @@ func ExportFile(path, directory string, isSelected func(*historypb.Event) bool) 
 		return err
 	}
 	err = errors.Join(copyEvents(reader, writer, isSelected), writer.Close())
+	if err == nil && reader.IsUnclosed {
+		// A byte after the last record gives the copy Reader.IsUnclosed too.
+		err = os.Truncate(writer.path, writer.committedBytes+1)
+	}
 	if err == nil {
 		err = compressFile(writer.path, strings.TrimSuffix(writer.path, FileExtension)+CompressedFileExtension)
 	}

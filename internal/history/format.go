@@ -21,6 +21,9 @@ const (
 	MarkerMeasureEnd   = "measure_end"
 	MarkerFaultStart   = "fault_start"
 	MarkerFaultEnd     = "fault_end"
+	// MarkerWriteStart is recorded before a write is sent, because its Request is
+	// recorded only after the reply. Its time is that Request's ScheduledUnixNanos.
+	MarkerWriteStart = "write_start"
 )
 
 // An event file is a header followed by records. Integers are little-endian.

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
 )
 
 // ErrCorrupt marks an event file that no Writer can have left behind.
@@ -40,6 +41,11 @@ type Reader struct {
 	Host string
 	// IsTruncated is set once Next has found the file shorter than its header says.
 	IsTruncated bool
+	// HasWriter is set if a Writer had the file open when the Reader opened it.
+	HasWriter bool
+	// IsUnclosed is set once Next has found bytes after the last record: the
+	// Writer was killed, or was still open when the file was read or copied.
+	IsUnclosed bool
 
 	file           *os.File
 	decoder        *zstd.Decoder // nil for a plain file
@@ -56,6 +62,7 @@ func Open(path string) (*Reader, error) {
 		return nil, err
 	}
 	reader := &Reader{file: file, offset: headerBytes}
+	reader.HasWriter = errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 	if err := reader.readHeader(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), reader.Close())
 	}
@@ -91,6 +98,8 @@ func (r *Reader) readHeader() (err error) {
 // call, or io.EOF after the last complete one.
 func (r *Reader) Next() ([]byte, error) {
 	if r.offset == r.committedBytes {
+		_, err := r.input.Peek(1)
+		r.IsUnclosed = err == nil
 		return nil, io.EOF
 	}
 	header, err := r.readBytes(recordHeaderBytes)

@@ -74,6 +74,10 @@ func CreateForHost(directory, name, host string) (*Writer, error) {
 }
 
 func (w *Writer) initializeFile(host string) error {
+	// The lock gives Reader.HasWriter. It ends with the process.
+	if err := unix.Flock(int(w.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return err
+	}
 	if err := w.growFile(reserveBytes); err != nil {
 		return err
 	}

@@ -13,6 +13,13 @@ func (m *clockModel) convertTime(host int, now int64) int64 {
 	return now - offsets[window] - int64(fraction*float64(offsets[min(window+1, lastWindow)]-offsets[window]))
 }
 
+// convertToHostTime is the inverse of convertTime.
+func (m *clockModel) convertToHostTime(host int, now int64) int64 {
+	// The first estimate is off by the drift during the host's offset, which the second removes.
+	estimate := now + now - m.convertTime(host, now)
+	return estimate + now - m.convertTime(host, estimate)
+}
+
 // correctFile converts the times of a file's span, markers and requests.
 func (m *clockModel) correctFile(file *eventFile) {
 	correct := func(times ...*int64) {

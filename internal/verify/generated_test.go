@@ -22,6 +22,7 @@ const generatedProcessCount = 4
 // generator records the history of an ideal controller under skewed random rule changes.
 type generator struct {
 	t         testing.TB
+	writers   []*history.Writer
 	directory string
 	random    *rand.Rand
 	fleet     *fleet
@@ -89,7 +90,7 @@ func newGenerator(t testing.TB, depotCount int) *generator {
 func (g *generator) createWriter() *history.Writer {
 	writer, err := history.Create(g.directory, "generated")
 	require.NoError(g.t, err)
-	g.t.Cleanup(func() { require.NoError(g.t, writer.Close()) })
+	g.writers = append(g.writers, writer)
 	return writer
 }
 
@@ -160,6 +161,7 @@ func (g *generator) recordWrite(d *depot) {
 }
 
 // recordLoad records 5,000 writes a second, and renews each lease every 10 s.
+// It closes the files.
 func (g *generator) recordLoad(writeCount int) {
 	const writeInterval, renewalPeriodWrites = int64(200 * time.Microsecond), 50_000
 	depotIndexes := rand.NewZipf(g.random, 1.001, 1, uint64(len(g.fleet.depots)-1))
@@ -172,6 +174,9 @@ func (g *generator) recordLoad(writeCount int) {
 				g.setLimit(c, g.states[c].ActiveAmps)
 			}
 		}
+	}
+	for _, writer := range g.writers {
+		require.NoError(g.t, writer.Close())
 	}
 }
 

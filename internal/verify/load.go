@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +25,7 @@ type recording struct {
 	hosts []string
 	// depots has the selected depots.
 	depots []*depotEvents
+	clocks *clockModel
 }
 
 type depotEvents struct {
@@ -44,6 +42,13 @@ type eventFile struct {
 	span        interval
 	eventCount  int
 	isTruncated bool
+	// hasWriter and isUnclosed are as in history.Reader.
+	hasWriter, isUnclosed bool
+	// cutoff is the time after which events are skipped, on the file's clock.
+	cutoff       int64
+	skippedCount int
+	// pendingWrites counts, by scheduled time, the started writes without a Request.
+	pendingWrites map[int64]int
 	// hasChargerEvents is set for the file of a controller or a simulator.
 	hasChargerEvents bool
 	hasStates        bool
@@ -62,51 +67,43 @@ type marker struct {
 	kind string
 }
 
-// loadRecording leaves out this host's events after cutoffTime. The files of a
-// running cluster are opened one after another, so such an event could lack its cause.
-func loadRecording(directory string, shard Shard, cutoffTime time.Time) (*recording, error) {
-	localHost, err := os.Hostname()
-	if err != nil {
-		return nil, err
-	}
-	f, err := readFleet(filepath.Join(directory, history.TopologyFileName))
-	if err != nil {
-		return nil, err
-	}
-	paths, err := history.ListFiles(directory)
-	if err != nil {
-		return nil, err
-	}
+// loadRecording loads the files at paths, each up to the cutoff with its index,
+// and puts their spans, markers and requests on one clock.
+func loadRecording(f *fleet, paths []string, cutoffs []int64, shard Shard) (*recording, error) {
 	r := &recording{fleet: f}
 	var readers, parsers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
 	parsers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, path := range paths {
 		file := &eventFile{
-			path: path, index: int32(index), span: interval{start: never},
+			path: path, index: int32(index), span: interval{start: never}, cutoff: cutoffs[index], pendingWrites: map[int64]int{},
 			grants: make([]blockList[grant], len(f.depots)), states: make([]blockList[state], len(f.depots)),
 			receipts: make([]blockList[receipt], len(f.depots)),
 		}
 		r.files = append(r.files, file)
-		readers.Go((&fileLoader{file: file, fleet: f, shard: shard, parsers: &parsers, localHost: localHost, cutoffTime: cutoffTime}).loadFile)
+		readers.Go((&fileLoader{file: file, fleet: f, shard: shard, parsers: &parsers}).loadFile)
 	}
 	if err := errors.Join(readers.Wait(), parsers.Wait()); err != nil {
 		return nil, err
 	}
-	if r.countEvents() == 0 {
-		return nil, fmt.Errorf("history %s has no events", directory)
+	if eventCount, skippedCount := r.countEvents(); eventCount == 0 {
+		return nil, fmt.Errorf("the history has no events to check (%d skipped)", skippedCount)
 	}
 	r.indexHosts()
 	r.groupByCharger(shard)
+	var err error
+	if r.clocks, err = estimateClocks(r); err != nil {
+		return nil, err
+	}
+	runParallel(len(r.files), func(index int) { r.clocks.correctFile(r.files[index]) })
 	return r, nil
 }
 
-func (r *recording) countEvents() int {
-	count := 0
+func (r *recording) countEvents() (eventCount, skippedCount int) {
 	for _, file := range r.files {
-		count += file.eventCount
+		eventCount, skippedCount = eventCount+file.eventCount, skippedCount+file.skippedCount
 	}
-	return count
+	return eventCount, skippedCount
 }
 
 func (r *recording) indexHosts() {
@@ -185,9 +182,6 @@ type fileLoader struct {
 	shard    Shard
 	parsers  *errgroup.Group
 	requests []*historypb.Event
-
-	localHost  string
-	cutoffTime time.Time
 }
 
 func (l *fileLoader) loadFile() error {
@@ -196,7 +190,6 @@ func (l *fileLoader) loadFile() error {
 		return err
 	}
 	defer reader.Close()
-	openTime := time.Now()
 	var event historypb.Event
 	var sent chargerpb.Grant
 	var reported historypb.ChargerState
@@ -204,6 +197,7 @@ func (l *fileLoader) loadFile() error {
 		encoded, err := reader.Next()
 		if errors.Is(err, io.EOF) {
 			l.file.hostName, l.file.isTruncated = reader.Host, reader.IsTruncated
+			l.file.hasWriter, l.file.isUnclosed = reader.HasWriter, reader.IsUnclosed
 			l.parseRequests()
 			return nil
 		}
@@ -213,28 +207,33 @@ func (l *fileLoader) loadFile() error {
 		// Decoding into existing messages saves an allocation for each event.
 		sent, reported = chargerpb.Grant{}, historypb.ChargerState{}
 		event = historypb.Event{GrantSent: &sent, ChargerState: &reported}
-		err = event.UnmarshalVT(encoded)
-		isAfterCutoff := event.UnixNanos > l.cutoffTime.UnixNano() && event.UnixNanos <= openTime.UnixNano() && reader.Host == l.localHost
-		if err == nil && !isAfterCutoff {
+		if err = event.UnmarshalVT(encoded); err == nil {
 			err = l.addEvent(&event)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: event %d: %w", l.file.path, l.file.eventCount, err)
+			return fmt.Errorf("%s: event %d: %w", l.file.path, l.file.eventCount+l.file.skippedCount, err)
 		}
 	}
 }
 
 func (l *fileLoader) addEvent(event *historypb.Event) error {
 	file := l.file
+	if file.cutoff != never && isAfterCutoff(event, file.cutoff) {
+		file.skippedCount++
+		return nil
+	}
 	file.eventCount++
 	if event.UnixNanos <= 0 || event.UnixNanos >= never {
 		return fmt.Errorf("unix_nanos %d is out of range", event.UnixNanos)
 	}
-	file.span = interval{min(file.span.start, event.UnixNanos), max(file.span.end, event.UnixNanos)}
+	file.span = interval{min(file.span.start, event.UnixNanos), max(file.span.end, min(event.UnixNanos, file.cutoff))}
 	switch {
+	case event.Marker.GetKind() == history.MarkerWriteStart:
+		file.pendingWrites[event.UnixNanos]++
 	case event.Marker != nil:
 		file.markers = append(file.markers, marker{event.UnixNanos, event.Marker.Kind})
 	case event.Request != nil:
+		file.endPendingWrite(event.Request)
 		l.requests = append(l.requests, &historypb.Event{UnixNanos: event.UnixNanos, Request: event.Request})
 		if len(l.requests) == requestChunkSize {
 			l.parseRequests()

@@ -15,8 +15,8 @@ const (
 	leaseDuration = int64(30 * time.Second)
 )
 
-// Options select what the figures cover. Only RecoveryTime and Shard affect
-// the check of a promise. The zero value suits the peak workload.
+// Options select what the figures cover. Only RecoveryTime, Shard and IsRunning
+// affect the check of a promise. The zero value suits the peak workload.
 type Options struct {
 	// LatencyPerDepot takes one convergence sample for each depot that a change
 	// affects, and leaves safety writes to Figures.SafetyCutMs (flip).
@@ -35,6 +35,9 @@ type Options struct {
 	RecoveryTime time.Duration
 	// Shard limits all checks but P2 to some of the depots.
 	Shard Shard
+	// IsRunning says that the files were copied from a cluster that was still
+	// running. An unclosed file is otherwise that of a killed process, and complete.
+	IsRunning bool
 }
 
 func (o Options) validate() error {

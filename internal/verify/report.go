@@ -26,6 +26,9 @@ type Report struct {
 	Figures
 
 	EventCount int `json:"event_count"`
+	// SkippedEventCount counts the events of a running cluster that were too late
+	// to be checked. EventCount does not include them.
+	SkippedEventCount int `json:"skipped_event_count"`
 	// HostCount is the number of clocks in the history. ClockErrorMs bounds the
 	// error that remains after their offsets were removed; it is 0 for one host.
 	HostCount    int     `json:"host_count"`

@@ -79,6 +79,12 @@ func (s *scenario) startProcess(host string) *process {
 	return s.processes[len(s.processes)-1]
 }
 
+func (s *scenario) stopProcesses() {
+	for _, p := range s.processes {
+		require.NoError(s.t, p.writer.Close())
+	}
+}
+
 func (s *scenario) startChargers() {
 	for i, id := range []string{"a", "b", "c", "d"} {
 		s.states[id] = &historypb.ChargerState{}
@@ -223,9 +229,10 @@ func (s *scenario) cutNorth(amps int, delay time.Duration) {
 	s.setLimit("b", int32(amps)/2)
 }
 
-// finish ends the measurement and verifies the history.
+// finish ends the measurement and all processes, and verifies the history.
 func (s *scenario) finish(options Options) *Report {
 	s.recordMarker(history.MarkerMeasureEnd)
+	s.stopProcesses()
 	report, err := Check(s.directory, options)
 	require.NoError(s.t, err)
 	return report

@@ -15,6 +15,8 @@ type timeline struct {
 	span      interval
 	clientEnd int64
 	measured  interval
+	// isLoadCutOff is set if the history is checked only up to a time at which a client was still active.
+	isLoadCutOff bool
 	// unhealthy covers each fault and the recovery time after it.
 	unhealthy   intervalSet
 	faultStarts []int64
@@ -28,6 +30,7 @@ func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
 		t.span.start = min(t.span.start, file.span.start)
 		if len(file.markers) > 0 || len(file.calls) > 0 {
 			t.clientEnd = max(t.clientEnd, file.span.end)
+			t.isLoadCutOff = t.isLoadCutOff || file.skippedCount > 0 || file.cutoff != never && file.isUnclosed
 		}
 		if file.hasStates {
 			t.span.end = max(t.span.end, file.span.end)
@@ -85,6 +88,10 @@ func (t *timeline) checkTopologyWrites(files []*eventFile, markers []marker) err
 // isLongBeforeEnd reports whether the history gave the change time to converge.
 // Vehicles still arrive while the cluster shuts down, after the last client.
 func (t *timeline) isLongBeforeEnd(c *change) bool {
+	if t.isLoadCutOff {
+		// No settling time precedes a cutoff, and P4 allows a single change more than convergenceLimit.
+		return c.start+maxFinalMismatch < t.span.end
+	}
 	if c.arrival != nil {
 		return c.start+convergenceLimit < t.clientEnd
 	}

@@ -4,8 +4,8 @@
 // It shares no code with the controller. Its topology, rules and allocation are
 // a second implementation, so that one mistake cannot pass in both.
 //
-// Check loads the events (load.go), puts them on one clock (clocks.go), orders
-// the writes by version (rulelog.go) and checks P2 (durability.go). Then, for
+// Check loads the events (load.go, cutoff.go), puts them on one clock (clocks.go),
+// orders the writes by version (rulelog.go) and checks P2 (durability.go). Then, for
 // each depot in parallel, it checks P3 and P5 (charger.go), P1 (exposure.go,
 // caps.go) and P4 (convergence.go).
 package verify
@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // Check verifies the history in directory. It returns an error if the history is
@@ -24,23 +23,18 @@ func Check(directory string, options Options) (*Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	r, err := loadRecording(directory, options.Shard, time.Now())
+	r, err := loadConsistentRecording(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	if options.PlugDepotID != "" && r.fleet.depotsByID[options.PlugDepotID] == nil {
 		return nil, fmt.Errorf("plug depot %q is not in the history's topology", options.PlugDepotID)
 	}
-	clocks, err := estimateClocks(r)
-	if err != nil {
-		return nil, err
-	}
-	runParallel(len(r.files), func(index int) { clocks.correctFile(r.files[index]) })
 	run, err := newTimeline(r.files, int64(cmp.Or(options.RecoveryTime, DefaultRecoveryTime)))
 	if err != nil {
 		return nil, err
 	}
-	v := &verification{recording: r, options: options, clocks: clocks, run: run, log: newRuleLog(r.files)}
+	v := &verification{recording: r, options: options, run: run, log: newRuleLog(r.files)}
 	return v.checkPromises(), nil
 }
 
@@ -48,13 +42,13 @@ func Check(directory string, options Options) (*Report, error) {
 type verification struct {
 	*recording
 	options Options
-	clocks  *clockModel
 	run     *timeline
 	log     *ruleLog
 }
 
 func (v *verification) checkPromises() *Report {
-	report := &Report{EventCount: v.countEvents(), HostCount: len(v.hosts), ClockErrorMs: convertToMs(v.clocks.errorBound)}
+	report := &Report{HostCount: len(v.hosts), ClockErrorMs: convertToMs(v.clocks.errorBound)}
+	report.EventCount, report.SkippedEventCount = v.countEvents()
 	var results checkResults
 	unreadCount := checkDurability(v.log, v.getRequestTolerance(), &results)
 	checkers := v.checkDepots()
@@ -66,6 +60,7 @@ func (v *verification) checkPromises() *Report {
 	figures.computeFigures(v.log, &results)
 	report.Warnings = v.listWarnings(checkers, unreadCount)
 	results.fillReport(report)
+	report.Warnings = append(report.Warnings, v.listCutoffWarnings(report)...)
 	return report
 }
 

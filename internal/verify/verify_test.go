@@ -39,6 +39,7 @@ func TestInvalidHistoryIsAnError(t *testing.T) {
 	for expectedMessage, record := range cases {
 		s := newScenarioOnHosts(t, "host", "host", "host")
 		record(s)
+		s.stopProcesses()
 		_, err := Check(s.directory, Options{})
 		assert.ErrorContains(t, err, expectedMessage)
 	}

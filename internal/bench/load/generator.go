@@ -165,6 +165,10 @@ func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *
 	return request
 }
 
+func (g *Generator) recordWriteStart(request *Request) {
+	g.config.History.Record(&historypb.Event{UnixNanos: request.Scheduled.UnixNano(), Marker: &historypb.Marker{Kind: history.MarkerWriteStart}})
+}
+
 func (g *Generator) recordRequest(request *Request, reply *Reply) {
 	if reply.AttemptCount == 0 {
 		return
@@ -204,6 +208,7 @@ func (g *Generator) ReadRule(ctx context.Context, id string) {
 func (g *Generator) WriteRule(ctx context.Context, event workload.Event, query string) error {
 	request := g.newRuleRequest(&event, time.Now())
 	request.Path += query
+	g.recordWriteStart(request)
 	reply := sendOnce(ctx, g.apiEndpoints, request)
 	g.recordRequest(request, reply)
 	return reply.decode(request, nil)

@@ -117,16 +117,23 @@ func TestShardsSendEachWriteOnceAndRecordIt(t *testing.T) {
 
 	var markers []string
 	var requestCount int64
+	var startTimes []int64
 	for _, event := range readEvents(t, directory) {
+		if event.Marker.GetKind() == history.MarkerWriteStart {
+			startTimes = append(startTimes, event.UnixNanos)
+			continue
+		}
 		if event.Marker != nil {
 			markers = append(markers, event.Marker.Kind)
 			continue
 		}
 		requestCount++
+		assert.Contains(t, startTimes, event.Request.ScheduledUnixNanos)
 		assert.EqualValues(t, http.StatusOK, event.Request.StatusCode)
 		assert.LessOrEqual(t, event.Request.SentUnixNanos, event.UnixNanos)
 	}
 	assert.Equal(t, expectedCount, requestCount)
+	assert.Len(t, startTimes, int(expectedCount))
 	assert.ElementsMatch(t, []string{history.MarkerMeasureStart, history.MarkerMeasureEnd}, markers)
 }
 

@@ -18,13 +18,15 @@ var errNotSent = errors.New("no connection was free before the request's deadlin
 type pool struct {
 	queue   chan *Request
 	workers sync.WaitGroup
+	// handleStart, unless it is nil, is called before a request is sent.
+	handleStart func(*Request)
 	// handleReply is called concurrently, once for each request. A request
 	// that was never sent has an AttemptCount of 0.
 	handleReply func(*Request, *Reply)
 }
 
-func openPool(ctx context.Context, endpoints []endpoint, connectionCount int, handleReply func(*Request, *Reply)) *pool {
-	p := &pool{queue: make(chan *Request, maxQueuedRequests), handleReply: handleReply}
+func openPool(ctx context.Context, endpoints []endpoint, connectionCount int, handleStart func(*Request), handleReply func(*Request, *Reply)) *pool {
+	p := &pool{queue: make(chan *Request, maxQueuedRequests), handleStart: handleStart, handleReply: handleReply}
 	for index := range connectionCount {
 		connection := &connection{endpoints: endpoints, endpointIndex: index}
 		// A server closes a new connection that stays silent. After a failure,
@@ -40,6 +42,9 @@ func (p *pool) runWorker(ctx context.Context, connection *connection) {
 	for request := range p.queue {
 		reply := Reply{Err: errNotSent}
 		if ctx.Err() == nil && time.Now().Before(request.Deadline) {
+			if p.handleStart != nil {
+				p.handleStart(request)
+			}
 			reply = connection.send(ctx, request)
 		}
 		p.handleReply(request, &reply)

@@ -47,11 +47,11 @@ type Sender struct {
 func (g *Generator) Connect(ctx context.Context) *Sender {
 	sender := &Sender{generator: g}
 	if len(g.apiEndpoints) > 0 {
-		sender.safetyPool = openPool(ctx, g.apiEndpoints, (g.config.ConnectionCount+3)/4, sender.handleWriteReply)
-		sender.routinePool = openPool(ctx, g.apiEndpoints, g.config.ConnectionCount, sender.handleWriteReply)
+		sender.safetyPool = openPool(ctx, g.apiEndpoints, (g.config.ConnectionCount+3)/4, g.recordWriteStart, sender.handleWriteReply)
+		sender.routinePool = openPool(ctx, g.apiEndpoints, g.config.ConnectionCount, g.recordWriteStart, sender.handleWriteReply)
 	}
 	for _, simulator := range g.simulators {
-		sender.simulatorPools = append(sender.simulatorPools, openPool(ctx, []endpoint{simulator}, simulatorConnectionCount, g.recorder.recordChargerEvent))
+		sender.simulatorPools = append(sender.simulatorPools, openPool(ctx, []endpoint{simulator}, simulatorConnectionCount, nil, g.recorder.recordChargerEvent))
 	}
 	return sender
 }

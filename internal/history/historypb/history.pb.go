@@ -458,7 +458,7 @@ func (x *Request) GetResponseBody() []byte {
 // Marker delimits the phases of a run and its faults.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "measure_start", "measure_end", "fault_start" or "fault_end".
+	// "measure_start", "measure_end", "fault_start", "fault_end" or "write_start".
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Description   string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
