@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"net"
 
@@ -19,11 +18,7 @@ func prepareSocket(plain *net.TCPConn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	var optionErr error
-	controlErr := raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(charger.SilenceTimeout.Milliseconds()))
-	})
-	if err := errors.Join(controlErr, optionErr); err != nil {
+	if err := socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(charger.SilenceTimeout.Milliseconds())); err != nil {
 		return nil, fmt.Errorf("set TCP_USER_TIMEOUT to %v: %w", charger.SilenceTimeout, err)
 	}
 	return socket.Wrap(plain)
