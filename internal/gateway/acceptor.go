@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 )
 
 const (
@@ -18,6 +19,10 @@ const (
 	// reservedFileCount leaves file descriptors for links and monitoring.
 	reservedFileCount = 256
 	acceptRetryDelay  = 50 * time.Millisecond
+	// sendBufferBytes bounds the kernel memory of a charger that does not read. It
+	// holds hundreds of unsent grants. Once it is full, every frame in it is stale,
+	// and the charger is better served by a new connection.
+	sendBufferBytes = 32 << 10
 )
 
 // Listen opens a listener for Config. It sends no TCP keepalives, since the
@@ -105,26 +110,27 @@ func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
 	}
 	admitted := a.admission.admit(tcpConnection)
 	defer admitted.release()
-	underlying := &transport{admitted}
-	tlsConnection := tls.Server(underlying, a.tlsConfig)
-	if err := tlsConnection.Handshake(); err != nil {
+	c := &connection{socket: socket.Polled{Blocking: admitted}}
+	c.tls = tls.Server(&c.socket, a.tlsConfig)
+	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
-	state := tlsConnection.ConnectionState()
+	state := c.tls.ConnectionState()
 	peer, err := pki.GetPeer(state)
 	if err != nil {
 		return err
 	}
-	detached, err := detachSocket(tcpConnection)
-	if err != nil {
+	if err := tcpConnection.SetWriteBuffer(sendBufferBytes); err != nil {
 		return err
 	}
-	underlying.Conn = detached
+	if err := c.socket.Detach(tcpConnection); err != nil {
+		return err
+	}
 	if state.DidResume {
 		a.gateway.metrics.resumedHandshakes.Inc()
 	} else {
 		a.gateway.metrics.fullHandshakes.Inc()
 	}
-	a.gateway.addConnection(tlsConnection, detached, peer)
+	a.gateway.addConnection(c, peer)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 )
 
 // connection is the TLS connection of an authenticated charger. It has no
@@ -20,15 +21,15 @@ type connection struct {
 	// mutex guards the fields below. It is never held with the gateway's mutex.
 	mutex  sync.Mutex
 	tls    *tls.Conn
-	socket *polledSocket
+	socket socket.Polled
 	// lastFrameNumber is the number of the newest frame written, heartbeats aside.
 	lastFrameNumber uint64
 }
 
 // addConnection takes over a connection whose handshake is complete, with its
 // share of socketPermits.
-func (g *gateway) addConnection(tlsConnection *tls.Conn, detached *polledSocket, peer pki.Peer) {
-	added := &connection{descriptor: detached.descriptor, tls: tlsConnection, socket: detached}
+func (g *gateway) addConnection(added *connection, peer pki.Peer) {
+	added.descriptor = added.socket.GetDescriptor()
 	g.mutex.Lock()
 	added.id = g.router.Connect(peer.Name, peer.DeviceID)
 	g.connectionsByID[added.id] = added
@@ -50,7 +51,7 @@ func (g *gateway) watchConnection(c *connection) error {
 	g.mutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return g.poller.add(c.socket.descriptor)
+	return g.poller.Add(c.socket.GetDescriptor())
 }
 
 // closeConnection closes the socket. It may be called more than once.

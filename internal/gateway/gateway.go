@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
 	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
@@ -55,7 +56,7 @@ type gateway struct {
 	logger    *slog.Logger
 	directory Directory
 	metrics   *metrics
-	poller    *poller
+	poller    *socket.Poller
 	// socketPermits has one permit for each socket that may still be accepted.
 	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
@@ -86,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer g.poller.close()
+	defer g.poller.Close()
 
 	ctx, stopAccepting := context.WithCancel(ctx)
 	relayCtx, stopRelaying := context.WithCancel(context.WithoutCancel(ctx))
@@ -116,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newGateway(config Config, connectionLimit int64) (*gateway, error) {
-	socketPoller, err := newPoller()
+	socketPoller, err := socket.NewPoller()
 	if err != nil {
 		return nil, err
 	}

@@ -2,16 +2,12 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
-
-// readBatchSize bounds the sockets that are read before their frames are relayed.
-const readBatchSize = 64
 
 // readInterval lets frames accumulate after a partial batch. It delays no cut.
 const readInterval = 500 * time.Microsecond
@@ -37,7 +33,7 @@ type input struct {
 // runReader reads from all chargers. It returns nil when ctx ends.
 func (g *gateway) runReader(ctx context.Context) error {
 	r := &reader{gateway: g}
-	return g.poller.run(ctx, func(descriptors []int) {
+	return g.poller.Run(ctx, func(descriptors []int) {
 		g.mutex.Lock()
 		for _, descriptor := range descriptors {
 			// If the descriptor was closed and reused, the read finds nothing.
@@ -47,7 +43,7 @@ func (g *gateway) runReader(ctx context.Context) error {
 		}
 		g.mutex.Unlock()
 		r.readBatch()
-		if len(descriptors) < readBatchSize {
+		if len(descriptors) < socket.PollBatchSize {
 			time.Sleep(readInterval)
 		}
 	})
@@ -76,23 +72,15 @@ func (r *reader) readBatch() {
 	r.batch, r.buffer = r.batch[:0], r.buffer[:0]
 }
 
-// readSocket reads the socket once, so that no charger can hold the reader, and
-// decrypts all complete records.
 func (r *reader) readSocket(received *input) {
 	c := received.connection
 	start := len(r.buffer)
 	r.buffer = append(r.buffer, c.partialFrame...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.socket.isReadable = true
 	var err error
-	for err == nil {
-		r.buffer = slices.Grow(r.buffer, frame.MaxBytes)
-		var readBytes int
-		readBytes, err = c.tls.Read(r.buffer[len(r.buffer):cap(r.buffer)])
-		r.buffer = r.buffer[:len(r.buffer)+readBytes]
-	}
-	received.data, received.isClosed = r.buffer[start:], !errors.Is(err, errWouldBlock)
+	r.buffer, err = c.socket.AppendAvailable(r.buffer, c.tls)
+	received.data, received.isClosed = r.buffer[start:], err != nil
 }
 
 // handleFramesLocked returns the incomplete frame at the end of data. If the

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
@@ -66,7 +67,7 @@ func (w *writer) writeBatch() {
 	for _, outgoing := range w.batch {
 		err := outgoing.write(w.buffer)
 		switch {
-		case errors.Is(err, errSendBufferFull):
+		case errors.Is(err, socket.ErrSendBufferFull):
 			w.gateway.closeConnection(outgoing.connection, routing.ReasonSlowReader)
 		case err != nil || outgoing.frame.Close != nil:
 			w.gateway.closeConnection(outgoing.connection, routing.ReasonDisconnected)

@@ -1,4 +1,4 @@
-package gateway
+package socket
 
 import (
 	"context"
@@ -9,14 +9,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/veltra-depots/ampgrant/internal/socket"
 )
 
-// poller is a level-triggered epoll instance. The runtime's network poller waits
-// for it, so waiting occupies no thread, and the thread that reads the chargers'
-// frames can go on to relay them.
-type poller struct {
+// PollBatchSize bounds the descriptors in one batch of Run.
+const PollBatchSize = 64
+
+// Poller is a level-triggered epoll instance. The runtime's network poller waits
+// for it, so waiting occupies no thread, and the thread that reads the sockets can go on
+// to handle their data.
+type Poller struct {
 	descriptor int
 	// notifier is a second epoll instance, which reports the first only while the
 	// reader waits for it. If the runtime watched the first, each frame would wake
@@ -24,7 +25,8 @@ type poller struct {
 	notifier *os.File
 }
 
-func newPoller() (*poller, error) {
+// NewPoller returns a Poller that watches nothing. The caller closes it.
+func NewPoller() (*Poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -33,7 +35,7 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create epoll notifier: %w", err), unix.Close(descriptor))
 	}
-	return &poller{descriptor: descriptor, notifier: notifier}, nil
+	return &Poller{descriptor: descriptor, notifier: notifier}, nil
 }
 
 func newNotifier(watchedDescriptor int) (*os.File, error) {
@@ -49,21 +51,21 @@ func newNotifier(watchedDescriptor int) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), "epoll"), nil
 }
 
-// add watches descriptor until it is closed.
-func (p *poller) add(descriptor int) error {
+// Add watches descriptor until it is closed.
+func (p *Poller) Add(descriptor int) error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
-// run calls handle with batches of readable descriptors. It returns nil when ctx ends.
-func (p *poller) run(ctx context.Context, handle func(descriptors []int)) error {
+// Run calls handle with batches of readable descriptors. It returns nil when ctx ends.
+func (p *Poller) Run(ctx context.Context, handle func(descriptors []int)) error {
 	raw, err := p.notifier.SyscallConn()
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = p.notifier.SetReadDeadline(time.Now()) })()
-	var events [readBatchSize]unix.EpollEvent
-	var descriptors [readBatchSize]int
+	var events [PollBatchSize]unix.EpollEvent
+	var descriptors [PollBatchSize]int
 	var callErr error
 	err = raw.Read(func(notifier uintptr) (isDone bool) {
 		// Consuming the notifier's event disarms it.
@@ -89,12 +91,12 @@ func (p *poller) run(ctx context.Context, handle func(descriptors []int)) error 
 }
 
 func pollEvents(descriptor int, events []unix.EpollEvent) (eventCount int, err error) {
-	return socket.CallNonblocking(unix.SYS_EPOLL_PWAIT, descriptor, unsafe.Pointer(&events[0]), len(events))
+	return CallNonblocking(unix.SYS_EPOLL_PWAIT, descriptor, unsafe.Pointer(&events[0]), len(events))
 }
 
 // armNotifier makes notifier report the poller once. It is a raw call for the
-// reason that package socket gives.
-func (p *poller) armNotifier(notifier uintptr) error {
+// same reason as CallNonblocking.
+func (p *Poller) armNotifier(notifier uintptr) error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
 	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, notifier, unix.EPOLL_CTL_MOD, uintptr(p.descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
 	if errno != 0 {
@@ -103,7 +105,8 @@ func (p *poller) armNotifier(notifier uintptr) error {
 	return nil
 }
 
-func (p *poller) close() {
+// Close must not be called during Run.
+func (p *Poller) Close() {
 	p.notifier.Close()
 	unix.Close(p.descriptor)
 }

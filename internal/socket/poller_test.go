@@ -1,4 +1,4 @@
-package gateway
+package socket
 
 import (
 	"context"
@@ -20,7 +20,7 @@ func TestPollerNotifiesOnlyWhileItWaits(t *testing.T) {
 	time.AfterFunc(20*time.Millisecond, func() { _, _ = unix.Write(sockets[1], []byte{1}) })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, p.run(ctx, func(descriptors []int) {
+	require.NoError(t, p.Run(ctx, func(descriptors []int) {
 		defer cancel()
 		assert.Equal(t, sockets[:1], descriptors)
 		require.NoError(t, notifier.Control(func(descriptor uintptr) {
@@ -41,7 +41,7 @@ func TestPollerLosesNoWakeup(t *testing.T) {
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() {
-		assert.NoError(t, p.run(ctx, func([]int) {
+		assert.NoError(t, p.Run(ctx, func([]int) {
 			_, _ = unix.Read(sockets[0], make([]byte, 1))
 			received <- struct{}{}
 		}))
@@ -61,13 +61,13 @@ func TestPollerLosesNoWakeup(t *testing.T) {
 }
 
 // newWatchedSocketPair returns a poller that watches the first socket.
-func newWatchedSocketPair(t *testing.T) (*poller, [2]int) {
-	p, err := newPoller()
+func newWatchedSocketPair(t *testing.T) (*Poller, [2]int) {
+	p, err := NewPoller()
 	require.NoError(t, err)
-	t.Cleanup(p.close)
+	t.Cleanup(p.Close)
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { unix.Close(sockets[0]); unix.Close(sockets[1]) })
-	require.NoError(t, p.add(sockets[0]))
+	require.NoError(t, p.Add(sockets[0]))
 	return p, sockets
 }
