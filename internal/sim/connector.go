@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/socket"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -122,17 +123,16 @@ func (c *connector) useGateway(gateway *gateway, record stateRecord) (time.Durat
 		return 0, err
 	}
 	if !c.device.attach(connection, gateway.address, record.BootID) {
-		connection.NetConn().Close()
-		return 0, errors.New("charger rebooted during the handshake")
+		connection.socket.Close()
+		return 0, errRebooted
 	}
 	connectedAt := time.Now()
-	err = c.readFrames(connection)
-	c.device.update(c.device.disconnectLocked)
+	err = <-connection.closeCause
 	return time.Since(connectedAt), err
 }
 
 // connect returns a connection on which Hello has been sent.
-func (c *connector) connect(gateway *gateway, generation uint32) (*tls.Conn, error) {
+func (c *connector) connect(gateway *gateway, generation uint32) (*connection, error) {
 	select {
 	case gateway.handshakeSlots <- struct{}{}:
 		defer func() { <-gateway.handshakeSlots }()
@@ -151,22 +151,25 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*tls.Conn, err
 	if err != nil {
 		return nil, err
 	}
+	defer plain.Close()
 	wrapped, err := prepareSocket(plain.(*net.TCPConn))
 	if err != nil {
-		plain.Close()
 		return nil, err
 	}
-	connection := tls.Client(wrapped, c.tlsConfig)
-	if err := c.sendHello(ctx, connection); err != nil {
-		plain.Close()
+	opened := &connection{socket: socket.Polled{Blocking: wrapped}, closeCause: make(chan error, 1)}
+	opened.tls = tls.Client(&opened.socket, c.tlsConfig)
+	if err := c.sendHello(ctx, opened.tls); err != nil {
+		return nil, err
+	}
+	if err := opened.socket.Detach(plain.(*net.TCPConn)); err != nil {
 		return nil, err
 	}
 	result := "full"
-	if connection.ConnectionState().DidResume {
+	if opened.tls.ConnectionState().DidResume {
 		result = "resumed"
 	}
 	c.fleet.metrics.handshakes.WithLabelValues(result).Inc()
-	return connection, nil
+	return opened, nil
 }
 
 func (c *connector) loadTLSConfig(generation uint32) error {
@@ -193,31 +196,4 @@ func (c *connector) sendHello(ctx context.Context, connection *tls.Conn) error {
 	}
 	_, err = connection.Write(encoded)
 	return err
-}
-
-// readFrames returns when the connection fails, is closed or falls silent.
-func (c *connector) readFrames(connection *tls.Conn) error {
-	reader := frame.NewReader(connection)
-	var decoder frame.DownlinkDecoder
-	for {
-		// The deadline also bounds a write to a gateway that does not read.
-		if err := connection.SetDeadline(time.Now().Add(charger.SilenceTimeout)); err != nil {
-			return err
-		}
-		payload, err := reader.ReadPayload()
-		if err != nil {
-			return err
-		}
-		message, err := decoder.Decode(payload)
-		switch {
-		case err != nil:
-			return err
-		case message.Close.GetRefused():
-			return fmt.Errorf("%w: %q", errRefused, message.Close.Reason)
-		case message.Close != nil:
-			return fmt.Errorf("closed by the gateway: %q", message.Close.Reason)
-		case message.Heartbeat == nil:
-			c.device.receive(connection, payload)
-		}
-	}
 }

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -24,10 +24,13 @@ const (
 	maxBootReading = 100 * time.Second
 )
 
+var errRebooted = errors.New("the charger rebooted")
+
 // device is the hardware around one charger.Charger: clock, storage, vehicle and
 // network interface. Methods with the suffix Locked run inside update.
 type device struct {
 	fleet  *fleet
+	reader *reader
 	id     string
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -45,7 +48,7 @@ type device struct {
 	churn         *churn // nil if the demand changes through the control API only
 
 	// connection is nil while the charger is disconnected.
-	connection     *tls.Conn
+	connection     *connection
 	gatewayAddress string
 	offlineUntil   time.Time
 	uplink         link
@@ -65,8 +68,9 @@ type device struct {
 	statusClock int64
 }
 
-func newDevice(f *fleet, config topology.Charger) *device {
+func newDevice(f *fleet, config topology.Charger, r *reader) *device {
 	d := &device{
+		reader:   r,
 		fleet:    f,
 		id:       config.ID,
 		random:   newRandom(f.config.Seed, "device/"+config.ID),
@@ -129,6 +133,9 @@ func (d *device) processDueEventsLocked(now time.Time) {
 	for payload := d.downlink.receive(now); payload != nil; payload = d.downlink.receive(now) {
 		d.deliverLocked(now, reading, payload)
 	}
+	if d.connection != nil && !now.Before(d.connection.silenceDeadline) {
+		d.disconnectLocked(now, errSilence)
+	}
 	if d.churn != nil && !now.Before(d.churn.deadline) {
 		d.setDemandLocked(now, d.churn.step(now, d.logic.GetLimit().ActiveAmps, d.random))
 	}
@@ -136,8 +143,8 @@ func (d *device) processDueEventsLocked(now time.Time) {
 		d.performActionsLocked(now, d.logic.Advance(reading))
 	}
 	for encoded := d.uplink.receive(now); encoded != nil; encoded = d.uplink.receive(now) {
-		if _, err := d.connection.Write(encoded); err != nil {
-			d.disconnectLocked(now)
+		if _, err := d.connection.tls.Write(encoded); err != nil {
+			d.disconnectLocked(now, err)
 		}
 	}
 	d.scheduleTimerLocked(now, reading)
@@ -162,6 +169,9 @@ func (d *device) scheduleTimerLocked(now time.Time, reading int64) {
 	deadline = d.uplink.limitDeadline(d.downlink.limitDeadline(deadline))
 	if d.churn != nil && d.churn.deadline.Before(deadline) {
 		deadline = d.churn.deadline
+	}
+	if d.connection != nil && d.connection.silenceDeadline.Before(deadline) {
+		deadline = d.connection.silenceDeadline
 	}
 	if deadline.Before(d.timerDeadline) || !d.timerDeadline.After(now) {
 		d.timerDeadline = deadline
@@ -195,7 +205,7 @@ func (d *device) setDemandLocked(now time.Time, demand charger.Demand) {
 
 // bootLocked loses all volatile state. The vehicle stays plugged in.
 func (d *device) bootLocked(now time.Time) {
-	d.closeConnectionLocked()
+	d.closeConnectionLocked(errRebooted)
 	d.downlink.inFlight = nil
 	d.clock.baseTime = now
 	d.clock.baseReading = drawDuration(d.random, time.Microsecond, maxBootReading).Microseconds()
@@ -239,41 +249,44 @@ func (d *device) stopLocked() {
 	d.isStopped = true
 	d.timer.Stop()
 	d.cancel()
-	d.closeConnectionLocked()
+	d.closeConnectionLocked(context.Canceled)
 }
 
 // attach starts using a connection that was opened during boot bootID, and
 // reports whether that is still the current boot.
-func (d *device) attach(connection *tls.Conn, gatewayAddress string, bootID uint64) (isAttached bool) {
+func (d *device) attach(c *connection, gatewayAddress string, bootID uint64) (isAttached bool) {
 	d.update(func(now time.Time) {
-		if isAttached = bootID == d.record.BootID; isAttached {
-			d.connection, d.gatewayAddress = connection, gatewayAddress
-			d.fleet.metrics.connectedChargers.Inc()
-			d.performActionsLocked(now, d.logic.HandleConnect(d.clock.getReading(now)))
+		if isAttached = bootID == d.record.BootID; !isAttached {
+			return
 		}
+		c.silenceDeadline = now.Add(charger.SilenceTimeout)
+		d.connection, d.gatewayAddress = c, gatewayAddress
+		d.fleet.metrics.connectedChargers.Inc()
+		d.performActionsLocked(now, d.logic.HandleConnect(d.clock.getReading(now)))
+		if d.connection == nil {
+			return // The state could not be stored.
+		}
+		if err := d.reader.watchSocket(c.socket.GetDescriptor(), d); err != nil {
+			d.disconnectLocked(now, err)
+		}
+		// The handshake may have buffered frames, which the poller would not report.
+		d.readFramesLocked(now, &readBuffers{})
 	})
 	return isAttached
 }
 
-// receive puts the payload of a Grant or a Fence on the downlink.
-func (d *device) receive(connection *tls.Conn, payload []byte) {
-	d.update(func(now time.Time) {
-		if connection == d.connection {
-			d.downlink.send(now, payload, d.random)
-		}
-	})
-}
-
 // disconnectLocked loses the messages on the uplink. Those on the downlink have
 // left the gateway, and still arrive.
-func (d *device) disconnectLocked(now time.Time) {
-	d.closeConnectionLocked()
+func (d *device) disconnectLocked(now time.Time, cause error) {
+	d.closeConnectionLocked(cause)
 	d.performActionsLocked(now, d.logic.HandleDisconnect(d.clock.getReading(now)))
 }
 
-func (d *device) closeConnectionLocked() {
-	if d.connection != nil {
-		d.connection.NetConn().Close()
+func (d *device) closeConnectionLocked(cause error) {
+	if c := d.connection; c != nil {
+		d.reader.forgetSocket(c.socket.GetDescriptor())
+		c.socket.Close()
+		c.closeCause <- cause
 		d.connection, d.gatewayAddress, d.uplink.inFlight = nil, "", nil
 		d.fleet.metrics.connectedChargers.Dec()
 	}

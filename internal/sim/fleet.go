@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,18 +19,22 @@ import (
 // MaxChargerCount keeps a process under a limit of 20,000 open files.
 const MaxChargerCount = 19_000
 
+const maxReaderCount = 8
+
 // fleet holds the devices of a process and what they share.
 type fleet struct {
 	config    Config
 	stateFile *stateFile
 	history   *history.Writer
 	gateways  []*gateway
+	readers   []*reader
 	metrics   metrics
 	// failures receives the first error that must stop the process.
-	failures   chan error
-	ctx        context.Context
-	cancel     context.CancelFunc
-	connectors sync.WaitGroup
+	failures chan error
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// workers are the connectors and the readers.
+	workers sync.WaitGroup
 
 	// mutex is taken before a device's.
 	mutex   sync.RWMutex
@@ -73,6 +78,23 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 	return f
 }
 
+// startReaders starts an event loop for each processor. It precedes addDevice.
+func (f *fleet) startReaders() error {
+	for range min(runtime.GOMAXPROCS(0), maxReaderCount) {
+		r, err := newReader()
+		if err != nil {
+			return err
+		}
+		f.readers = append(f.readers, r)
+		f.workers.Go(func() {
+			if err := r.run(f.ctx); err != nil {
+				f.reportFailure(err)
+			}
+		})
+	}
+	return nil
+}
+
 // addDevice boots a charger, unless it is running, and returns it.
 func (f *fleet) addDevice(config topology.Charger) (*device, error) {
 	f.mutex.Lock()
@@ -86,10 +108,10 @@ func (f *fleet) addDevice(config topology.Charger) (*device, error) {
 	if len(f.devices) == MaxChargerCount {
 		return nil, fmt.Errorf("charger %q exceeds the limit of %d chargers per simulator; use more shards", config.ID, MaxChargerCount)
 	}
-	d := newDevice(f, config)
+	d := newDevice(f, config, f.readers[len(f.devices)%len(f.readers)])
 	connector := newConnector(d, len(f.devices))
 	f.devices[config.ID] = d
-	f.connectors.Go(connector.run)
+	f.workers.Go(connector.run)
 	return d, nil
 }
 
@@ -136,5 +158,8 @@ func (f *fleet) stop() {
 	for _, d := range f.listDevices() {
 		d.stop()
 	}
-	f.connectors.Wait()
+	f.workers.Wait()
+	for _, r := range f.readers {
+		r.poller.Close()
+	}
 }

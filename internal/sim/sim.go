@@ -2,8 +2,9 @@
 // own TLS connection, clock, device key and persistent state, and runs the logic
 // of package charger. An HTTP API plugs in vehicles and injects faults.
 //
-// A charger costs one goroutine, which reads its connection, and one runtime
-// timer. The goroutine that causes a Status also writes it.
+// A few event loops read all connections. A charger costs one runtime timer and
+// one goroutine, which sleeps while it is connected. The goroutine that causes a
+// Status also writes it.
 package sim
 
 import (
@@ -73,6 +74,9 @@ func serve(ctx context.Context, config Config, listener net.Listener) (err error
 
 	fleet := newFleet(config, stateFile, historyWriter)
 	defer fleet.stop()
+	if err := fleet.startReaders(); err != nil {
+		return err
+	}
 	for _, charger := range config.Chargers {
 		if _, err := fleet.addDevice(charger); err != nil {
 			return err
