@@ -131,7 +131,11 @@ func (d *device) processDueEventsLocked(now time.Time) {
 	}
 	reading := d.clock.getReading(now)
 	for payload := d.downlink.receive(now); payload != nil; payload = d.downlink.receive(now) {
-		d.deliverLocked(now, reading, payload)
+		message, err := d.decoder.Decode(payload)
+		if err != nil {
+			panic(fmt.Sprintf("charger %q: payload %x was valid when it was queued: %v", d.id, payload, err))
+		}
+		d.deliverLocked(now, message)
 	}
 	if d.connection != nil && !now.Before(d.connection.silenceDeadline) {
 		d.disconnectLocked(now, errSilence)
@@ -143,24 +147,24 @@ func (d *device) processDueEventsLocked(now time.Time) {
 		d.performActionsLocked(now, d.logic.Advance(reading))
 	}
 	for encoded := d.uplink.receive(now); encoded != nil; encoded = d.uplink.receive(now) {
-		if _, err := d.connection.tls.Write(encoded); err != nil {
-			d.disconnectLocked(now, err)
-		}
+		d.writeFrameLocked(now, encoded)
 	}
 	d.scheduleTimerLocked(now, reading)
 }
 
 // deliverLocked hands a Grant or a Fence to the logic.
-func (d *device) deliverLocked(now time.Time, reading int64, payload []byte) {
-	message, err := d.decoder.Decode(payload)
-	switch {
-	case err != nil:
-		panic(fmt.Sprintf("charger %q: payload %x was valid when it was queued: %v", d.id, payload, err))
-	case message.Grant != nil:
+func (d *device) deliverLocked(now time.Time, message *chargerpb.Downlink) {
+	if reading := d.clock.getReading(now); message.Grant != nil {
 		d.fleet.metrics.grants.Inc()
 		d.performActionsLocked(now, d.logic.HandleGrant(reading, message.Grant))
-	default:
+	} else {
 		d.performActionsLocked(now, d.logic.HandleFence(reading, message.Fence))
+	}
+}
+
+func (d *device) writeFrameLocked(now time.Time, encoded []byte) {
+	if _, err := d.connection.tls.Write(encoded); err != nil {
+		d.disconnectLocked(now, err)
 	}
 }
 
@@ -194,7 +198,11 @@ func (d *device) performActionsLocked(now time.Time, actions charger.Actions) {
 		d.fleet.metrics.statuses.Inc()
 		d.uplinkMessage.Status, d.statusClock = actions.Status, actions.Status.Clock
 		d.frameBuffer, _ = frame.Append(d.frameBuffer[:0], &d.uplinkMessage) // A Status always fits.
-		d.uplink.send(now, d.frameBuffer, d.random)
+		if d.uplink.isImmediate() {
+			d.writeFrameLocked(now, d.frameBuffer)
+		} else {
+			d.uplink.send(now, d.frameBuffer, d.random)
+		}
 	}
 }
 
@@ -264,7 +272,7 @@ func (d *device) attach(c *connection, gatewayAddress string, bootID uint64) (is
 		d.fleet.metrics.connectedChargers.Inc()
 		d.performActionsLocked(now, d.logic.HandleConnect(d.clock.getReading(now)))
 		if d.connection == nil {
-			return // The state could not be stored.
+			return // The first Status could not be written.
 		}
 		if err := d.reader.watchSocket(c.socket.GetDescriptor(), d); err != nil {
 			d.disconnectLocked(now, err)

@@ -69,6 +69,12 @@ type message struct {
 	content []byte
 }
 
+// isImmediate reports whether a message would arrive once, at once and in order, so
+// that the caller may deliver it without send and receive.
+func (l *link) isImmediate() bool {
+	return l.profile == NetworkProfile{} && l.impairment == impairment{} && len(l.inFlight) == 0
+}
+
 // send queues zero, one or two copies of content.
 func (l *link) send(now time.Time, content []byte, random *rand.Rand) {
 	if drawEvent(random, l.profile.LossProbability) || drawEvent(random, l.impairment.lossProbability) {

@@ -85,7 +85,7 @@ func (r *reader) run(ctx context.Context) error {
 	})
 }
 
-// readFramesLocked puts each Grant and Fence that has arrived on the downlink.
+// readFramesLocked passes each Grant and Fence that has arrived through the downlink.
 func (d *device) readFramesLocked(now time.Time, buffers *readBuffers) {
 	c := d.connection
 	if c == nil {
@@ -95,7 +95,7 @@ func (d *device) readFramesLocked(now time.Time, buffers *readBuffers) {
 	buffers.data, readErr = c.socket.AppendAvailable(append(buffers.data[:0], c.partialFrame...), c.tls)
 	rest, err := d.receiveFramesLocked(now, buffers.data, &buffers.decoder)
 	c.partialFrame = append(c.partialFrame[:0], rest...)
-	if err := errors.Join(err, readErr); err != nil {
+	if err := errors.Join(err, readErr); err != nil && d.connection != nil {
 		d.disconnectLocked(now, err)
 	}
 }
@@ -104,7 +104,7 @@ func (d *device) readFramesLocked(now time.Time, buffers *readBuffers) {
 func (d *device) receiveFramesLocked(now time.Time, data []byte, decoder *frame.DownlinkDecoder) ([]byte, error) {
 	for {
 		payload, rest, err := frame.Split(data)
-		if payload == nil {
+		if payload == nil || d.connection == nil {
 			return rest, err
 		}
 		d.connection.silenceDeadline = now.Add(charger.SilenceTimeout)
@@ -116,7 +116,10 @@ func (d *device) receiveFramesLocked(now time.Time, data []byte, decoder *frame.
 			return nil, fmt.Errorf("%w: %q", errRefused, message.Close.Reason)
 		case message.Close != nil:
 			return nil, fmt.Errorf("closed by the gateway: %q", message.Close.Reason)
-		case message.Heartbeat == nil:
+		case message.Heartbeat != nil:
+		case d.downlink.isImmediate():
+			d.deliverLocked(now, message)
+		default:
 			d.downlink.send(now, payload, d.random)
 		}
 		data = rest
