@@ -25,14 +25,15 @@ func CallNonblocking(number uintptr, descriptor int, data unsafe.Pointer, length
 	return int(result), nil
 }
 
-// Read is syscall.Read for a non-blocking descriptor.
+// Read is syscall.Read for a non-blocking socket. recvfrom skips the file layer and
+// its permission checks.
 func Read(descriptor int, buffer []byte) (int, error) {
-	return CallNonblocking(syscall.SYS_READ, descriptor, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
+	return CallNonblocking(syscall.SYS_RECVFROM, descriptor, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
 }
 
-// Write is syscall.Write for a non-blocking descriptor.
+// Write is syscall.Write for a non-blocking socket. sendto skips the file layer too.
 func Write(descriptor int, data []byte) (int, error) {
-	return CallNonblocking(syscall.SYS_WRITE, descriptor, unsafe.Pointer(unsafe.SliceData(data)), len(data))
+	return CallNonblocking(syscall.SYS_SENDTO, descriptor, unsafe.Pointer(unsafe.SliceData(data)), len(data))
 }
 
 // connection still waits in the runtime's poller, so deadlines and Close work.
