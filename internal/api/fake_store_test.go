@@ -114,7 +114,7 @@ func (s *fakeStore) Write(_ context.Context, write *wire.Write) (*wire.WriteResu
 
 func (s *fakeStore) Read(_ context.Context, read *wire.Read) (*wire.ReadResult, error) {
 	s.mutex.Lock()
-	result, faults := s.state.Read(read).CloneVT(), s.faults
+	result, faults := s.state.Read(read).Decode().CloneVT(), s.faults
 	s.mutex.Unlock()
 	if faults.noQuorum {
 		return nil, storeclient.ErrUnavailable

@@ -64,7 +64,7 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 	if err := s.requireCurrentState(ctx); err != nil {
 		return nil, err
 	}
-	return readState(s.machine, func(current *state.State) *wire.ReadResult { return current.Read(read) }), nil
+	return readState(s.machine, func(current *state.State) state.Answer { return current.Read(read) }).Decode(), nil
 }
 
 // WatchDirectory confirms its leadership before each message, so a client never

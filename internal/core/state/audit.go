@@ -73,9 +73,10 @@ func (s *State) recordAudit(tokenID, action, subjectID string) {
 // recordRuleAudit records the new rule, or else the deleted one.
 func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
-	entry := auditEntry{tokenID: tokenID, action: action, subjectID: newRule.GetId(), rule: edit.next.encoded}
+	entry := auditEntry{tokenID: tokenID, action: action, subjectID: newRule.GetId(), rule: edit.encoded}
 	if newRule == nil {
-		entry.subjectID, entry.rule = oldRule.Id, edit.current.encoded
+		entry.subjectID = oldRule.Id
+		entry.rule, _ = encodeRule(oldRule)
 	}
 	s.appendAuditEntry(entry, oldRule.IsSafety() || newRule.IsSafety())
 }

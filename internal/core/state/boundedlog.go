@@ -28,18 +28,18 @@ func (l *boundedLog[T]) getValue(index int) *T {
 	return &l.chunks[index/logChunkLength][index%logChunkLength]
 }
 
-// appendValue returns the values that it drops.
-func (l *boundedLog[T]) appendValue(value T) (dropped []T) {
+// appendValue returns the number of values that it drops.
+func (l *boundedLog[T]) appendValue(value T) (droppedCount int) {
 	length := l.getLength()
 	if length%logChunkLength == 0 {
 		if length >= l.retainedCount+logChunkLength {
-			dropped, l.chunks[0], l.chunks = l.chunks[0], nil, l.chunks[1:]
+			droppedCount, l.chunks[0], l.chunks = logChunkLength, nil, l.chunks[1:]
 		}
 		l.chunks = append(l.chunks, make([]T, 0, logChunkLength))
 	}
 	last := &l.chunks[len(l.chunks)-1]
 	*last = append(*last, value)
-	return dropped
+	return droppedCount
 }
 
 // clone returns a read-only view.

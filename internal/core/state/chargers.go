@@ -1,59 +1,76 @@
 package state
 
-// chargerEntry is all that the state knows by charger id. It is one structure
-// because the cost of a large batch is that of its cache misses.
-type chargerEntry struct {
-	id string
-	// configuredDepot lists the charger in its config, and countingDepot holds its
-	// slot. They differ while it drains, and either may be nil.
+import "slices"
+
+// chargerLocation has the depot that lists a charger in its config, and the depot
+// that holds its slot. They differ while it drains, and either may be nil.
+type chargerLocation struct {
 	configuredDepot, countingDepot *depot
-	// rules holds the rules that name the charger, in no particular order.
-	rules []*savedRule
 }
 
-// chargerTable has an entry for each charger that has a depot or a rule.
+// chargerEntry is a chargerLocation as indexes of chargerTable.depots.
+type chargerEntry struct {
+	configuredIndex, countingIndex uint32
+}
+
+// chargerTable has an entry for each charger that has a depot. The entries and
+// their keys, which are hashes of the ids, have no pointers.
 type chargerTable struct {
-	entries         map[string]*chargerEntry
+	entries map[keyHash]chargerEntry
+	// depots is indexed by depot.index. Index 0 is always nil.
+	depots          []*depot
 	configuredCount int
 }
 
-// getCharger returns a copy, which is zero for an unknown charger.
-func (t *chargerTable) getCharger(id string) chargerEntry {
-	if entry := t.entries[id]; entry != nil {
-		return *entry
-	}
-	return chargerEntry{}
+func newChargerTable() chargerTable {
+	return chargerTable{entries: map[keyHash]chargerEntry{}, depots: []*depot{nil}}
 }
 
-func (t *chargerTable) getOrAddEntry(id string) *chargerEntry {
-	entry := t.entries[id]
-	if entry == nil {
-		entry = &chargerEntry{id: id}
-		t.entries[id] = entry
+// addDepot gives added the lowest unused index.
+func (t *chargerTable) addDepot(added *depot) {
+	index := 1 + slices.Index(t.depots[1:], nil)
+	if index == 0 {
+		index, t.depots = len(t.depots), append(t.depots, nil)
 	}
-	return entry
+	t.depots[index], added.index = added, uint32(index)
 }
 
-func (t *chargerTable) pruneEntry(entry *chargerEntry) {
-	if entry.configuredDepot == nil && entry.countingDepot == nil && len(entry.rules) == 0 {
-		delete(t.entries, entry.id)
+// removeDepot needs a depot that no entry names.
+func (t *chargerTable) removeDepot(removed *depot) {
+	t.depots[removed.index] = nil
+}
+
+// getCharger returns the zero value for an unknown charger.
+func (t *chargerTable) getCharger(id string) chargerLocation {
+	entry := t.entries[hashKey(id)]
+	return chargerLocation{t.depots[entry.configuredIndex], t.depots[entry.countingIndex]}
+}
+
+func (t *chargerTable) updateEntry(id string, change func(*chargerEntry)) {
+	key := hashKey(id)
+	entry := t.entries[key]
+	if change(&entry); entry == (chargerEntry{}) {
+		delete(t.entries, key)
+	} else {
+		t.entries[key] = entry
 	}
 }
 
 // addConfigured needs a charger that no config lists.
 func (t *chargerTable) addConfigured(id string, depot *depot) {
-	t.getOrAddEntry(id).configuredDepot = depot
+	t.updateEntry(id, func(entry *chargerEntry) { entry.configuredIndex = depot.index })
 	t.configuredCount++
 }
 
-// removeConfigured leaves the entry, since a configured charger always counts somewhere.
 func (t *chargerTable) removeConfigured(id string) {
-	t.entries[id].configuredDepot = nil
+	t.updateEntry(id, func(entry *chargerEntry) { entry.configuredIndex = 0 })
 	t.configuredCount--
 }
 
-func (t *chargerTable) setCountingDepot(id string, depot *depot) {
-	entry := t.getOrAddEntry(id)
-	entry.countingDepot = depot
-	t.pruneEntry(entry)
+func (t *chargerTable) addCounting(id string, depot *depot) {
+	t.updateEntry(id, func(entry *chargerEntry) { entry.countingIndex = depot.index })
+}
+
+func (t *chargerTable) removeCounting(id string) {
+	t.updateEntry(id, func(entry *chargerEntry) { entry.countingIndex = 0 })
 }

@@ -87,7 +87,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 
 // getWeight is a depot's share of a controller's load.
 func (d *depot) getWeight() int {
-	return 1 + len(d.slots)
+	return 1 + len(d.records)
 }
 
 func compareHeaviestFirst(a, b *depot) int {

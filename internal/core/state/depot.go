@@ -1,28 +1,25 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
-// MaxRetiredDeviceCount is how many retired devices a charger remembers.
-const MaxRetiredDeviceCount = 16
-
 type depot struct {
 	id string
-	// config is nil if the depot was removed and its chargers are still draining.
-	config *wire.Depot
-	// circuitPaths maps each circuit of config to itself and its ancestors.
-	circuitPaths map[string][]string
+	// index belongs to chargerTable.
+	index uint32
+	// summary is nil if the depot was removed and its chargers are still draining.
+	summary *configSummary
+	layout  encodedLayout
 
-	// slots lists the chargers that count in this depot: the active ones in the
-	// order of config, then the draining ones. It is immutable within an epoch.
-	slots []slot
-	// records is parallel to slots. A snapshot may hold it if isRecordsShared.
+	// records is parallel to the layout's slots, of which the first activeCount are
+	// not draining. A snapshot may hold it if isRecordsShared.
 	records         []record
+	activeCount     int
 	isRecordsShared bool
+	bindings        bindingLog
 
 	owner       *controller
 	epoch       uint64
@@ -32,25 +29,22 @@ type depot struct {
 	latestRuleUpdate *wire.DepotUpdate
 }
 
-// slot is where a charger counts.
-type slot struct {
-	charger     *wire.Charger
-	circuitPath []string
-	isDraining  bool
-	// isRetiring unbinds the device at the end of the drain.
-	isRetiring bool
-}
-
-// record is a wire.ChargerRecord without its index and message overhead.
+// record is a wire.ChargerRecord without its index, message overhead and pointers.
 type record struct {
 	targetAmps, limitCeilingAmps, fallbackCeilingAmps int32
 	demandMinAmps, demandMaxAmps                      int32
 	isResponsive                                      bool
 	sessionEnergyWh                                   int64
-	deviceID                                          []byte
-	retiredDeviceIDs                                  [][]byte
+	binding                                           bindingSpan
 }
 
+// boundRecord is a record outside a depot.
+type boundRecord struct {
+	record  record
+	binding binding
+}
+
+// decodeRecord leaves out the binding.
 func decodeRecord(encoded *wire.ChargerRecord) record {
 	return record{
 		targetAmps:          encoded.TargetAmps,
@@ -60,66 +54,42 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		demandMaxAmps:       encoded.DemandMaxAmps,
 		isResponsive:        encoded.Responsive,
 		sessionEnergyWh:     encoded.SessionEnergyWh,
-		deviceID:            encoded.DeviceId,
-		retiredDeviceIDs:    encoded.RetiredDeviceIds,
 	}
 }
 
-func encodeRecords(records []record) []*wire.ChargerRecord {
-	encoded := make([]*wire.ChargerRecord, len(records))
-	for index := range records {
-		record := &records[index]
-		encoded[index] = &wire.ChargerRecord{
-			Index:               uint32(index),
-			TargetAmps:          record.targetAmps,
-			LimitCeilingAmps:    record.limitCeilingAmps,
-			FallbackCeilingAmps: record.fallbackCeilingAmps,
-			DemandMinAmps:       record.demandMinAmps,
-			DemandMaxAmps:       record.demandMaxAmps,
-			Responsive:          record.isResponsive,
-			SessionEnergyWh:     record.sessionEnergyWh,
-			DeviceId:            record.deviceID,
-			RetiredDeviceIds:    record.retiredDeviceIDs,
-		}
+// encodeRecord sets all of encoded but the binding.
+func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
+	record := &d.records[index]
+	encoded.Index, encoded.TargetAmps = uint32(index), record.targetAmps
+	encoded.LimitCeilingAmps, encoded.FallbackCeilingAmps = record.limitCeilingAmps, record.fallbackCeilingAmps
+	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
+	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
+}
+
+func (d *depot) encodeRecords() []*wire.ChargerRecord {
+	encoded := make([]*wire.ChargerRecord, len(d.records))
+	for index := range d.records {
+		encoded[index] = decodeMessage(d.bindings.getFields(d.records[index].binding), &wire.ChargerRecord{})
+		d.encodeRecord(index, encoded[index])
 	}
 	return encoded
+}
+
+func (d *depot) setRecords(records []boundRecord) {
+	d.records, d.bindings, d.isRecordsShared = make([]record, len(records)), nil, false
+	for index, bound := range records {
+		d.records[index] = bound.record
+		d.records[index].binding = d.bindings.appendBinding(bound.binding)
+	}
+}
+
+func (d *depot) getBinding(index int) binding {
+	return d.bindings.getBinding(d.records[index].binding)
 }
 
 // isDrained reports that no grant of any epoch lets the charger draw current.
 func (r *record) isDrained() bool {
 	return r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0
-}
-
-// canBind implements S12.
-func (r *record) canBind(deviceID []byte) bool {
-	isSame := func(other []byte) bool { return bytes.Equal(other, deviceID) }
-	if len(r.deviceID) > 0 {
-		return isSame(r.deviceID)
-	}
-	return !slices.ContainsFunc(r.retiredDeviceIDs, isSame)
-}
-
-// retireDevice returns the record that the next device starts from.
-func (r *record) retireDevice() record {
-	retired := r.retiredDeviceIDs
-	if len(r.deviceID) > 0 {
-		retired = append(slices.Clip(retired), r.deviceID)
-	}
-	return record{retiredDeviceIDs: retired[max(0, len(retired)-MaxRetiredDeviceCount):]}
-}
-
-func (d *depot) setConfig(config *wire.Depot) {
-	d.config = config
-	parents := make(map[string]string, len(config.GetCircuits()))
-	for _, circuit := range config.GetCircuits() {
-		parents[circuit.Id] = circuit.Parent
-	}
-	d.circuitPaths = make(map[string][]string, len(parents))
-	for circuitID := range parents {
-		for ancestorID := circuitID; ancestorID != ""; ancestorID = parents[ancestorID] {
-			d.circuitPaths[circuitID] = append(d.circuitPaths[circuitID], ancestorID)
-		}
-	}
 }
 
 func (d *depot) getWritableRecords() []record {
@@ -129,37 +99,8 @@ func (d *depot) getWritableRecords() []record {
 	return d.records
 }
 
-func (d *depot) findSlot(chargerID string) int {
-	return slices.IndexFunc(d.slots, func(slot slot) bool { return slot.charger.Id == chargerID })
-}
-
 func (d *depot) newUpdate() *wire.DepotUpdate {
 	return &wire.DepotUpdate{DepotId: d.id, Epoch: d.epoch, Revision: d.revision}
-}
-
-func (d *depot) buildAssignment() *wire.Assignment {
-	assignment := &wire.Assignment{
-		Depot: &wire.Depot{
-			Id:             d.id,
-			TimeZone:       d.config.GetTimeZone(),
-			Labels:         d.config.GetLabels(),
-			ReserveStandby: d.config.GetReserveStandby(),
-			Circuits:       d.config.GetCircuits(),
-		},
-		Records: encodeRecords(d.records),
-	}
-	for _, slot := range d.slots {
-		if slot.isDraining {
-			assignment.Draining = append(assignment.Draining, slot.encodeDraining())
-		} else {
-			assignment.Depot.Chargers = append(assignment.Depot.Chargers, slot.charger)
-		}
-	}
-	return assignment
-}
-
-func (s *slot) encodeDraining() *wire.DrainingCharger {
-	return &wire.DrainingCharger{Charger: s.charger, CircuitIds: s.circuitPath}
 }
 
 // acceptsWrite implements the store's side of S7 and S12. A write is accepted or
@@ -170,7 +111,7 @@ func (d *depot) acceptsWrite(write *wire.DepotWrite) bool {
 	}
 	return !slices.ContainsFunc(write.Records, func(written *wire.ChargerRecord) bool {
 		return int(written.Index) >= len(d.records) ||
-			len(written.DeviceId) > 0 && !d.records[written.Index].canBind(written.DeviceId)
+			len(written.DeviceId) > 0 && !d.getBinding(int(written.Index)).canBind(written.DeviceId)
 	})
 }
 
@@ -184,19 +125,21 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	endsDrain := false
 	for _, written := range write.Records {
 		stored, next := &records[written.Index], decodeRecord(written)
-		next.retiredDeviceIDs = stored.retiredDeviceIDs
-		if len(stored.deviceID) > 0 {
-			next.deviceID = stored.deviceID
+		next.binding = stored.binding
+		if len(written.DeviceId) > 0 {
+			if current := target.getBinding(int(written.Index)); len(current.deviceID) == 0 {
+				next.binding = target.bindings.appendBinding(binding{written.DeviceId, current.retiredDeviceIDs})
+			}
 		}
 		*stored = next
-		endsDrain = endsDrain || stored.isDrained() && target.slots[written.Index].isDraining
+		endsDrain = endsDrain || stored.isDrained() && int(written.Index) >= target.activeCount
 	}
 	update := target.newUpdate()
 	update.CommittedWriteNumber = write.Number
 	s.effects.addDepotUpdate(target.owner, update)
 	if endsDrain {
 		s.revision++
-		s.rebuildDepots([]*depot{target})
+		s.rebuildDepots([]*depotLayout{target.decodeLayout()})
 	}
 }
 

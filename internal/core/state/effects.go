@@ -1,6 +1,10 @@
 package state
 
-import "github.com/veltra-depots/ampgrant/internal/wire"
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/wire"
+)
 
 // Effects is the output of one entry.
 type Effects struct {
@@ -76,17 +80,15 @@ func (s *State) BuildCompleteUpdate(open *wire.SessionOpen) *wire.SessionUpdate 
 func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.DepotUpdate {
 	update := depot.newUpdate()
 	update.CommittedWriteNumber = depot.writeNumber
+	if depot.revision <= knownRevision {
+		return update
+	}
+	layout := depot.decodeLayout()
 	if depot.epoch > knownRevision {
-		update.Assignment = depot.buildAssignment()
+		update.Assignment = layout.buildAssignment()
 	}
-	if depot.revision > knownRevision {
-		update.ReplaceRules = true
-		for _, rule := range s.listDepotRules(depot) {
-			if s.clock.isRuleActive(rule, depot) {
-				update.PutRules = append(update.PutRules, rule)
-			}
-		}
-	}
+	update.ReplaceRules = true
+	update.PutRules = slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool { return !s.clock.isRuleActive(rule, depot) })
 	return update
 }
 
@@ -96,7 +98,7 @@ func (s *State) BuildDirectory(includeTokens bool) *wire.Directory {
 	directory := &wire.Directory{Revision: s.revision, Controllers: s.ListControllers()}
 	for _, depot := range s.sortedDepots {
 		directory.Depots = append(directory.Depots, &wire.DepotEntry{
-			Id: depot.id, Owner: depot.owner.getName(), Epoch: depot.epoch, Labels: depot.config.GetLabels(),
+			Id: depot.id, Owner: depot.owner.getName(), Epoch: depot.epoch, Labels: depot.summary.getLabels(),
 		})
 	}
 	if includeTokens {

@@ -1,18 +1,20 @@
 package state
 
 import (
-	"fmt"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
+// versionTag starts the encoding of wire.Rule.Version, which is field 2.
+const versionTag = 2<<3 | byte(protowire.VarintType)
+
 // encodedRule is a wire.Rule in its protobuf encoding, or empty for an absent one.
-// It is a quarter of the size, and has no pointer for the garbage collector to
-// follow. See journal/state-machine.md.
+// The rule's identity comes first: all fields but its version and effects. Its
+// version, which is never 0, comes next.
 type encodedRule string
 
-// encodeRule encodes the rule's identity first: all but its version and effects.
-// Concatenated protobuf messages decode as their union.
+// encodeRule relies on concatenated protobuf messages decoding as their union.
 func encodeRule(rule *wire.Rule) (encoded encodedRule, identityBytes int) {
 	identity := wire.Rule{
 		Id: rule.Id, Tier: rule.Tier, Scope: rule.Scope,
@@ -31,14 +33,23 @@ func encodeRule(rule *wire.Rule) (encoded encodedRule, identityBytes int) {
 	return encodedRule(data), identityBytes
 }
 
-// decode returns nil for an absent rule.
-func (e encodedRule) decode() *wire.Rule {
-	if e == "" {
+// readVersion returns the version of an encoded rule, or 0 if it has another identity.
+func readVersion(data []byte, identity encodedRule) uint64 {
+	if len(data) <= len(identity) || encodedRule(data[:len(identity)]) != identity || data[len(identity)] != versionTag {
+		return 0
+	}
+	version, _ := protowire.ConsumeVarint(data[len(identity)+1:])
+	return version
+}
+
+// decodeRule returns nil for an absent rule.
+func decodeRule(data []byte) *wire.Rule {
+	if len(data) == 0 {
 		return nil
 	}
-	rule := &wire.Rule{}
-	if err := rule.UnmarshalVT([]byte(e)); err != nil {
-		panic(fmt.Sprintf("decode the output of encodeRule: %v", err))
-	}
-	return rule
+	return decodeMessage(data, &wire.Rule{})
+}
+
+func (e encodedRule) decode() *wire.Rule {
+	return decodeRule([]byte(e))
 }

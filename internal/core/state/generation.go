@@ -33,7 +33,7 @@ func (s *State) StartGeneration(unixMicros int64) error {
 	clear(s.controllers)
 	for _, depot := range s.sortedDepots {
 		records := depot.getWritableRecords()
-		for index, slot := range depot.slots {
+		for index, slot := range depot.decodeLayout().slots {
 			record := &records[index]
 			record.limitCeilingAmps = max(record.limitCeilingAmps, slot.charger.MaxAmps)
 			record.fallbackCeilingAmps = max(record.fallbackCeilingAmps, slot.charger.FallbackAmps)

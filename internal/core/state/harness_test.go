@@ -284,7 +284,7 @@ func (h *harness) writeCeilings(depotID, chargerID string, limitAmps, fallbackAm
 
 func (h *harness) readRuleIDs(tokenID string, filter *wire.RuleFilter) (ids []string) {
 	h.t.Helper()
-	result := h.state.Read(&wire.Read{TokenId: tokenID, Query: &wire.Read_Rules{Rules: filter}})
+	result := h.state.Read(&wire.Read{TokenId: tokenID, Query: &wire.Read_Rules{Rules: filter}}).Decode()
 	require.Nil(h.t, result.Refusal)
 	for _, rule := range result.Rules {
 		ids = append(ids, rule.Id)

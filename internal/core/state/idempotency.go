@@ -1,6 +1,9 @@
 package state
 
-import "hash/maphash"
+import (
+	"crypto/sha256"
+	"hash/maphash"
+)
 
 // Retention is by count and not by age, so that memory is bounded at any write
 // rate and no leader's clock can shorten it.
@@ -17,7 +20,13 @@ const (
 // bucketSeed affects only the length of chains, never the result of a lookup.
 var bucketSeed = maphash.MakeSeed()
 
+// keyHash stands for a string in a table that must have no pointers.
 type keyHash [keyHashBytes]byte
+
+func hashKey(key string) keyHash {
+	hash := sha256.Sum256([]byte(key))
+	return keyHash(hash[:keyHashBytes])
+}
 
 // idempotencyRecord has no pointers, so the garbage collector does not scan the table.
 type idempotencyRecord struct {
@@ -63,6 +72,6 @@ func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
 func (t *idempotencyTable) addRecord(record idempotencyRecord) {
 	bucket := t.getBucket(record.key)
 	record.previousNumber = *bucket
-	t.droppedCount += uint64(len(t.records.appendValue(record)))
+	t.droppedCount += uint64(t.records.appendValue(record))
 	*bucket = t.droppedCount + uint64(t.records.getLength())
 }

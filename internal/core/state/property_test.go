@@ -63,7 +63,7 @@ func (m *model) changeTopology(t *rapid.T) {
 			depot.TimeZone, depot.Labels["site"] = drawFrom(t, "zone", m.zones...), drawFrom(t, "site", "east", "west")
 			depot.Circuits[1].Parent = drawFrom(t, "parent", "root", "root", "right")
 			depots = append(depots, depot)
-		} else if m.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_Topology{Topology: &wire.TopologyFilter{DepotIds: []string{id}}}}).Refusal == nil {
+		} else if m.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_Topology{Topology: &wire.TopologyFilter{DepotIds: []string{id}}}}).Decode().Refusal == nil {
 			deletedIDs = append(deletedIDs, id)
 		}
 	}
@@ -213,7 +213,7 @@ func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (id
 	location, err := time.LoadLocation(depot.TimeZone)
 	require.NoError(t, err)
 	localTime := m.now.In(location).Format("15:04")
-	for _, rule := range m.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_Rules{}}).Rules {
+	for _, rule := range m.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_Rules{}}).Decode().Rules {
 		_, hasCharger := getLocations(assignment)[rule.Scope.Charger]
 		isInScope := rule.Scope.Fleet || rule.Scope.Depot == depot.Id || hasCharger || rule.Scope.Labels != nil && depot.Labels["site"] == "east"
 		isActive := rule.StartUnixMicros == nil || *rule.StartUnixMicros <= m.now.UnixMicro() && m.now.UnixMicro() < *rule.EndUnixMicros

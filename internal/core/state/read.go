@@ -15,33 +15,56 @@ const (
 	MaxPageSize     = 10_000
 )
 
+// Answer is the result of a read, with the topology in it still encoded.
+type Answer struct {
+	result  *wire.ReadResult
+	layouts []encodedLayout
+}
+
+// Decode may run concurrently with any method of the State, so that a large
+// topology delays no write. Call it once.
+func (a Answer) Decode() *wire.ReadResult {
+	for _, layout := range a.layouts {
+		stored := layout.decode()
+		if stored.Config != nil {
+			a.result.Depots = append(a.result.Depots, stored.Config)
+		}
+		for _, draining := range stored.Draining {
+			a.result.DrainingChargerIds = append(a.result.DrainingChargerIds, draining.Charger.Id)
+		}
+	}
+	return a.result
+}
+
 // Read answers a query from the current state. It is read-only.
-func (s *State) Read(read *wire.Read) *wire.ReadResult {
+func (s *State) Read(read *wire.Read) Answer {
 	caller, refusal := s.authenticate(read.TokenId)
 	if refusal != nil {
-		return &wire.ReadResult{Refusal: refusal}
+		return Answer{result: &wire.ReadResult{Refusal: refusal}}
 	}
 	var result *wire.ReadResult
+	var layouts []encodedLayout
 	switch query := read.Query.(type) {
 	case *wire.Read_RuleId:
 		result = s.readRule(caller, query.RuleId)
 	case *wire.Read_Rules:
 		result = s.readRules(caller, query.Rules)
 	case *wire.Read_Topology:
-		result = s.readTopology(caller, query.Topology.GetDepotIds())
+		layouts, refusal = s.readLayouts(caller, query.Topology.GetDepotIds())
+		result = &wire.ReadResult{Refusal: refusal}
 	case *wire.Read_Audit:
 		result = s.readAudit(caller, query.Audit)
 	case *wire.Read_ChargerId:
-		depot, _, refusal := s.findVisibleCharger(caller, query.ChargerId)
+		layout, _, refusal := s.findVisibleCharger(caller, query.ChargerId)
 		result = &wire.ReadResult{Refusal: refusal}
 		if refusal == nil {
-			result.ChargerDepotId = depot.id
+			result.ChargerDepotId = layout.depot.id
 		}
 	default:
 		result = &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_INVALID, "query", "", "is missing or of an unknown kind")}
 	}
 	result.Revision, result.TopologyRevision = s.revision, s.topologyRevision
-	return result
+	return Answer{result, layouts}
 }
 
 func getPageSize(limit uint32) int {
@@ -52,7 +75,7 @@ func getPageSize(limit uint32) int {
 }
 
 func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
-	resolved := s.rules.byID[id].resolve()
+	resolved := s.resolveRule(s.rules.getRule(id))
 	rule := resolved.rule
 	if rule == nil || !s.canSeeRule(caller, rule) {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
@@ -97,20 +120,22 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 	}
 	switch {
 	case chargerID != "":
-		depot, index, refusal := s.findVisibleCharger(caller, chargerID)
-		if refusal != nil || depotID != "" && depotID != depot.id {
+		layout, index, refusal := s.findVisibleCharger(caller, chargerID)
+		if refusal != nil || depotID != "" && depotID != layout.depot.id {
 			return slices.Values[[]*wire.Rule](nil), refusal
 		}
-		return slices.Values(slices.DeleteFunc(s.listDepotRules(depot), func(rule *wire.Rule) bool {
-			return !depot.slots[index].isInScope(rule.Scope)
+		return slices.Values(slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool {
+			return !layout.slots[index].isInScope(rule.Scope)
 		})), nil
 	case depotID != "":
-		return slices.Values(s.listDepotRules(s.depots[depotID])), nil
+		return slices.Values(s.listDepotRules(s.depots[depotID].decodeLayout())), nil
 	default:
 		return func(yield func(*wire.Rule) bool) {
-			s.rules.sortedIDs.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix()), func(id string) bool {
-				return strings.HasPrefix(id, filter.GetIdPrefix()) && yield(s.rules.byID[id].encoded.decode())
-			})
+			for _, data := range s.rules.byID.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix())) {
+				if rule := decodeRule(data); !strings.HasPrefix(rule.Id, filter.GetIdPrefix()) || !yield(rule) {
+					return
+				}
+			}
 		}, nil
 	}
 }
@@ -122,12 +147,12 @@ func (s *slot) isInScope(scope *wire.Scope) bool {
 }
 
 // findVisibleCharger is findCharger among the depots that the caller may access.
-func (s *State) findVisibleCharger(caller *wire.Token, chargerID string) (*depot, int, *wire.Refusal) {
-	depot, index, refusal := s.findCharger(chargerID)
-	if refusal == nil && !s.canAccessDepot(caller, depot.id) {
+func (s *State) findVisibleCharger(caller *wire.Token, chargerID string) (*depotLayout, int, *wire.Refusal) {
+	layout, index, refusal := s.findCharger(chargerID)
+	if refusal == nil && !s.canAccessDepot(caller, layout.depot.id) {
 		return nil, 0, refuseUnknownCharger(chargerID)
 	}
-	return depot, index, refusal
+	return layout, index, refusal
 }
 
 // checkDepotAccess checks that the caller may access the depot and that it exists.
@@ -135,38 +160,29 @@ func (s *State) checkDepotAccess(caller *wire.Token, depotID string) *wire.Refus
 	switch {
 	case !s.canAccessDepot(caller, depotID):
 		return refuse(wire.Refusal_CODE_FORBIDDEN, "depot_id", depotID, "is outside the depots to which token %s is limited", caller.Id)
-	case s.getConfig(depotID) == nil:
+	case s.getSummary(depotID) == nil:
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")
 	}
 	return nil
 }
 
-func (s *State) readTopology(caller *wire.Token, depotIDs []string) *wire.ReadResult {
+func (s *State) readLayouts(caller *wire.Token, depotIDs []string) (layouts []encodedLayout, refusal *wire.Refusal) {
 	depots := s.sortedDepots
 	if len(depotIDs) > 0 {
 		depots = nil
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(depotIDs))) {
 		if refusal := s.checkDepotAccess(caller, id); refusal != nil {
-			return &wire.ReadResult{Refusal: refusal}
+			return nil, refusal
 		}
 		depots = append(depots, s.depots[id])
 	}
-	result := &wire.ReadResult{}
 	for _, depot := range depots {
-		if !s.canAccessDepot(caller, depot.id) {
-			continue
-		}
-		if depot.config != nil {
-			result.Depots = append(result.Depots, depot.config)
-		}
-		for _, slot := range depot.slots {
-			if slot.isDraining {
-				result.DrainingChargerIds = append(result.DrainingChargerIds, slot.charger.Id)
-			}
+		if s.canAccessDepot(caller, depot.id) {
+			layouts = append(layouts, depot.layout)
 		}
 	}
-	return result
+	return layouts, nil
 }
 
 func (s *State) readAudit(caller *wire.Token, filter *wire.AuditFilter) *wire.ReadResult {

@@ -28,10 +28,8 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	}
 	s.sortedDepots = getSortedValues(s.depots)
 	for _, rule := range snapshot.Rules {
-		if rule.Scope.Charger != "" {
-			s.chargers.getOrAddEntry(rule.Scope.Charger)
-		}
-		s.rules.addRule(s.resolveRule(rule), newSavedRule(rule))
+		encoded, _ := encodeRule(rule)
+		s.rules.addRule(rule, encoded)
 		s.scheduleRule(rule)
 	}
 	s.restoreLogs(snapshot)
@@ -42,23 +40,15 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot := s.configureDepot(stored.Id, stored.Config)
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
-	for _, index := range stored.ActiveIndexes {
-		charger := stored.Config.Chargers[index]
-		depot.slots = append(depot.slots, slot{charger: charger, circuitPath: depot.circuitPaths[charger.Circuit]})
+	layout := newLayout(depot, stored)
+	layout.saveLayout()
+	records := make([]boundRecord, len(layout.slots))
+	for index, slot := range layout.slots {
+		encoded := stored.Records[index]
+		records[index] = boundRecord{decodeRecord(encoded), binding{encoded.DeviceId, encoded.RetiredDeviceIds}}
+		s.chargers.addCounting(slot.charger.Id, depot)
 	}
-	for _, draining := range stored.Draining {
-		depot.slots = append(depot.slots, slot{
-			charger:     draining.Charger,
-			circuitPath: draining.CircuitIds,
-			isDraining:  true,
-			isRetiring:  slices.Contains(stored.RetiringChargerIds, draining.Charger.Id),
-		})
-	}
-	depot.records = make([]record, len(depot.slots))
-	for index, slot := range depot.slots {
-		depot.records[index] = decodeRecord(stored.Records[index])
-		s.chargers.setCountingDepot(slot.charger.Id, depot)
-	}
+	depot.setRecords(records)
 }
 
 func (s *State) restoreLogs(snapshot *wire.Snapshot) {

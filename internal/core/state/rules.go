@@ -21,11 +21,11 @@ const (
 type ruleEdit struct {
 	// One of oldRule and newRule may be absent.
 	oldRule, newRule resolvedRule
-	// current is nil, or next is zero, for the absent one.
-	current *savedRule
-	next    savedRule
+	// oldVersion is 0, or encoded is empty, for the absent one.
+	oldVersion uint64
+	encoded    encodedRule
 	// isUpdate is set if only effects change, as in most writes. No check reads
-	// effects, so oldRule is then newRule, and current is not decoded.
+	// effects, so oldRule is then newRule, and the saved rule is not decoded.
 	isUpdate bool
 }
 
@@ -50,7 +50,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		if edit.newRule.rule == nil {
 			action = actionDeleteRule
 		}
-		s.recordRuleAudit(write.TokenId, action, edit)
+		s.recordRuleAudit(token.Id, action, edit)
 		s.applyRuleEdit(edit)
 	}
 	return &wire.WriteResult{Version: s.revision}
@@ -58,18 +58,20 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 
 // resolveOperation gives the operation's rule the next revision as its version.
 func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
-	edit := ruleEdit{current: s.rules.byID[operation.Id]}
-	if operation.Rule != nil {
-		operation.Rule.Version = s.revision + 1
-		edit.next = newSavedRule(operation.Rule)
+	edit := ruleEdit{newRule: s.resolveRule(operation.Rule)}
+	saved, _ := s.rules.byID.Get(operation.Id)
+	if rule := operation.Rule; rule != nil {
+		rule.Version = s.revision + 1
+		encoded, identityBytes := encodeRule(rule)
+		edit.encoded, edit.oldVersion = encoded, readVersion(saved, encoded[:identityBytes])
+		// Several labels are encoded in random order, on which the state must not depend.
+		edit.isUpdate = edit.oldVersion != 0 && len(rule.Scope.Labels) <= 1
 	}
-	// Several labels are encoded in random order, on which the state must not depend.
-	edit.isUpdate = edit.current.hasSameIdentity(&edit.next) && len(operation.Rule.Scope.Labels) <= 1
 	if edit.isUpdate {
-		edit.newRule = resolvedRule{operation.Rule, edit.current.charger}
 		edit.oldRule = edit.newRule
 	} else {
-		edit.oldRule, edit.newRule = edit.current.resolve(), s.resolveRule(operation.Rule)
+		edit.oldRule = s.resolveRule(decodeRule(saved))
+		edit.oldVersion = edit.oldRule.rule.GetVersion()
 	}
 	return edit
 }
@@ -93,31 +95,32 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 	switch {
 	case operation.IfVersion != nil && oldRule == nil && *operation.IfVersion != 0:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion, "rule %s does not exist", operation.Id)
-	case operation.IfVersion != nil && oldRule != nil && *operation.IfVersion != edit.current.version:
+	case operation.IfVersion != nil && oldRule != nil && *operation.IfVersion != edit.oldVersion:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion,
-			"rule %s has version %d", operation.Id, edit.current.version)
+			"rule %s has version %d", operation.Id, edit.oldVersion)
 	case operation.Rule == nil && oldRule == nil:
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", operation.Id, "no such rule")
 	}
 	return nil
 }
 
-func (s *State) checkScopeTarget(scope *wire.Scope, charger *chargerEntry) *wire.Refusal {
+func (s *State) checkScopeTarget(scope *wire.Scope, charger chargerLocation) *wire.Refusal {
 	const code = wire.Refusal_CODE_INVALID
 	switch {
 	case scope.Charger != "":
-		if charger == nil || charger.configuredDepot == nil {
+		if charger.configuredDepot == nil {
 			return refuse(code, "scope.charger", scope.Charger, "no such charger")
 		}
 	case scope.Depot != "":
-		if s.getConfig(scope.Depot) == nil {
+		summary := s.getSummary(scope.Depot)
+		if summary == nil {
 			return refuse(code, "scope.depot", scope.Depot, "no such depot")
 		}
-		if !s.depots[scope.Depot].isInScope(scope) {
+		if !summary.isInScope(scope) {
 			return refuse(code, "scope.circuit", scope.Circuit, "depot %s has no such circuit", scope.Depot)
 		}
 	case !scope.Fleet:
-		if !slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool { return depot.isInScope(scope) }) {
+		if !slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool { return depot.summary.isInScope(scope) }) {
 			return refuse(code, "scope.labels", formatLabels(scope.Labels), "no depot has these labels")
 		}
 	}
@@ -135,12 +138,6 @@ func formatLabels(labels map[string]string) string {
 
 // checkRuleCounts never refuses a batch that does not raise a count.
 func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
-	countIf := func(condition bool) int {
-		if condition {
-			return 1
-		}
-		return 0
-	}
 	addedCount, addedWideCount := 0, 0
 	maxCount, maxWideCount := MaxRuleCount+SafetyRuleReserve, MaxWideRuleCount+SafetyWideRuleReserve
 	for _, edit := range edits {
@@ -151,10 +148,10 @@ func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
 			maxCount, maxWideCount = MaxRuleCount, MaxWideRuleCount
 		}
 	}
-	if count := len(s.rules.list) + addedCount; addedCount > 0 && count > maxCount {
+	if count := s.rules.byID.GetLength() + addedCount; addedCount > 0 && count > maxCount {
 		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count, "exceeds the limit of %d rules", maxCount)
 	}
-	if count := len(s.rules.byDepot[wideKey]) + addedWideCount; addedWideCount > 0 && count > maxWideCount {
+	if count := s.rules.wideCount + addedWideCount; addedWideCount > 0 && count > maxWideCount {
 		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count,
 			"exceeds the limit of %d rules with a fleet or label scope", maxWideCount)
 	}
@@ -175,7 +172,7 @@ func (s *State) applyRuleEdit(edit *ruleEdit) {
 		update.PutRules = append(update.PutRules, newRule.rule)
 	}
 	if edit.isUpdate {
-		s.rules.updateRule(edit.current, &edit.next)
+		s.rules.updateRule(newRule.rule.Id, edit.encoded)
 	} else {
 		s.reindexRule(edit)
 	}
@@ -185,13 +182,10 @@ func (s *State) applyRuleEdit(edit *ruleEdit) {
 
 func (s *State) reindexRule(edit *ruleEdit) {
 	if edit.oldRule.rule != nil {
-		s.rules.removeRule(edit.oldRule)
+		s.rules.removeRule(edit.oldRule.rule)
 	}
 	if edit.newRule.rule != nil {
-		s.rules.addRule(edit.newRule, edit.next)
-	}
-	if edit.oldRule.charger != nil {
-		s.chargers.pruneEntry(edit.oldRule.charger)
+		s.rules.addRule(edit.newRule.rule, edit.encoded)
 	}
 }
 

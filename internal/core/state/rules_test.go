@@ -100,10 +100,10 @@ func TestLimitedTokenStaysWithinItsDepots(t *testing.T) {
 		h.requireRefused(newRuleWrite("limited", "fleet-cap", nil), wire.Refusal_CODE_FORBIDDEN, "scope")
 
 		assert.Equal(t, []string{"fleet-cap", "own"}, h.readRuleIDs("limited", nil))
-		assert.Len(t, h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_Topology{}}).Depots, 1)
-		assert.Len(t, h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_Audit{}}).AuditEntries, 2)
-		assert.Equal(t, "north", h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_ChargerId{ChargerId: "n1"}}).ChargerDepotId)
-		assert.NotNil(t, h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_ChargerId{ChargerId: "s1"}}).Refusal)
+		assert.Len(t, h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_Topology{}}).Decode().Depots, 1)
+		assert.Len(t, h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_Audit{}}).Decode().AuditEntries, 2)
+		assert.Equal(t, "north", h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_ChargerId{ChargerId: "n1"}}).Decode().ChargerDepotId)
+		assert.NotNil(t, h.state.Read(&wire.Read{TokenId: "limited", Query: &wire.Read_ChargerId{ChargerId: "s1"}}).Decode().Refusal)
 	}
 }
 
@@ -162,7 +162,7 @@ func TestRulesAreFilteredAndPaged(t *testing.T) {
 	assert.Equal(t, []string{"a-fleet", "b-n1"}, h.readRuleIDs("viewer", &wire.RuleFilter{ChargerId: "n1"}))
 	assert.Equal(t, []string{"b-right"}, h.readRuleIDs("viewer", &wire.RuleFilter{IdPrefix: "b-", AfterId: "b-n1"}))
 	for limit, expected := range map[uint32]bool{3: true, 4: false} {
-		result := h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Rules{Rules: &wire.RuleFilter{Limit: limit}}})
+		result := h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Rules{Rules: &wire.RuleFilter{Limit: limit}}}).Decode()
 		assert.Len(t, result.Rules, int(limit))
 		assert.Equal(t, expected, result.Truncated)
 	}
@@ -174,7 +174,7 @@ func TestRoutineChangesDoNotDisplaceCriticalAuditEntries(t *testing.T) {
 	h.requireSaved(newRuleWrite("admin", "cut", newRule("operator", northScope)))
 	h.requireSaved(newNumberedBatch("utility", "cap", 2*state.RetainedAuditCount, newRule("utility", southScope)))
 	readAudit := func(filter *wire.AuditFilter) []*wire.AuditEntry {
-		return h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Audit{Audit: filter}}).AuditEntries
+		return h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Audit{Audit: filter}}).Decode().AuditEntries
 	}
 
 	entries := readAudit(&wire.AuditFilter{RuleId: "cut"})

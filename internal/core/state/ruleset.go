@@ -1,114 +1,77 @@
 package state
 
 import (
-	"slices"
-
-	"github.com/tidwall/btree"
-
+	"github.com/veltra-depots/ampgrant/internal/core/packed"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
-// wideKey is the key in ruleSet.byDepot of the rules with a fleet or label scope.
-const wideKey = ""
+// ruleTarget is a charger or a depot, whether or not it exists. It ends with a
+// character that no id has, so it is not a prefix of another one.
+type ruleTarget string
 
-// savedRule is the current value of a rule id.
-type savedRule struct {
-	encoded encodedRule
-	// identityBytes is the length of the identity at the start of encoded.
-	identityBytes int
-	version       uint64
-	// charger is set for a charger scope.
-	charger *chargerEntry
-	// These are the positions in the list of the scope's target and in ruleSet.list.
-	targetIndex, listIndex int32
-}
+// wideTarget has the rules with a fleet or label scope.
+const wideTarget ruleTarget = "w/"
 
-// resolve accepts nil, for which it returns an absent rule.
-func (r *savedRule) resolve() resolvedRule {
-	if r == nil {
-		return resolvedRule{}
-	}
-	return resolvedRule{r.encoded.decode(), r.charger}
-}
+func getChargerTarget(chargerID string) ruleTarget { return ruleTarget("c" + chargerID + "/") }
+func getDepotTarget(depotID string) ruleTarget     { return ruleTarget("d" + depotID + "/") }
 
-func (r *savedRule) hasSameIdentity(other *savedRule) bool {
-	return r != nil && r.encoded[:r.identityBytes] == other.encoded[:other.identityBytes]
-}
-
-func newSavedRule(rule *wire.Rule) savedRule {
-	encoded, identityBytes := encodeRule(rule)
-	return savedRule{encoded: encoded, identityBytes: identityBytes, version: rule.Version}
-}
-
-func decodeRules(list []*savedRule) []*wire.Rule {
-	decoded := make([]*wire.Rule, len(list))
-	for index, saved := range list {
-		decoded[index] = saved.encoded.decode()
-	}
-	return decoded
-}
-
-// ruleSet holds the saved rules. Each is also in the list of the target that its
-// scope names, whether or not that target exists.
-type ruleSet struct {
-	byID map[string]*savedRule
-	list []*savedRule
-	// encoded is parallel to list, so a snapshot captures all rules with one copy.
-	encoded []encodedRule
-	// sortedIDs serves pagination.
-	sortedIDs *btree.Set[string]
-	// byDepot has the lists other than those of chargerEntry, in no particular order.
-	byDepot map[string][]*savedRule
-}
-
-func newRuleSet() ruleSet {
-	return ruleSet{byID: map[string]*savedRule{}, sortedIDs: new(btree.Set[string]), byDepot: map[string][]*savedRule{}}
-}
-
-func (r *ruleSet) getTargetList(resolved resolvedRule) []*savedRule {
-	if resolved.charger != nil {
-		return resolved.charger.rules
-	}
-	return r.byDepot[resolved.rule.Scope.Depot]
-}
-
-func (r *ruleSet) setTargetList(resolved resolvedRule, list []*savedRule) {
+// getTargetKey returns the rule's key in ruleSet.byTarget.
+func getTargetKey(rule *wire.Rule) string {
 	switch {
-	case resolved.charger != nil:
-		resolved.charger.rules = list
-	case len(list) == 0:
-		delete(r.byDepot, resolved.rule.Scope.Depot)
+	case rule.Scope.Charger != "":
+		return string(getChargerTarget(rule.Scope.Charger)) + rule.Id
+	case rule.Scope.Depot != "":
+		return string(getDepotTarget(rule.Scope.Depot)) + rule.Id
 	default:
-		r.byDepot[resolved.rule.Scope.Depot] = list
+		return string(wideTarget) + rule.Id
 	}
 }
 
-// addRule needs an unused id. saved is newSavedRule(added.rule).
-func (r *ruleSet) addRule(added resolvedRule, saved savedRule) {
-	targetList := r.getTargetList(added)
-	saved.charger, saved.targetIndex, saved.listIndex = added.charger, int32(len(targetList)), int32(len(r.list))
-	r.setTargetList(added, append(targetList, &saved))
-	r.list, r.encoded = append(r.list, &saved), append(r.encoded, saved.encoded)
-	r.byID[added.rule.Id] = &saved
-	r.sortedIDs.Insert(added.rule.Id)
+// ruleSet holds the saved rules.
+type ruleSet struct {
+	// byID has an encodedRule for each id. The values of byTarget are empty.
+	byID, byTarget packed.Map
+	wideCount      int
 }
 
-// removeRule moves the last rule of each list to the position of the removed one.
-func (r *ruleSet) removeRule(removed resolvedRule) {
-	saved, targetList := r.byID[removed.rule.Id], r.getTargetList(removed)
-	targetList[len(targetList)-1].targetIndex, r.list[len(r.list)-1].listIndex = saved.targetIndex, saved.listIndex
-	r.setTargetList(removed, replaceWithLast(targetList, saved.targetIndex))
-	r.list, r.encoded = replaceWithLast(r.list, saved.listIndex), replaceWithLast(r.encoded, saved.listIndex)
-	delete(r.byID, removed.rule.Id)
-	r.sortedIDs.Delete(removed.rule.Id)
+// getRule returns nil for an unused id.
+func (r *ruleSet) getRule(id string) *wire.Rule {
+	data, _ := r.byID.Get(id)
+	return decodeRule(data)
 }
 
-func replaceWithLast[T any](list []T, index int32) []T {
-	list[index] = list[len(list)-1]
-	return slices.Delete(list, len(list)-1, len(list))
+// appendTargetRules appends the rules whose scope names target, in id order.
+func (r *ruleSet) appendTargetRules(list []*wire.Rule, target ruleTarget) []*wire.Rule {
+	for key := range r.byTarget.Ascend(string(target)) {
+		if len(key) < len(target) || ruleTarget(key[:len(target)]) != target {
+			break
+		}
+		list = append(list, r.getRule(string(key[len(target):])))
+	}
+	return list
 }
 
-// updateRule gives saved the value of next, which has the same identity.
-func (r *ruleSet) updateRule(saved, next *savedRule) {
-	saved.encoded, saved.version, r.encoded[saved.listIndex] = next.encoded, next.version, next.encoded
+// addRule needs an unused id.
+func (r *ruleSet) addRule(rule *wire.Rule, encoded encodedRule) {
+	r.byID.Put(rule.Id, string(encoded))
+	r.byTarget.Put(getTargetKey(rule), "")
+	r.wideCount += countIf(isWide(rule))
+}
+
+func (r *ruleSet) removeRule(rule *wire.Rule) {
+	r.byID.Delete(rule.Id)
+	r.byTarget.Delete(getTargetKey(rule))
+	r.wideCount -= countIf(isWide(rule))
+}
+
+// updateRule replaces a rule by one with the same scope.
+func (r *ruleSet) updateRule(id string, encoded encodedRule) {
+	r.byID.Put(id, string(encoded))
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }

@@ -38,7 +38,7 @@ type clock struct {
 // that minute began.
 func (c *clock) getLocalTime(depot *depot) (minuteOfDay int, elapsedMicros int64) {
 	const microsPerDay = rules.MinutesPerDay * microsPerMinute
-	localMicros := c.unixMicros + int64(c.offsetSeconds[depot.config.TimeZone])*microsPerSecond
+	localMicros := c.unixMicros + int64(c.offsetSeconds[depot.summary.timeZone])*microsPerSecond
 	microsOfDay := (localMicros%microsPerDay + microsPerDay) % microsPerDay
 	return int(microsOfDay / microsPerMinute), microsOfDay % microsPerMinute
 }
@@ -153,10 +153,10 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 
 // scheduleDepotRules advances the timers of the daily rules of a depot whose time
 // zone, labels or chargers may have changed.
-func (s *State) scheduleDepotRules(depot *depot) {
-	for _, rule := range s.listDepotRules(depot) {
+func (s *State) scheduleDepotRules(layout *depotLayout) {
+	for _, rule := range s.listDepotRules(layout) {
 		if rule.Daily != nil {
-			s.timers.setTimer(rule, min(s.timers.dueMicros[rule.Id], s.clock.getNextWindowBoundary(rule, depot)))
+			s.timers.setTimer(rule, min(s.timers.dueMicros[rule.Id], s.clock.getNextWindowBoundary(rule, layout.depot)))
 		}
 	}
 }

@@ -21,13 +21,17 @@ func isWide(rule *wire.Rule) bool {
 // resolvedRule is a rule with the charger that it names. Its zero value is an absent rule.
 type resolvedRule struct {
 	rule *wire.Rule
-	// charger is set for a charger scope, if the charger is known.
-	charger *chargerEntry
+	// charger is zero unless the rule has a charger scope and the charger is known.
+	charger chargerLocation
 }
 
 // resolveRule looks up the charger that rule names, if any. rule may be nil.
 func (s *State) resolveRule(rule *wire.Rule) resolvedRule {
-	return resolvedRule{rule: rule, charger: s.chargers.entries[rule.GetScope().GetCharger()]}
+	resolved := resolvedRule{rule: rule}
+	if chargerID := rule.GetScope().GetCharger(); chargerID != "" {
+		resolved.charger = s.chargers.getCharger(chargerID)
+	}
+	return resolved
 }
 
 // hasLabels reports whether required is not empty and labels includes all of it.
@@ -35,15 +39,16 @@ func hasLabels(labels, required map[string]string) bool {
 	return (&rules.Scope{Labels: required}).MatchesLabels(labels)
 }
 
-// isInScope decides for all scopes but a charger's.
-func (d *depot) isInScope(scope *wire.Scope) bool {
+// isInScope decides for all scopes but a charger's. An absent config is in none.
+func (c *configSummary) isInScope(scope *wire.Scope) bool {
 	switch {
-	case d.config == nil:
+	case c == nil || scope.Depot != "" && scope.Depot != c.id:
 		return false
-	case scope.Depot != "":
-		return scope.Depot == d.id && (scope.Circuit == "" || d.circuitPaths[scope.Circuit] != nil)
+	case scope.Circuit != "":
+		_, exists := c.circuitIDs.Get(scope.Circuit)
+		return exists
 	default:
-		return scope.Fleet || hasLabels(d.config.Labels, scope.Labels)
+		return scope.Depot != "" || scope.Fleet || hasLabels(c.labels, scope.Labels)
 	}
 }
 
@@ -52,18 +57,18 @@ func (d *depot) isInScope(scope *wire.Scope) bool {
 // rules stay with the depot in which it counts until it has drained.
 func (s *State) appendTargetDepots(depots []*depot, resolved resolvedRule) []*depot {
 	switch rule := resolved.rule; {
-	case resolved.charger != nil:
-		if depot := resolved.charger.countingDepot; depot != nil && depot.config != nil {
+	case rule == nil:
+	case rule.Scope.Charger != "":
+		if depot := resolved.charger.countingDepot; depot != nil && depot.summary != nil {
 			depots = append(depots, depot)
 		}
-	case rule == nil || rule.Scope.Charger != "":
 	case rule.Scope.Depot != "":
-		if depot := s.depots[rule.Scope.Depot]; depot != nil && depot.isInScope(rule.Scope) {
+		if depot := s.depots[rule.Scope.Depot]; depot != nil && depot.summary.isInScope(rule.Scope) {
 			depots = append(depots, depot)
 		}
 	default:
 		for _, depot := range s.sortedDepots {
-			if depot.isInScope(rule.Scope) {
+			if depot.summary.isInScope(rule.Scope) {
 				depots = append(depots, depot)
 			}
 		}
@@ -79,15 +84,19 @@ func (s *State) appendActiveDepots(depots []*depot, resolved resolvedRule) []*de
 }
 
 // listDepotRules is the inverse of appendTargetDepots, in rule id order.
-func (s *State) listDepotRules(depot *depot) []*wire.Rule {
-	if depot.config == nil {
+func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
+	if layout.config == nil {
 		return nil
 	}
-	saved := slices.Concat(s.rules.byDepot[depot.id], s.rules.byDepot[wideKey])
-	for _, slot := range depot.slots {
-		saved = append(saved, s.chargers.getCharger(slot.charger.Id).rules...)
+	list := s.listSharedRules(layout.depot.summary)
+	for _, slot := range layout.slots {
+		list = s.rules.appendTargetRules(list, getChargerTarget(slot.charger.Id))
 	}
-	return sortRules(slices.DeleteFunc(decodeRules(saved), func(rule *wire.Rule) bool {
-		return rule.Scope.Charger == "" && !depot.isInScope(rule.Scope)
-	}))
+	return sortRules(list)
+}
+
+// listSharedRules returns the rules of a depot that do not name a charger.
+func (s *State) listSharedRules(summary *configSummary) []*wire.Rule {
+	list := s.rules.appendTargetRules(s.rules.appendTargetRules(nil, getDepotTarget(summary.id)), wideTarget)
+	return slices.DeleteFunc(list, func(rule *wire.Rule) bool { return !summary.isInScope(rule.Scope) })
 }

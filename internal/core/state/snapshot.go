@@ -2,25 +2,27 @@ package state
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
-	"errors"
 	"io"
 	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/veltra-depots/ampgrant/internal/core/packed"
 	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 const idempotencyRecordBytes = keyHashBytes + 8 + 8
 
-// The fields of wire.Snapshot that Encode writes without the generated code.
+// The fields of wire.Snapshot, and one of wire.StoredDepot, that Encode writes
+// without the generated code.
 const (
+	depotsField              = 6
 	rulesField               = 7
 	idempotencyField         = 11
 	criticalIdempotencyField = 15
+	depotRecordsField        = 10
 )
 
 // Snapshot is the state at one point of the log. It shares all large structures
@@ -29,12 +31,12 @@ type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
 	header                                         *wire.Snapshot
 	depots                                         []depot
-	rules                                          []encodedRule
+	rules                                          packed.Map
 	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
 	routineAudit, criticalAudit                    boundedLog[auditEntry]
 }
 
-// TakeSnapshot copies a header for each depot and a pointer for each rule. It is not read-only.
+// TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
 func (s *State) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{
 		header: &wire.Snapshot{
@@ -47,7 +49,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			AuditNumber:      s.audit.latestNumber,
 		},
 		depots:                     make([]depot, len(s.sortedDepots)),
-		rules:                      slices.Clone(s.rules.encoded),
+		rules:                      s.rules.byID.Clone(),
 		idempotencyRecords:         s.idempotency.records.clone(),
 		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
 		routineAudit:               s.audit.routine.clone(),
@@ -75,10 +77,11 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	encoder := snapshotEncoder{output: bufio.NewWriter(output)}
 	encoder.writePart(s.header)
 	for index := range s.depots {
-		encoder.writePart(&wire.Snapshot{Depots: []*wire.StoredDepot{s.depots[index].encode()}})
+		encoder.buffer = s.depots[index].appendStoredDepot(encoder.buffer[:0])
+		encoder.writeField(depotsField, encoder.buffer)
 	}
-	for _, rule := range s.rules {
-		encoder.writeBytes(append(encoder.startField(rulesField, len(rule)), rule...))
+	for _, rule := range s.rules.Ascend("") {
+		encoder.writeField(rulesField, rule)
 	}
 	encoder.writeIdempotencyRecords(idempotencyField, &s.idempotencyRecords)
 	encoder.writeIdempotencyRecords(criticalIdempotencyField, &s.criticalIdempotencyRecords)
@@ -88,60 +91,50 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	for entry := range s.criticalAudit.all() {
 		encoder.writePart(&wire.Snapshot{CriticalAuditEntries: []*wire.AuditEntry{entry.encode()}})
 	}
-	return errors.Join(encoder.err, encoder.output.Flush())
+	return encoder.output.Flush()
 }
 
 // snapshotEncoder relies on concatenated protobuf messages decoding as their union.
 type snapshotEncoder struct {
 	output *bufio.Writer
 	buffer []byte
-	// err is the first error.
-	err error
 }
 
-// writeBytes keeps data as the next buffer.
+// writeBytes leaves an error to Flush, which returns the first one.
 func (e *snapshotEncoder) writeBytes(data []byte) {
-	_, err := e.output.Write(data)
-	e.buffer, e.err = data[:0], cmp.Or(e.err, err)
+	_, _ = e.output.Write(data)
 }
 
 func (e *snapshotEncoder) writePart(part *wire.Snapshot) {
-	sizeBytes := part.SizeVT()
-	data := slices.Grow(e.buffer, sizeBytes)[:sizeBytes]
-	_, err := part.MarshalToSizedBufferVT(data)
-	e.err = cmp.Or(e.err, err)
-	e.writeBytes(data)
+	e.buffer = appendMessage(e.buffer[:0], part)
+	e.writeBytes(e.buffer)
 }
 
-func (e *snapshotEncoder) startField(field protowire.Number, sizeBytes int) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(e.buffer, field, protowire.BytesType), uint64(sizeBytes))
+func (e *snapshotEncoder) writeField(field protowire.Number, content []byte) {
+	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, len(content)))
+	e.writeBytes(content)
 }
 
 func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, records *boundedLog[idempotencyRecord]) {
-	e.writeBytes(e.startField(field, records.getLength()*idempotencyRecordBytes))
+	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, records.getLength()*idempotencyRecordBytes))
 	for record := range records.all() {
-		data := binary.BigEndian.AppendUint64(append(e.buffer, record.key[:]...), record.bodyHash)
+		data := binary.BigEndian.AppendUint64(append(e.output.AvailableBuffer(), record.key[:]...), record.bodyHash)
 		e.writeBytes(binary.BigEndian.AppendUint64(data, record.version))
 	}
 }
 
-func (d *depot) encode() *wire.StoredDepot {
-	stored := &wire.StoredDepot{
-		Id: d.id, Config: d.config, Owner: d.owner.getName(),
-		Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
-		Records: encodeRecords(d.records),
+// appendStoredDepot appends the fields of a wire.StoredDepot.
+func (d *depot) appendStoredDepot(data []byte) []byte {
+	data = appendMessage(data, &wire.StoredDepot{
+		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
+	})
+	data = append(data, d.layout...)
+	encoded := &wire.ChargerRecord{}
+	for index := range d.records {
+		d.encodeRecord(index, encoded)
+		bindingFields := d.bindings.getFields(d.records[index].binding)
+		data = appendFieldHeader(data, depotRecordsField, encoded.SizeVT()+len(bindingFields))
+		data = append(appendMessage(data, encoded), bindingFields...)
 	}
-	configIndex := 0
-	for _, slot := range d.slots {
-		if slot.isRetiring {
-			stored.RetiringChargerIds = append(stored.RetiringChargerIds, slot.charger.Id)
-		}
-		if slot.isDraining {
-			stored.Draining = append(stored.Draining, slot.encodeDraining())
-			continue
-		}
-		configIndex += slices.Index(d.config.Chargers[configIndex:], slot.charger)
-		stored.ActiveIndexes = append(stored.ActiveIndexes, uint32(configIndex))
-	}
-	return stored
+	return data
 }

@@ -2,6 +2,8 @@ package state_test
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,7 +25,10 @@ func readReleasedSnapshot(t *testing.T) *wire.Snapshot {
 func TestReleasedSnapshotOpensWhole(t *testing.T) {
 	restored, err := state.Restore(readReleasedSnapshot(t))
 	require.NoError(t, err)
-	assert.Equal(t, readReleasedSnapshot(t).String(), decodeSnapshot(t, restored.TakeSnapshot()).String())
+	expected := readReleasedSnapshot(t)
+	// The format leaves the order of the rules open.
+	slices.SortFunc(expected.Rules, func(a, b *wire.Rule) int { return strings.Compare(a.Id, b.Id) })
+	assert.Equal(t, expected.String(), decodeSnapshot(t, restored.TakeSnapshot()).String())
 
 	h := newHarness(t)
 	h.state = restored

@@ -51,8 +51,7 @@ type State struct {
 func New(tokens []*wire.Token) *State {
 	state := &State{
 		depots:              map[string]*depot{},
-		chargers:            chargerTable{entries: map[string]*chargerEntry{}},
-		rules:               newRuleSet(),
+		chargers:            newChargerTable(),
 		timers:              newRuleTimers(),
 		controllers:         map[string]*controller{},
 		tokens:              map[string]*wire.Token{},
@@ -108,7 +107,7 @@ func (s *State) GetCounts() Counts {
 	return Counts{
 		DepotCount:      len(s.depots),
 		ChargerCount:    s.chargers.configuredCount,
-		RuleCount:       len(s.rules.list),
+		RuleCount:       s.rules.byID.GetLength(),
 		ControllerCount: len(s.controllers),
 	}
 }

@@ -23,7 +23,7 @@ func (s *State) authenticate(tokenID string) (*wire.Token, *wire.Refusal) {
 }
 
 func (s *State) canAccessDepot(caller *wire.Token, depotID string) bool {
-	return caller.CanAccessDepot(depotID, s.getConfig(depotID).GetLabels())
+	return caller.CanAccessDepot(depotID, s.getSummary(depotID).getLabels())
 }
 
 // coversScope reports whether the token's limits include every depot that scope
@@ -35,7 +35,8 @@ func (s *State) coversScope(caller *wire.Token, scope *wire.Scope) bool {
 		return true
 	case scope.Charger != "":
 		isAccessible := func(depot *depot) bool { return depot != nil && s.canAccessDepot(caller, depot.id) }
-		return isAccessible(s.chargers.getCharger(scope.Charger).configuredDepot) && isAccessible(s.chargers.getCharger(scope.Charger).countingDepot)
+		charger := s.chargers.getCharger(scope.Charger)
+		return isAccessible(charger.configuredDepot) && isAccessible(charger.countingDepot)
 	case scope.Depot != "":
 		return s.canAccessDepot(caller, scope.Depot)
 	default:

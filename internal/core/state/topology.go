@@ -28,9 +28,11 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 			s.chargers.removeConfigured(charger.Id)
 		}
 	}
-	var changed []*depot
+	var changed []*depotLayout
 	for _, edit := range edits {
-		changed = append(changed, s.configureDepot(edit.id, edit.newConfig))
+		layout := s.configureDepot(edit.id, edit.newConfig).decodeLayout()
+		layout.setConfig(edit.newConfig)
+		changed = append(changed, layout)
 		if edit.newConfig == nil {
 			s.recordAudit(write.TokenId, actionDeleteDepot, edit.id)
 		} else {
@@ -41,23 +43,32 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	return &wire.WriteResult{Version: s.revision}
 }
 
-// configureDepot sets a depot's config, and creates the depot if it is new.
+// configureDepot makes a depot the configured one of the chargers in config, and
+// creates it if it is new. The caller saves its layout.
 func (s *State) configureDepot(id string, config *wire.Depot) *depot {
 	if s.depots[id] == nil {
 		s.depots[id] = &depot{id: id}
+		s.chargers.addDepot(s.depots[id])
 	}
 	depot := s.depots[id]
-	depot.setConfig(config)
 	for _, charger := range config.GetChargers() {
 		s.chargers.addConfigured(charger.Id, depot)
 	}
 	return depot
 }
 
-// getConfig returns nil for a depot that does not exist or was removed.
-func (s *State) getConfig(depotID string) *wire.Depot {
+// getSummary returns nil for a depot that does not exist or was removed.
+func (s *State) getSummary(depotID string) *configSummary {
 	if depot := s.depots[depotID]; depot != nil {
-		return depot.config
+		return depot.summary
+	}
+	return nil
+}
+
+// decodeConfig returns nil for a depot that does not exist or was removed.
+func (s *State) decodeConfig(depotID string) *wire.Depot {
+	if depot := s.depots[depotID]; depot != nil {
+		return depot.layout.decode().Config
 	}
 	return nil
 }
@@ -70,12 +81,12 @@ func (s *State) checkTopologyChange(change *wire.TopologyChange) ([]depotEdit, *
 	}
 	var edits []depotEdit
 	for _, config := range change.PutDepots {
-		if oldConfig := s.getConfig(config.Id); !config.EqualVT(oldConfig) {
+		if oldConfig := s.decodeConfig(config.Id); !config.EqualVT(oldConfig) {
 			edits = append(edits, depotEdit{config.Id, oldConfig, config})
 		}
 	}
 	for _, id := range change.DeletedDepotIds {
-		oldConfig := s.getConfig(id)
+		oldConfig := s.decodeConfig(id)
 		if oldConfig == nil {
 			return nil, refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", id, "no such depot")
 		}
@@ -140,21 +151,14 @@ func (s *State) checkSafetyTargets(edits []depotEdit) *wire.Refusal {
 // listRulesLosingTarget returns, in id order, the rules whose depot, circuit or
 // charger the edit removes, or whose label scope the depot leaves.
 func (s *State) listRulesLosingTarget(edit depotEdit, keptChargerIDs map[string]bool) []*wire.Rule {
-	var losing []*wire.Rule
-	before, after := s.depots[edit.id], &depot{id: edit.id}
-	after.setConfig(edit.newConfig)
-	candidates := s.rules.byDepot[edit.id]
-	if edit.newConfig != nil { // A removed depot drains, so a wide rule loses nothing.
-		candidates = slices.Concat(candidates, s.rules.byDepot[wideKey])
-	}
-	for _, rule := range decodeRules(candidates) {
-		if before.isInScope(rule.Scope) && !after.isInScope(rule.Scope) {
-			losing = append(losing, rule)
-		}
-	}
+	after := summarizeConfig(edit.newConfig)
+	losing := slices.DeleteFunc(s.listSharedRules(s.getSummary(edit.id)), func(rule *wire.Rule) bool {
+		// A removed depot drains, so a wide rule loses nothing.
+		return after.isInScope(rule.Scope) || after == nil && isWide(rule)
+	})
 	for _, charger := range edit.oldConfig.Chargers {
 		if !keptChargerIDs[charger.Id] {
-			losing = append(losing, decodeRules(s.chargers.getCharger(charger.Id).rules)...)
+			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id))
 		}
 	}
 	return sortRules(losing)

@@ -93,7 +93,7 @@ func TestRemovedDepotStaysOwnedUntilDrained(t *testing.T) {
 	h.writeCeilings("north", "n1", 32, 6, "")
 	h.requireSaved(newTopologyWrite([]string{"north"}))
 	assert.Empty(t, h.getDepot("north").assignment.Depot.Circuits)
-	read := h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Topology{}})
+	read := h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Topology{}}).Decode()
 	assert.Len(t, read.Depots, 1)
 	assert.Equal(t, []string{"n1"}, read.DrainingChargerIds)
 
@@ -158,7 +158,7 @@ func TestTopologyChangeCannotLiftSafetyRule(t *testing.T) {
 
 			h.requireSaved(newRuleWrite("admin", "cap", newRule("utility", test.scope)))
 			h.requireSaved(test.change)
-			assert.Empty(t, h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_RuleId{RuleId: "cap"}}).ActiveDepotIds)
+			assert.Empty(t, h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_RuleId{RuleId: "cap"}}).Decode().ActiveDepotIds)
 			h.putDepots(newDepot("north", "n1", "n2"))
 			assert.Equal(t, []string{"cap"}, h.getDepot("north").listRuleIDs(), "a dormant rule applies again")
 		})
