@@ -55,9 +55,11 @@ func (m *machine) applyEntries(entries [][]byte) error {
 		ids[index] = binary.BigEndian.Uint64(data)
 	}
 	term, _ := m.getTerm()
-	proposals := make([]*proposal, len(entries))
+	var proposals []*proposal
 	if term != nil {
 		proposals = term.proposer.takeProposals(ids...)
+	} else {
+		proposals = make([]*proposal, len(entries))
 	}
 	groupStart, groupBytes := 0, 0
 	for index, data := range entries {

@@ -14,10 +14,10 @@ import (
 //
 // The slices that it returns are valid until its next change, and must not be modified.
 type Map struct {
-	// pages is in key order. Page i has the keys from lowerBounds[i] to below
-	// lowerBounds[i+1], and lowerBounds[0] is "".
+	// pages is in key order. Each page has the keys from its lower bound to below
+	// that of the next one. The first bound is "".
 	pages       []*page
-	lowerBounds []string
+	lowerBounds list
 	length      int
 	// generation counts the calls of Clone. A page of an earlier one may be shared.
 	generation uint64
@@ -30,7 +30,7 @@ func (m *Map) GetLength() int {
 
 // findPage returns the index of the page to which key belongs, or -1 if there is no page.
 func (m *Map) findPage(key string) int {
-	return sort.Search(len(m.lowerBounds), func(index int) bool { return m.lowerBounds[index] > key }) - 1
+	return sort.Search(len(m.pages), func(index int) bool { return string(m.lowerBounds.getString(index)) > key }) - 1
 }
 
 // Get returns the value of key.
@@ -46,21 +46,25 @@ func (m *Map) Get(key string) (value []byte, exists bool) {
 // Put copies key and value into the map.
 func (m *Map) Put(key, value string) {
 	if len(m.pages) == 0 {
-		m.pages, m.lowerBounds = []*page{{generation: m.generation}}, []string{""}
+		m.insertPage(0, &page{generation: m.generation}, "")
 	}
 	pageIndex := m.findPage(key)
 	target := m.getWritablePage(pageIndex)
-	index, exists := target.findEntry(key)
-	if !exists {
-		target.insertKey(index, key)
-		m.length++
+	if index, exists := target.findEntry(key); exists {
+		target.setValue(index, value)
+		return
 	}
-	target.setValue(index, value)
-	if target.entryCount == maxEntryCount {
+	target.insertEntry(key, value)
+	m.length++
+	if target.getEntryCount() == maxEntryCount {
 		upper := target.splitPage()
-		m.pages = slices.Insert(m.pages, pageIndex+1, upper)
-		m.lowerBounds = slices.Insert(m.lowerBounds, pageIndex+1, string(upper.getKey(0)))
+		m.insertPage(pageIndex+1, upper, string(upper.getKey(0)))
 	}
+}
+
+func (m *Map) insertPage(pageIndex int, inserted *page, lowerBound string) {
+	m.pages = slices.Insert(m.pages, pageIndex, inserted)
+	m.lowerBounds.insertString(pageIndex, lowerBound)
 }
 
 // Delete removes key if it exists.
@@ -80,19 +84,18 @@ func (m *Map) Delete(key string) {
 // mergeIfSparse merges a page with the next one if they fit into half a page, so
 // that memory stays proportional to the number of entries.
 func (m *Map) mergeIfSparse(pageIndex int) {
-	if pageIndex < 0 || pageIndex+1 == len(m.pages) || m.pages[pageIndex].entryCount+m.pages[pageIndex+1].entryCount >= maxEntryCount/2 {
+	if pageIndex < 0 || pageIndex+1 == len(m.pages) || m.pages[pageIndex].getEntryCount()+m.pages[pageIndex+1].getEntryCount() >= maxEntryCount/2 {
 		return
 	}
-	next := m.pages[pageIndex+1]
-	m.getWritablePage(pageIndex).appendEntries(next, 0, next.entryCount)
+	m.getWritablePage(pageIndex).appendEntries(m.pages[pageIndex+1], 0)
 	m.pages = slices.Delete(m.pages, pageIndex+1, pageIndex+2)
-	m.lowerBounds = slices.Delete(m.lowerBounds, pageIndex+1, pageIndex+2)
+	m.lowerBounds.deleteString(pageIndex + 1)
 }
 
 func (m *Map) getWritablePage(pageIndex int) *page {
 	if shared := m.pages[pageIndex]; shared.generation != m.generation {
 		m.pages[pageIndex] = &page{generation: m.generation}
-		m.pages[pageIndex].appendEntries(shared, 0, shared.entryCount)
+		m.pages[pageIndex].appendEntries(shared, 0)
 	}
 	return m.pages[pageIndex]
 }
@@ -105,9 +108,9 @@ func (m *Map) Ascend(firstKey string) iter.Seq2[[]byte, []byte] {
 		if pageIndex < 0 {
 			return
 		}
-		index, _ := m.pages[pageIndex].findEntry(firstKey)
+		index := m.pages[pageIndex].countKeysBelow(firstKey)
 		for _, current := range m.pages[pageIndex:] {
-			for ; index < current.entryCount; index++ {
+			for ; index < current.getEntryCount(); index++ {
 				if !yield(current.getKey(index), current.getValue(index)) {
 					return
 				}
@@ -121,5 +124,7 @@ func (m *Map) Ascend(firstKey string) iter.Seq2[[]byte, []byte] {
 // Each of the two copies a page before it first changes it.
 func (m *Map) Clone() Map {
 	m.generation++
-	return Map{pages: slices.Clone(m.pages), lowerBounds: slices.Clone(m.lowerBounds), length: m.length, generation: m.generation}
+	clone := Map{pages: slices.Clone(m.pages), length: m.length, generation: m.generation}
+	clone.lowerBounds.appendStrings(&m.lowerBounds, 0)
+	return clone
 }

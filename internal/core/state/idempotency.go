@@ -37,13 +37,25 @@ type idempotencyRecord struct {
 	previousNumber uint64
 }
 
+// bucket is the start of a chain.
+type bucket struct {
+	newestNumber uint64
+	// filter has the bit of each key in the chain, and of some dropped ones.
+	// It spares most new keys a cache miss for each record of the chain.
+	filter uint64
+}
+
+func (k keyHash) getFilterBit() uint64 {
+	return 1 << (k[0] % 64)
+}
+
 // idempotencyTable is a chained hash table over a log whose records are numbered
 // from 1. A chain ends at the first record that the log has dropped, so nothing is
 // ever deleted. A Go map grows under constant deletion; see journal/soak.md.
 type idempotencyTable struct {
 	records boundedLog[idempotencyRecord]
-	// buckets has the number of each chain's newest record. It is nil until first used.
-	buckets      []uint64
+	// buckets is nil until first used.
+	buckets      []bucket
 	droppedCount uint64
 }
 
@@ -51,15 +63,19 @@ func newIdempotencyTable(retainedCount int) idempotencyTable {
 	return idempotencyTable{records: boundedLog[idempotencyRecord]{retainedCount: retainedCount}}
 }
 
-func (t *idempotencyTable) getBucket(key keyHash) *uint64 {
+func (t *idempotencyTable) getBucket(key keyHash) *bucket {
 	if t.buckets == nil {
-		t.buckets = make([]uint64, t.records.retainedCount)
+		t.buckets = make([]bucket, t.records.retainedCount)
 	}
 	return &t.buckets[maphash.Comparable(bucketSeed, key)%uint64(len(t.buckets))]
 }
 
 func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
-	for number := *t.getBucket(key); number > t.droppedCount; {
+	chain := t.getBucket(key)
+	if chain.filter&key.getFilterBit() == 0 {
+		return nil, false
+	}
+	for number := chain.newestNumber; number > t.droppedCount; {
 		record := t.records.getValue(int(number - t.droppedCount - 1))
 		if record.key == key {
 			return record, true
@@ -70,8 +86,11 @@ func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
 }
 
 func (t *idempotencyTable) addRecord(record idempotencyRecord) {
-	bucket := t.getBucket(record.key)
-	record.previousNumber = *bucket
+	chain := t.getBucket(record.key)
+	if chain.newestNumber <= t.droppedCount {
+		chain.filter = 0
+	}
+	record.previousNumber = chain.newestNumber
 	t.droppedCount += uint64(t.records.appendValue(record))
-	*bucket = t.droppedCount + uint64(t.records.getLength())
+	*chain = bucket{t.droppedCount + uint64(t.records.getLength()), chain.filter | record.key.getFilterBit()}
 }
