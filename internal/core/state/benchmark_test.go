@@ -47,6 +47,22 @@ func BenchmarkApplyBatchOf60000Rules(b *testing.B) {
 	}
 }
 
+func BenchmarkCreate60000Rules(b *testing.B) {
+	h, batch := newFullHarness(b)
+	deletion := batch.CloneVT()
+	for _, operation := range deletion.GetRules().Operations {
+		operation.Rule = nil
+	}
+	for b.Loop() {
+		b.StopTimer()
+		h.requireSaved(deletion)
+		entry := newEntry(b, batch)
+		b.StartTimer()
+		_, err := h.state.Apply(entry)
+		require.NoError(b, err)
+	}
+}
+
 func BenchmarkApplyOneRule(b *testing.B) {
 	h, batch := newFullHarness(b)
 	operations := batch.GetRules().Operations

@@ -1,6 +1,11 @@
 package state
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/core/packed"
+)
 
 // chargerLocation has the depot that lists a charger in its config, and the depot
 // that holds its slot. They differ while it drains, and either may be nil.
@@ -13,17 +18,16 @@ type chargerEntry struct {
 	configuredIndex, countingIndex uint32
 }
 
-// chargerTable has an entry for each charger that has a depot. The entries and
-// their keys, which are hashes of the ids, have no pointers.
+// chargerTable has an entry for each charger that has a depot.
 type chargerTable struct {
-	entries map[keyHash]chargerEntry
+	entries packed.Map
 	// depots is indexed by depot.index. Index 0 is always nil.
 	depots          []*depot
 	configuredCount int
 }
 
 func newChargerTable() chargerTable {
-	return chargerTable{entries: map[keyHash]chargerEntry{}, depots: []*depot{nil}}
+	return chargerTable{depots: []*depot{nil}}
 }
 
 // addDepot gives added the lowest unused index.
@@ -40,20 +44,28 @@ func (t *chargerTable) removeDepot(removed *depot) {
 	t.depots[removed.index] = nil
 }
 
+func (t *chargerTable) getEntry(id string) chargerEntry {
+	data, exists := t.entries.Get(id)
+	if !exists {
+		return chargerEntry{}
+	}
+	return chargerEntry{binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:])}
+}
+
 // getCharger returns the zero value for an unknown charger.
 func (t *chargerTable) getCharger(id string) chargerLocation {
-	entry := t.entries[hashKey(id)]
+	entry := t.getEntry(id)
 	return chargerLocation{t.depots[entry.configuredIndex], t.depots[entry.countingIndex]}
 }
 
 func (t *chargerTable) updateEntry(id string, change func(*chargerEntry)) {
-	key := hashKey(id)
-	entry := t.entries[key]
+	entry := t.getEntry(id)
 	if change(&entry); entry == (chargerEntry{}) {
-		delete(t.entries, key)
-	} else {
-		t.entries[key] = entry
+		t.entries.Delete(id)
+		return
 	}
+	data := binary.BigEndian.AppendUint32(make([]byte, 0, 8), entry.configuredIndex)
+	t.entries.Put(id, string(binary.BigEndian.AppendUint32(data, entry.countingIndex)))
 }
 
 // addConfigured needs a charger that no config lists.

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"crypto/sha256"
-	"hash/maphash"
-)
+import "hash/maphash"
 
 // Retention is by count and not by age, so that memory is bounded at any write
 // rate and no leader's clock can shorten it.
@@ -20,13 +17,7 @@ const (
 // bucketSeed affects only the length of chains, never the result of a lookup.
 var bucketSeed = maphash.MakeSeed()
 
-// keyHash stands for a string in a table that must have no pointers.
 type keyHash [keyHashBytes]byte
-
-func hashKey(key string) keyHash {
-	hash := sha256.Sum256([]byte(key))
-	return keyHash(hash[:keyHashBytes])
-}
 
 // idempotencyRecord has no pointers, so the garbage collector does not scan the table.
 type idempotencyRecord struct {

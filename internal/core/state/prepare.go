@@ -41,8 +41,8 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 		return nil, convertToRefusal(err)
 	}
 	bodyHash := sha256.Sum256(body)
-	key := hashKey(write.TokenId + "\x00" + write.IdempotencyKey)
-	prepared.KeyHash, prepared.BodyHash = key[:], binary.BigEndian.Uint64(bodyHash[:])
+	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
+	prepared.KeyHash, prepared.BodyHash = key[:keyHashBytes], binary.BigEndian.Uint64(bodyHash[:])
 	return prepared, nil
 }
 

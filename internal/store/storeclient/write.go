@@ -201,7 +201,7 @@ func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error 
 
 func (l *writeLane) sendBatches(ctx context.Context, stream rpc.Store_WriteClient) error {
 	for ctx.Err() == nil {
-		batch := l.takeBatch()
+		batch, sizeBytes := l.takeBatch()
 		if len(batch.Requests) == 0 {
 			select {
 			case <-l.hasUnsent:
@@ -212,21 +212,20 @@ func (l *writeLane) sendBatches(ctx context.Context, stream rpc.Store_WriteClien
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		if batch.SizeVT() < maxBatchBytes {
+		if sizeBytes < maxBatchBytes {
 			time.Sleep(l.batchInterval)
 		}
 	}
 	return ctx.Err()
 }
 
-func (l *writeLane) takeBatch() *wire.WriteRequests {
+func (l *writeLane) takeBatch() (batch *wire.WriteRequests, sizeBytes int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	batch := &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}
+	batch = &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}
 	if !l.canSendLocked() {
-		return batch
+		return batch, 0
 	}
-	sizeBytes := 0
 	for ; l.nextUnsent < l.nextSequence && sizeBytes < maxBatchBytes; l.nextUnsent++ {
 		if pending := l.pending[l.nextUnsent]; pending != nil {
 			pending.attemptCount++
@@ -238,7 +237,7 @@ func (l *writeLane) takeBatch() *wire.WriteRequests {
 		l.unanswered = append(l.unanswered, sentBatch{l.nextUnsent, sizeBytes})
 		l.unansweredBytes += sizeBytes
 	}
-	return batch
+	return batch, sizeBytes
 }
 
 func (l *writeLane) receiveReplies(stream rpc.Store_WriteClient) error {
