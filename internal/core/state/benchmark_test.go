@@ -14,8 +14,8 @@ import (
 
 // newFullHarness has 60,000 chargers with one rule each, and returns a batch that
 // replaces those rules.
-func newFullHarness(b *testing.B) (*harness, *wire.Write) {
-	h := newHarness(b)
+func newFullHarness(t testingT) (*harness, *wire.Write) {
+	h := newHarness(t)
 	h.connectController("a", 1).isConnected = false
 	fleet := newFleet(400, 150)
 	h.putDepots(fleet...)

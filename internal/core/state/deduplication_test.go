@@ -1,11 +1,13 @@
 package state_test
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/internal/core/state"
 	"github.com/veltra-depots/ampgrant/internal/wire"
@@ -46,6 +48,30 @@ func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
 	assert.Empty(t, h.readRuleIDs("viewer", nil))
 	h.requireRefused(newKeyedWrite("utility", southScope), wire.Refusal_CODE_CONFLICT, "Idempotency-Key")
 	assert.Greater(t, h.requireSaved(newKeyedWrite("admin", northScope)), version, "keys are per token")
+}
+
+// Body hashes are stored, so a retry must get the same one from every release.
+func TestBodyHashIsThatOfTheDeterministicEncoding(t *testing.T) {
+	labelScope := &wire.Scope{Labels: map[string]string{"a": "1", "b": "2", "c": "3", "d": "4"}}
+	for _, scope := range []*wire.Scope{fleetScope, {Depot: "north", Circuit: "left"}, {Charger: "n1"}, labelScope} {
+		timed := &wire.Rule{
+			Tier: "operator", Scope: scope, MaxAmps: new(int32(0)), MaxPercent: new(int32(2)), ChargerMaxAmps: new(int32(3)),
+			Priority: new(int32(-4)), FloorAmps: new(int32(5)), StartUnixMicros: new(int64(6)), EndUnixMicros: new(int64(7)),
+		}
+		daily := newRule("utility", scope)
+		daily.Daily = &wire.DailyWindow{Start: "22:00", End: "06:00"}
+		write := newBatch("admin", &wire.RuleOperation{Id: "timed", Rule: timed, IfVersion: new(uint64(0))},
+			&wire.RuleOperation{Id: "daily", Rule: daily}, &wire.RuleOperation{Id: "deleted"})
+		write.IdempotencyKey = "key"
+		for range 10 {
+			prepared, refusal := state.PrepareWrite(write)
+			require.Nil(t, refusal)
+			body, err := proto.MarshalOptions{Deterministic: true}.Marshal(&wire.Write{Change: write.Change})
+			require.NoError(t, err)
+			expected := sha256.Sum256(body)
+			assert.Equal(t, binary.BigEndian.Uint64(expected[:]), prepared.BodyHash)
+		}
+	}
 }
 
 func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {

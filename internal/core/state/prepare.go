@@ -36,7 +36,7 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	if write.IdempotencyKey == "" || write.DryRun {
 		return prepared, nil
 	}
-	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(&wire.Write{Change: write.Change})
+	body, err := encodeChange(write)
 	if err != nil {
 		return nil, convertToRefusal(err)
 	}
@@ -44,6 +44,17 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
 	prepared.KeyHash, prepared.BodyHash = key[:keyHashBytes], binary.BigEndian.Uint64(bodyHash[:])
 	return prepared, nil
+}
+
+// encodeChange returns the same bytes for equal changes. The generated encoder is
+// faster, but writes labels in random order.
+func encodeChange(write *wire.Write) ([]byte, error) {
+	change := &wire.Write{Change: write.Change}
+	hasLabels := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
+	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabels) {
+		return change.MarshalVT()
+	}
+	return proto.MarshalOptions{Deterministic: true}.Marshal(change)
 }
 
 // convertToRefusal returns nil for a nil err.
