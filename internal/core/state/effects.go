@@ -54,8 +54,17 @@ func (s *State) recordRuleChange(depot *depot) *wire.DepotUpdate {
 		depot.revision = s.revision
 		depot.latestRuleUpdate = depot.newUpdate()
 		s.effects.addDepotUpdate(depot.owner, depot.latestRuleUpdate)
+		s.updatedDepots = append(s.updatedDepots, depot)
 	}
 	return depot.latestRuleUpdate
+}
+
+// releaseRuleUpdates keeps the depots from holding the decoded rules of a batch.
+func (s *State) releaseRuleUpdates() {
+	for _, depot := range s.updatedDepots {
+		depot.latestRuleUpdate = nil
+	}
+	s.updatedDepots = s.updatedDepots[:0]
 }
 
 // BuildCompleteUpdate returns the first update of the stream that began with

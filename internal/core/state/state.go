@@ -45,6 +45,8 @@ type State struct {
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
+	// updatedDepots lists the depots whose latestRuleUpdate that entry has set.
+	updatedDepots []*depot
 }
 
 // New returns the state of a new cluster, which has tokens and nothing else.
@@ -88,6 +90,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision
 	}
+	s.releaseRuleUpdates()
 	s.effects = nil
 	return effects, nil
 }
