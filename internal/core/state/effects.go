@@ -51,10 +51,12 @@ func (e *Effects) addDepotUpdate(owner *controller, update *wire.DepotUpdate) {
 // current revision.
 func (s *State) recordRuleChange(depot *depot) *wire.DepotUpdate {
 	if depot.revision != s.revision {
+		if depot.latestRuleUpdate == nil {
+			s.updatedDepots = append(s.updatedDepots, depot)
+		}
 		depot.revision = s.revision
 		depot.latestRuleUpdate = depot.newUpdate()
 		s.effects.addDepotUpdate(depot.owner, depot.latestRuleUpdate)
-		s.updatedDepots = append(s.updatedDepots, depot)
 	}
 	return depot.latestRuleUpdate
 }
