@@ -117,7 +117,7 @@ func (a *admission) trackConnection(connection net.Conn, state http.ConnState) {
 }
 
 func (a *admission) countConnection(connection net.Conn, change int) (totalCount int64, hostCount int) {
-	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // A TCP address has a port.
+	host := getClientHost(connection)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	hostCount = a.hostConnectionCounts[host] + change
@@ -125,6 +125,11 @@ func (a *admission) countConnection(connection net.Conn, change int) (totalCount
 		delete(a.hostConnectionCounts, host)
 	}
 	return a.connectionCount.Add(int64(change)), hostCount
+}
+
+func getClientHost(connection net.Conn) string {
+	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // A TCP address has a port.
+	return host
 }
 
 func (a *admission) isNearConnectionLimit() bool {

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/governor"
 	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
@@ -20,8 +22,15 @@ const (
 	maxBacklogCount      = 2_048
 	sheddingBacklogCount = 128
 	sheddingDuration     = 5 * time.Second
-	// A refusal is delayed by one to three times minRefusalDelay.
+	// maxWaitingHandshakeCount is about 200 ms of work for one processor.
+	maxWaitingHandshakeCount = 512
+	// A refusal is delayed by one to three times a base between these two, and so
+	// by less than the 5 s within which a write is answered.
 	minRefusalDelay = 500 * time.Millisecond
+	maxRefusalDelay = 1500 * time.Millisecond
+	// refusalSpacing, for each delayed refusal, gives 1,000 refusals a second on each
+	// processor, which take a tenth to a fifth of it.
+	refusalSpacing = 500 * time.Microsecond
 )
 
 // backlog sheds routine writes while the node's CPU is saturated. Requests then
@@ -31,6 +40,9 @@ const (
 // See journal/rest-api.md.
 type backlog struct {
 	probeReader, probeWriter *os.File
+	// handshakes is nil without TLS.
+	handshakes          *handshakePacer
+	delayedRefusalCount atomic.Int64
 
 	mutex sync.Mutex
 	// writeCount counts the routine writes since the last probe arrived.
@@ -77,9 +89,18 @@ func (b *backlog) countWrite(now time.Time) (isAdmitted bool) {
 // admitRoutineWrite delays a refusal, which costs nearly as much as a write. A client
 // that ignores Retry-After would otherwise keep the node saturated with refusals.
 func (b *backlog) admitRoutineWrite(ctx context.Context) error {
-	if b.countWrite(time.Now()) {
+	// A burst of handshakes gets the CPU first, because any of them may precede a safety write.
+	hasHandshakeBacklog := b.handshakes != nil && b.handshakes.waitingCount.Load() > maxWaitingHandshakeCount
+	if b.countWrite(time.Now()) && !hasHandshakeBacklog {
 		return nil
 	}
-	_ = wait.Sleep(ctx, minRefusalDelay+rand.N(2*minRefusalDelay))
+	baseDelay := getBaseRefusalDelay(b.delayedRefusalCount.Add(1), governor.ProcessorCount)
+	defer b.delayedRefusalCount.Add(-1)
+	_ = wait.Sleep(ctx, baseDelay+rand.N(2*baseDelay))
 	return newProblem(http.StatusTooManyRequests, "the node's CPU is saturated, so it refuses routine writes")
+}
+
+// getBaseRefusalDelay grows with the number of refused clients, so that their rate does not.
+func getBaseRefusalDelay(delayedCount int64, processorCount int) time.Duration {
+	return min(max(time.Duration(delayedCount)*refusalSpacing/time.Duration(processorCount), minRefusalDelay), maxRefusalDelay)
 }

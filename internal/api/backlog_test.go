@@ -49,6 +49,13 @@ func TestBacklogHasALowerLimitWhileItSheds(t *testing.T) {
 	assert.Equal(t, probeSpacing+maxBacklogCount, countAdmittedWrites(b, now.Add(sheddingDuration)))
 }
 
+func TestRefusalDelayGrowsWithTheRefusedClients(t *testing.T) {
+	assert.Equal(t, minRefusalDelay, getBaseRefusalDelay(1, 2))
+	assert.Equal(t, time.Second, getBaseRefusalDelay(4_000, 2))
+	assert.Equal(t, time.Second, getBaseRefusalDelay(16_000, 8))
+	assert.Less(t, 3*getBaseRefusalDelay(maxConnectionCount, 1), 5*time.Second)
+}
+
 func TestSaturatedNodeDelaysAndRefusesOnlyRoutineWrites(t *testing.T) {
 	f := newFixture(t)
 	b, receiveProbes := newStalledBacklog(t)

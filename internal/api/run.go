@@ -80,16 +80,24 @@ func listen(config Config) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tlsConfig != nil {
-		return tls.NewListener(socket.Listener{TCPListener: listener}, tlsConfig), nil
+	if tlsConfig == nil {
+		return socket.Listener{TCPListener: listener}, nil
 	}
-	return socket.Listener{TCPListener: listener}, nil
+	pacer, err := newHandshakePacer()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	tlsConfig.GetConfigForClient = pacer.admitHandshake
+	return pacedListener{tls.NewListener(socket.Listener{TCPListener: listener}, tlsConfig), pacer}, nil
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {
 	backlog, err := newBacklog()
 	if err != nil {
 		return err
+	}
+	if paced, isTLS := listener.(pacedListener); isTLS {
+		backlog.handshakes = paced.pacer
 	}
 	s := newServer(localNode, store, backlog, ctx.Done())
 	defer s.directory.close()
