@@ -75,6 +75,9 @@ func (r *Result) CheckValidity() error {
 		errs = append(errs, fmt.Errorf("%d writes and %d charger events failed, the first with: %s",
 			r.FailedWriteCount, r.Load.FailedChargerEventCount, r.Load.FirstError))
 	}
+	if r.IsLoadCutOff {
+		errs = append(errs, fmt.Errorf("the load was verified only in part, because an event file is still open (%d events skipped)", r.SkippedEventCount))
+	}
 	hasFaults := r.Workload == workload.Storm || r.Workload == workload.Failover
 	if !hasFaults && r.Utilization < minUtilization {
 		errs = append(errs, fmt.Errorf("utilization is %.4f, expected at least %v", r.Utilization, minUtilization))

@@ -18,3 +18,10 @@ func TestValidityErrorNamesTheFirstViolationOfEachCheck(t *testing.T) {
 first violation of P1 ratings at 00:00:00.000000: 41 A
 first violation of P4 p99 at 00:00:00.000000: 1200 ms`)
 }
+
+func TestRunCountsOnlyIfAllOfItsLoadWasVerified(t *testing.T) {
+	result := Result{Workload: "storm", Report: verify.Report{SkippedEventCount: 7}}
+	require.NoError(t, result.CheckValidity(), "a running cluster records events after the load")
+	result.IsLoadCutOff = true
+	require.ErrorContains(t, result.CheckValidity(), "7 events skipped")
+}

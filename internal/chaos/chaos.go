@@ -194,6 +194,9 @@ func (r *run) evaluateHistory() (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if report.SkippedEventCount > 0 {
+		return nil, fmt.Errorf("%d events were not verified, because a process still has its event file open", report.SkippedEventCount)
+	}
 	report.ViolationCount += len(r.expectations.failures)
 	return &Result{
 		Seed: r.config.Workload.Seed, Report: *report, Load: r.generator.GetStatistics(),

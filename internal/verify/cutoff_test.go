@@ -65,6 +65,7 @@ func TestEffectsOfAWriteInFlightAreSkipped(t *testing.T) {
 	report := checkHistory(t, s.directory, Options{})
 	assertViolatedChecks(t, report)
 	assert.Equal(t, 4, report.SkippedEventCount)
+	assert.True(t, report.IsLoadCutOff)
 	assert.Contains(t, report.FormatPromises(), "4 events after")
 
 	report = s.finish(Options{})

@@ -29,6 +29,8 @@ type Report struct {
 	// SkippedEventCount counts the events of a running cluster that were too late
 	// to be checked. EventCount does not include them.
 	SkippedEventCount int `json:"skipped_event_count"`
+	// IsLoadCutOff is set if a client was still active after the last checked event.
+	IsLoadCutOff bool `json:"load_cut_off"`
 	// HostCount is the number of clocks in the history. ClockErrorMs bounds the
 	// error that remains after their offsets were removed; it is 0 for one host.
 	HostCount    int     `json:"host_count"`

@@ -49,6 +49,7 @@ type verification struct {
 func (v *verification) checkPromises() *Report {
 	report := &Report{HostCount: len(v.hosts), ClockErrorMs: convertToMs(v.clocks.errorBound)}
 	report.EventCount, report.SkippedEventCount = v.countEvents()
+	report.IsLoadCutOff = v.run.isLoadCutOff
 	var results checkResults
 	unreadCount := checkDurability(v.log, v.getRequestTolerance(), &results)
 	checkers := v.checkDepots()
