@@ -76,6 +76,56 @@ Two changes to the log (`2d926eb`) were measured only together with these:
 At `peak --rate 50000`, in three alternating runs on an idle machine, all of it took the three stores from 1,153 to 1,343
 MiB down to 760 to 791, and from 3.7 to 3.9 cores down to 3.2 to 3.5.
 
+## A state without pointers
+
+With encoded rules, the leader's heap at 600,000 chargers still had about 12 million pointers. A collection marked for 0.3 to 1.1 s on
+the [8-core machines](scale-out.md), commits took 60 to 150 ms meanwhile, and that decided the p99. A 24 GiB heap only made it rarer.
+
+The leader uses about 2 of its 8 cores, and the applier 0.5 to 0.6 of one. So the work fits one Raft group, and only the collector
+was in the way. Several groups would have cost the single version order and atomic batches, and were not built.
+
+| Was | Is |
+|---|---|
+| A map, a B-tree, two lists and three objects for each rule | Two `packed.Map`s, by id and by target: sorted pages of up to 128 entries in one byte slice, copied on write for snapshots |
+| A map entry and an object for each charger | A third one |
+| A message for each charger and circuit, and a slot that points to them | Each depot's topology in its snapshot encoding, decoded for a takeover, a topology change or a read |
+| Device ids as slices in each record | Offsets into one byte slice for each depot |
+
+Three rounds, with the four builds side by side on four threads each. The first four columns are `BenchmarkTenTimesTheFleet`, whose
+uniform choice of rules is the worst case for the cache. The others have 60,000 chargers.
+
+| Build | Full collection, ms | Heap, MiB | Snapshot, ms | Apply, µs for each write | Batch that replaces, ms | Batch that creates, ms | Takeover, ms |
+|---|---|---|---|---|---|---|---|
+| `e9af1ff` | 254, 293, 322 | 377 | 311 to 422 | 4.8, 5.0, 5.0 | 52 to 61 | 85 to 90 | 56 to 59 |
+| No pointers; chargers in a Go map by SHA-256 (`33f1ecb`) | 19, 19, 22 | 207 | 90 to 96 | 5.7, 6.1, 6.3 | 82 to 103 | 105 to 108 | 81 to 91 |
+| Also a hash byte for each key, packed page bounds and a filter for each idempotency chain (`a366c50`) | 18, 18, 21 | 208 | 107 to 120 | 4.9, 5.1, 5.1 | 87 to 90 | 114 to 118 | 80 to 90 |
+| **Also chargers in a packed map** (`af3f87c`) | 14, 14, 16 | 217 | 86 to 117 | 4.5, 5.5, 6.1 | 67 to 76 | 95 to 108 | 74 to 88 |
+
+The collector gains a factor of 20. The price is about 15 ms more for a batch of 60,000 rules, and 25 ms for a takeover of 60,000 chargers.
+
+A real cluster with the topology of scale 10, 50,000 changes/s and no chargers connected gave, in one run each:
+
+| Build | Leader's marks | Applier, cores | Of that: looking up rules and chargers, idempotency keys |
+|---|---|---|---|
+| `e9af1ff` | 167 to 272 ms | 0.52 | 0.15, 0.08 |
+| `33f1ecb` | 12 to 17 ms | 0.59 | 0.24, 0.08 |
+| `3d6d59c` | 12 to 15 ms | 0.52 | 0.20, 0.03 |
+
+Wrong guesses:
+
+- **A binary search within one page is cheap.** It was seven dependent cache misses, and made the applier slower than before. With a
+  hash byte for each key, a lookup reads three lines.
+- **A hash table is the fastest charger table.** It is for random writes, by about 0.5 µs. But a batch names chargers in order, and then the hash
+  cost 570 ns for each, against pages that stay in the cache. The flip is made of such batches.
+- **Nothing else holds decoded rules.** Each depot kept its latest update, so one batch left 240,000 objects behind.
+  `TestStateHasNoObjectForEachChargerOrRule` found that.
+
+The applier remains bound by cache misses, at about 10 µs for each write, so one group ends near 90,000 changes/s on this machine. That figure is
+extrapolated. Overlapping the lookups of a group of entries would be the next step.
+
+`PrepareWrite` spent 2.2 of its 3.4 µs in the reflective encoder, for the body hash. Rule batches without labels now use the generated one, which
+gives the same bytes. Its effect on latency was not measured by itself.
+
 ## Safety writes beside routine ones
 
 The log is ordered, so a cut can overtake only what is not yet in it. Safety writes and controllers' writes are proposed
