@@ -16,16 +16,11 @@ func (r *Reconciler) serveWaiting(now time.Duration) {
 		return
 	}
 	clear(r.isCounterHeld)
-	for _, isPausedOnly := range []bool{true, false} {
-		r.waiting.retain(func(index int) bool {
-			if isPausedOnly && (r.ledger.GetExposure(index) > 0 || r.demands[index].MaxAmps == 0) {
-				return true
-			}
-			neededAmps := min(r.targets[index], r.writer.usable[index].limitAmps) - r.ledger.GetExposure(index)
-			r.serveCharger(now, index, r.claimHeadroom(index, neededAmps))
-			return r.targets[index] > r.ledger.GetExposure(index)
-		})
-	}
+	r.waiting.retain(func(index int) bool {
+		neededAmps := min(r.targets[index], r.writer.usable[index].limitAmps) - r.ledger.GetExposure(index)
+		r.serveCharger(now, index, r.claimHeadroom(index, neededAmps))
+		return r.targets[index] > r.ledger.GetExposure(index)
+	})
 }
 
 // claimHeadroom returns the charger's headroom on every ancestor circuit and
