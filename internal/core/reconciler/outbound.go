@@ -20,6 +20,8 @@ const (
 	promotionAge = 20 * time.Second
 
 	maxResendDelay = 2 * time.Second
+	// earlyResendDivisor gives 25 ms by default, which an acknowledgement on a local network does not need.
+	earlyResendDivisor = 4
 	// initialRoundTrip allows for the queues of a takeover, in which all the
 	// depots of a controller are fenced at once.
 	initialRoundTrip   = 200 * time.Millisecond
@@ -56,6 +58,11 @@ type transmission struct {
 
 func (c *chargerState) isAwaiting() bool {
 	return len(c.unacknowledged) > 0
+}
+
+// isNewSafetyCut reports whether the last frame was the first transmission of a safety cut.
+func (c *chargerState) isNewSafetyCut() bool {
+	return c.lane == wire.Lane_LANE_SAFETY && c.sequence == c.termsSequence
 }
 
 func (c *chargerState) stopAwaiting() {
@@ -119,10 +126,15 @@ func (r *Reconciler) queueFrame(now time.Duration, index int, lane wire.Lane, fr
 
 // scheduleResend waits the first delay twice, and then twice as long each time.
 // The first delay follows the round trip, or resends would feed an overload.
+// A safety cut gets one earlier resend, which need not wait for a round trip to
+// make up for a loss. See journal/cellular.md.
 func (r *Reconciler) scheduleResend(now time.Duration, c *chargerState) {
-	firstDelay := max(r.config.ResendDelay, r.roundTrip*3/2)
-	delay := min(firstDelay<<min(max(c.resendCount-1, 0), 10), maxResendDelay)
-	c.resendCount++
+	delay := r.config.ResendDelay / earlyResendDivisor
+	if !c.isNewSafetyCut() {
+		firstDelay := max(r.config.ResendDelay, r.roundTrip*3/2)
+		delay = min(firstDelay<<min(max(c.resendCount-1, 0), 10), maxResendDelay)
+		c.resendCount++
+	}
 	c.resendAt = now + delay
 	r.scanAt = min(r.scanAt, c.resendAt)
 }

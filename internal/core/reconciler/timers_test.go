@@ -16,7 +16,7 @@ func TestResendRateWhileAllDownlinksStall(t *testing.T) {
 	}{
 		"cut":        {func(f *fixture) { f.putCap("utility", 100) }, 3},
 		"fence":      {(*fixture).takeOver, 3},
-		"safety cut": {func(f *fixture) { f.putCap("safety", 100) }, 6},
+		"safety cut": {func(f *fixture) { f.putCap("safety", 100) }, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, reconciler.DefaultConfig, 320, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j")
