@@ -20,7 +20,7 @@ const (
 	promotionAge = 20 * time.Second
 
 	maxResendDelay = 2 * time.Second
-	// earlyResendDivisor gives 25 ms by default, which an acknowledgement on a local network does not need.
+	// earlyResendDivisor gives 25 ms by default, within which a local network acknowledges.
 	earlyResendDivisor = 4
 	// initialRoundTrip allows for the queues of a takeover, in which all the
 	// depots of a controller are fenced at once.
@@ -58,11 +58,6 @@ type transmission struct {
 
 func (c *chargerState) isAwaiting() bool {
 	return len(c.unacknowledged) > 0
-}
-
-// isNewSafetyCut reports whether the last frame was the first transmission of a safety cut.
-func (c *chargerState) isNewSafetyCut() bool {
-	return c.lane == wire.Lane_LANE_SAFETY && c.sequence == c.termsSequence
 }
 
 func (c *chargerState) stopAwaiting() {
@@ -126,17 +121,22 @@ func (r *Reconciler) queueFrame(now time.Duration, index int, lane wire.Lane, fr
 
 // scheduleResend waits the first delay twice, and then twice as long each time.
 // The first delay follows the round trip, or resends would feed an overload.
-// A safety cut gets one earlier resend, which need not wait for a round trip to
-// make up for a loss. See journal/cellular.md.
 func (r *Reconciler) scheduleResend(now time.Duration, c *chargerState) {
 	delay := r.config.ResendDelay / earlyResendDivisor
-	if !c.isNewSafetyCut() {
+	if !r.needsEarlyResend(c) {
 		firstDelay := max(r.config.ResendDelay, r.roundTrip*3/2)
 		delay = min(firstDelay<<min(max(c.resendCount-1, 0), 10), maxResendDelay)
 		c.resendCount++
 	}
 	c.resendAt = now + delay
 	r.scanAt = min(r.scanAt, c.resendAt)
+}
+
+// needsEarlyResend reports whether the last frame was the first transmission of a
+// safety cut. Its resend waits for no round trip, so that a loss costs little. A
+// rule for many depots is exempt: the resends would delay its other cuts. See journal/cellular.md.
+func (r *Reconciler) needsEarlyResend(c *chargerState) bool {
+	return r.isSafetyRuleLocal && c.lane == wire.Lane_LANE_SAFETY && c.sequence == c.termsSequence
 }
 
 // acceptAcknowledgement releases what the charger can no longer apply (S2, S4).

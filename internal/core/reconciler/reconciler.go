@@ -97,6 +97,8 @@ type Reconciler struct {
 	scanAt time.Duration
 	// roundTrip is a moving average of the time from a grant to its acknowledgement.
 	roundTrip time.Duration
+	// isSafetyRuleLocal is set if this epoch's latest new safety rule covers no other depot.
+	isSafetyRuleLocal bool
 
 	needsAllocation   bool
 	hasNewSafetyRule  bool
@@ -184,7 +186,10 @@ func (r *Reconciler) HandleUpdate(update *wire.DepotUpdate) {
 	for _, rule := range update.PutRules {
 		if r.policy.Put(rule) {
 			r.needsAllocation = true
-			r.hasNewSafetyRule = r.hasNewSafetyRule || rule.IsSafety()
+			if rule.IsSafety() {
+				r.hasNewSafetyRule = true
+				r.isSafetyRuleLocal = rule.Scope.GetDepot() != "" || rule.Scope.GetCharger() != ""
+			}
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (r *Reconciler) scanTimers(now time.Duration) {
 			c.overdueAt = noDeadline
 			r.setResponsive(index, false)
 		}
-		if now >= c.resendAt && c.isAnswerPending() && !c.isNewSafetyCut() && now-c.lastSentAt < c.getCongestedResendDelay() && isCongested() {
+		if now >= c.resendAt && c.isAnswerPending() && !r.needsEarlyResend(c) && now-c.lastSentAt < c.getCongestedResendDelay() && isCongested() {
 			c.resendAt = now + r.config.ResendDelay/2
 		}
 		if now >= c.resendAt {

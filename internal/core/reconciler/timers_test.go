@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 func TestResendRateWhileAllDownlinksStall(t *testing.T) {
@@ -36,6 +37,34 @@ func TestResendRateWhileAllDownlinksStall(t *testing.T) {
 				require.Equal(t, f.revision, d.GetLimit().RuleVersion, id)
 				require.True(t, f.getReport(id).Responsive, id)
 			}
+		})
+	}
+}
+
+func TestLostSafetyCutOfOneDepotIsResentWithoutWaitingForARoundTrip(t *testing.T) {
+	for name, test := range map[string]struct {
+		tier                     string
+		scope                    *wire.Scope
+		expectedFramesPerCharger int
+	}{
+		"depot":   {"safety", &wire.Scope{Depot: "north"}, 2},
+		"fleet":   {"safety", &wire.Scope{Fleet: true}, 1},
+		"utility": {"utility", &wire.Scope{Depot: "north"}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, reconciler.DefaultConfig, 320, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j")
+			for _, d := range f.devices {
+				d.dropsDownlink = true
+			}
+			f.clearLogs()
+			f.revision++
+			f.owner.HandleUpdate(&wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{
+				{Id: "cap", Version: f.revision, Tier: test.tier, Scope: test.scope, MaxAmps: new(int32(100))},
+			}})
+			f.run(4 * stepDuration)
+			require.Len(t, f.deliveries, test.expectedFramesPerCharger*len(f.devices))
+			f.run(300 * time.Millisecond)
+			require.Len(t, f.deliveries, test.expectedFramesPerCharger*len(f.devices), "only one resend is early")
 		})
 	}
 }
