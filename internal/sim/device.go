@@ -103,6 +103,10 @@ func newRandom(seed uint64, streamName string) *rand.Rand {
 func (d *device) update(change func(now time.Time)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.updateLocked(change)
+}
+
+func (d *device) updateLocked(change func(now time.Time)) {
 	if d.isStopped {
 		return
 	}
@@ -277,9 +281,9 @@ func (d *device) attach(c *connection, gatewayAddress string, bootID uint64) (is
 		if err := d.reader.watchSocket(c.socket.GetDescriptor(), d); err != nil {
 			d.disconnectLocked(now, err)
 		}
-		// The handshake may have buffered frames, which the poller would not report.
-		d.readFramesLocked(now, &readBuffers{})
 	})
+	// The handshake may have buffered frames, which the poller would not report.
+	d.readFrames(&readBuffers{})
 	return isAttached
 }
 

@@ -77,7 +77,7 @@ func (r *reader) run(ctx context.Context) error {
 		}
 		r.mutex.Unlock()
 		for _, d := range batch {
-			d.update(func(now time.Time) { d.readFramesLocked(now, &buffers) })
+			d.readFrames(&buffers)
 		}
 		if len(descriptors) == socket.PollBatchSize {
 			runtime.Gosched() // Timers would otherwise wait for a preemption, up to 10 ms.
@@ -85,19 +85,25 @@ func (r *reader) run(ctx context.Context) error {
 	})
 }
 
-// readFramesLocked passes each Grant and Fence that has arrived through the downlink.
-func (d *device) readFramesLocked(now time.Time, buffers *readBuffers) {
+// readFrames passes each Grant and Fence that has arrived through the downlink. It
+// reads the clock after the socket, or the history could show a grant in force
+// before it was sent.
+func (d *device) readFrames(buffers *readBuffers) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	c := d.connection
 	if c == nil {
 		return
 	}
 	var readErr error
 	buffers.data, readErr = c.socket.AppendAvailable(append(buffers.data[:0], c.partialFrame...), c.tls)
-	rest, err := d.receiveFramesLocked(now, buffers.data, &buffers.decoder)
-	c.partialFrame = append(c.partialFrame[:0], rest...)
-	if err := errors.Join(err, readErr); err != nil && d.connection != nil {
-		d.disconnectLocked(now, err)
-	}
+	d.updateLocked(func(now time.Time) {
+		rest, err := d.receiveFramesLocked(now, buffers.data, &buffers.decoder)
+		c.partialFrame = append(c.partialFrame[:0], rest...)
+		if err := errors.Join(err, readErr); err != nil && d.connection != nil {
+			d.disconnectLocked(now, err)
+		}
+	})
 }
 
 // receiveFramesLocked returns the incomplete frame at the end of data.
