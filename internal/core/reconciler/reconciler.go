@@ -12,6 +12,7 @@ package reconciler
 import (
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/core/allocator"
@@ -91,6 +92,8 @@ type Reconciler struct {
 	scratch  struct{ fixedAmps, targets []int32 }
 
 	startedAt time.Duration
+	// initialCaps is policy.Caps at the start of the epoch.
+	initialCaps layout.Counters
 	// confirmedAt is when the latest successful confirmation was started (S6).
 	confirmedAt time.Duration
 	// scanAt is when the chargers' timers are next checked.
@@ -143,6 +146,7 @@ func New(config Config, now time.Duration, update *wire.DepotUpdate) *Reconciler
 		isCounterHeld:   make([]bool, len(depot.NewCounters())),
 	}
 	r.scratch.fixedAmps, r.scratch.targets = make([]int32, count), make([]int32, count)
+	r.initialCaps = slices.Clone(r.policy.Caps)
 	r.scanAt = now + r.getJitter(scanPeriod)
 	for index := range depot.Chargers {
 		r.inheritRecord(now, index, assignment.Records[depot.Chargers[index].RecordIndex])
@@ -221,6 +225,7 @@ func (r *Reconciler) Step(now time.Duration) Output {
 	r.expireLeases()
 	if r.needsAllocation {
 		r.reallocate()
+		r.shortenFenceTimeouts(now)
 	}
 	for _, index := range r.dirty.indexes {
 		r.reviewRecord(now, index)

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// isCongested. See journal/flip.md.
 	congestedResendDelay = 400 * time.Millisecond
 	minCongestedCount    = 8
+	// loweredCapFenceTimeout exceeds nearly every cellular round trip. Without any
+	// wait, the first chargers to answer would be cut for the ceilings of all others.
+	loweredCapFenceTimeout = 300 * time.Millisecond
 )
 
 // scanTimers marks the chargers whose deadlines have passed.
@@ -38,6 +42,24 @@ func (r *Reconciler) scanTimers(now time.Duration) {
 		if now >= c.renewAt && r.canRenew(index) {
 			c.needsGrant = true
 			r.dirty.add(index)
+		}
+	}
+}
+
+// shortenFenceTimeouts makes a fence overdue sooner if the charger's ceiling counts
+// against a cap that was lowered in this epoch and does not hold. The other chargers are
+// then cut for it, and a successor finds it unresponsive. See journal/lease-and-failover.md.
+func (r *Reconciler) shortenFenceTimeouts(now time.Duration) {
+	if now-r.startedAt >= r.config.AcknowledgementTimeout {
+		return
+	}
+	isLoweredAndExceeded := func(counter int32) bool {
+		return r.policy.Caps[counter] < min(r.initialCaps[counter], r.ledger.Sums[counter])
+	}
+	for index := range r.chargers {
+		if c := &r.chargers[index]; !c.isFenced && c.isResponsive && slices.ContainsFunc(r.layout.Chargers[index].Counters, isLoweredAndExceeded) {
+			c.overdueAt = min(c.overdueAt, r.startedAt+loweredCapFenceTimeout)
+			r.scanAt = min(r.scanAt, c.overdueAt)
 		}
 	}
 }

@@ -68,3 +68,18 @@ func TestLostSafetyCutOfOneDepotIsResentWithoutWaitingForARoundTrip(t *testing.T
 		})
 	}
 }
+
+func TestLoweredCapDoesNotWaitForTheFullFenceTimeout(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 60, "a", "b", "c")
+	f.devices["a"].dropsDownlink = true
+	f.takeOver()
+	rule := f.putCap("utility", 40)
+	f.run(250 * time.Millisecond)
+	f.requireLimits(20, 13, 13)
+	for range 3 {
+		f.run(250 * time.Millisecond)
+		f.requireLimits(20, 8, 8)
+		require.True(t, f.owner.GetEnforcement(f.now, rule).Enforced)
+		f.takeOver()
+	}
+}
