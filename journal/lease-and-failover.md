@@ -72,3 +72,23 @@ an increase pass for a cut while a lowered cap is pending.
 
 A fifth gap was in the design: a controller that reached the store but no gateway kept its depots, and 1,648
 healthy leases expired. Such a controller now hands its depots over after 3 s.
+
+## A cap that is lowered during a takeover
+
+The design lets an unfenced ceiling cause cuts once the fence is overdue, or when a newly lowered cap requires them. Only the first was built. So the other chargers were cut for a silent one after
+1.1 s, and [never](independent-check.md) while epochs followed each other within a second. No promise was broken, since the cap was not reported as `enforced`, but it was a fault against the design.
+
+Cutting at once was not built. At the start of an epoch every charger counts at its ceiling, slack included, so the first ones to answer would be cut for all the others. Instead the fence is overdue
+300 ms into the epoch if the charger is under a cap that was lowered in this epoch and does not hold. The charger is then stored as unresponsive, so later epochs do not wait again.
+
+| `failover`, `cellular`, 42 s, seeds 501 to 503, p99 in ms | Convergence | Safety cut | Plug-to-limit |
+|---|---|---|---|
+| Before | 477, 545, 545 | 285, 387, 389 | 650, 607, 837 |
+| **Any lowered cap** | 488, 583, 501 | 280, 405, 341 | 725, 700, 714 |
+| Safety caps only, two runs | 721, 534 | 375, 329 | 1,042, 601 |
+
+The first two rows alternated, on a shared machine, and show no cost above the noise. The third row's first run overlapped with a chaos run. `chaos --scenario rolling-restart --network cellular --seed 825` changed no
+limit of an idle depot in 17 restarts.
+
+The full second remains for a cap that is already in the new owner's first snapshot, which cannot tell that it is new, and for one that arrives in an epoch of less than 300 ms. Further epochs can still restart it then.
+Closing that gap needs the age of a fence in the stored record.

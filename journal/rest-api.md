@@ -74,3 +74,43 @@ pause the connection, because a client's pool could put a safety write on it.
 No lease expired. The last two rows include the changes of [wakeups.md](wakeups.md). The second is not kept because each
 refusal at the low limit extended the shedding, so a busy node might never have left it. All three runs fail P4: the
 generator's routine writes wait for up to 10 s for a connection, and their latency counts from the scheduled time.
+
+## Two cores and 7,000 TLS connections
+
+The [independent check](independent-check.md) saw safety writes of 3.1 s on such a node. To reproduce it, we confined an api node to two cores with `taskset`, opened 7,000
+connections at once, and sent routine writes with a failing `If-Match` on each for 12 s, without pauses. A probe sent 20 safety writes a second in each of three ways.
+The machine was shared. There were two causes:
+
+- **Handshakes.** 7,000 of them are 2 to 3 s of work, and were runnable ahead of every request. Shedding did not see them.
+- **Refusals.** Each refused connection returned once a second. With HTTP/2, refusals were more than half of all answers.
+
+| Slowest safety write in ms, HTTP/1.1 load | Open connection | New connection, other address | New connection, the load's address |
+|---|---|---|---|
+| Before | 1,347, 1,248, 1,601 | 3,320, 2,564, 2,704 | 3,319, 2,518, 2,726 |
+| A refusal delay that grows with the refused clients | 984, 1,445, 1,602 | | 2,245, 2,424, 3,084 |
+| And handshakes in batches of 64, by address in turn | 341, 335, 312 | 490, 457, 414 | 4,209, 4,291, 4,286 |
+| **And shedding while 512 handshakes wait** | 366, 295, 360 | 495, 318, 502 | 2,408, 2,376, 2,790 |
+
+| The same with HTTP/2 load | Open connection | New connection, other address | New connection, the load's address |
+|---|---|---|---|
+| Before | 1,621, 1,567, 2,352 | 2,631, 4,386, 4,120 | 2,631, 4,386, 4,120 |
+| The refusal delay | 2,052, 1,627, 1,649 | | 4,020, 3,268, 3,960 |
+| And batches | 866, 545, 633 | 1,149, 708, 737 | 7,645, 6,748, 6,859 |
+| **And shedding** | 639, 438, 894 | 984, 503, 888 | 3,181, 2,872, 3,244 |
+
+The second rows are from an earlier series, in which the unchanged node took 1,129 to 1,594 ms on an open connection. The refusal delay does nothing for the burst. By itself it cut the refusals from about 60,000 to 23,000, and the
+node passed 8 to 97% more writes to the store. In one pair of `peak --rate 150000 --apis 1` on the busy machine, which has no TLS, it took the safety cut's p99 from 3,667 to 577 ms, and the saved
+writes from 234,000 to 292,000; that build also had the [early resend](cellular.md). The cost is a 429 after up to 4.5 s instead of 1.5.
+
+**The last column is still a miss.** Before its handshake, nothing but the address tells a safety client from the others, so it waits for those of its own address. That includes every client behind one TCP proxy.
+The peaks that remain after the burst coincide with garbage collections, whose mark phase takes 150 to 400 ms on two cores.
+
+These did not work:
+
+| Attempt | Result |
+|---|---|
+| One queue, served from both ends | A connection that arrived after the burst was fast. One that arrived within it took 3 to 7 s, and some failed at the handshake's timeout. The timeout now starts after the wait. |
+| Batches of 256 | 638 and 1,276 ms on an open connection, in one run with each protocol. A write passes through the poller's queue several times. |
+| Shedding for as long as 2,048 refusals are delayed | The guess was that the periodic peaks were the end of each shedding period. They stayed. |
+
+The gateway bounds its handshakes with permits instead. It runs them itself, whereas `net/http` offers a hook only before the key exchange, and none at which to return a permit.

@@ -157,7 +157,7 @@ simulators needed 29% more CPU than in the run before, the servers took 5.46 cor
 ## Targets that this trade affects
 
 The spacing adds 3 to 4 ms to every path. On `cellular`, one of three runs missed the safety cut's target by 8 ms, and one the
-hub's by 3 ms. Those p99s rest on a few hundred samples and vary by 23 and 114 ms between seeds; longer runs were not made.
+hub's by 3 ms. Those p99s rest on a few hundred samples and vary by 23 and 114 ms between seeds; [longer runs](cellular.md) meet both targets.
 
 Half of etcd's 5.4 ms is out of reach in either mode. One commit with its HTTP request took 2.7 ms at the median, before any
 grant was sent.
