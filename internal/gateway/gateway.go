@@ -30,6 +30,8 @@ const (
 	// the longest delay of a Status that nothing waits for.
 	tickInterval   = 20 * time.Millisecond
 	maxWorkerCount = 8
+	// busyFrameCount frames from chargers in one tick are four times the load of peak.
+	busyFrameCount = 400
 )
 
 // Directory is the part of the store's client that a gateway uses.
@@ -66,6 +68,8 @@ type gateway struct {
 	mutex      sync.Mutex
 	router     *routing.Router
 	isDraining bool
+	// isBusy is set if busyFrameCount frames arrived in the latest tick interval.
+	isBusy bool
 	// connectionsByID holds each authenticated socket until it is closed, and
 	// connectionsByDescriptor those of them that the poller watches.
 	connectionsByID         map[routing.ConnectionID]*connection
@@ -162,6 +166,7 @@ func (g *gateway) unlockAndSignal() {
 func (g *gateway) runTicker(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var previousFrameCount uint64
 	for start := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -170,6 +175,8 @@ func (g *gateway) runTicker(ctx context.Context) {
 			isDirectoryFresh := g.directory.IsDirectoryFresh()
 			g.mutex.Lock()
 			g.router.Tick(time.Since(start), isDirectoryFresh)
+			frameCount := g.router.GetCounters().ReceivedFrames
+			g.isBusy, previousFrameCount = frameCount-previousFrameCount >= busyFrameCount, frameCount
 			g.unlockAndSignal()
 		}
 	}

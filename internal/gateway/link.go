@@ -23,6 +23,10 @@ const (
 	keepalivePeriod = time.Second
 	// burstFrameCount frames take one writer about 4 ms.
 	burstFrameCount = 200
+	// busyUplinkInterval lets statuses accumulate while the gateway is busy. Each
+	// message makes the controller step its depots and answer every gateway. No cut
+	// waits for a Status. See journal/flip.md.
+	busyUplinkInterval = 4 * time.Millisecond
 )
 
 var errStreamTimeout = fmt.Errorf("no message for %v", routing.StreamTimeout)
@@ -146,20 +150,24 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 	}
 }
 
-// sendUplinks batches without a timer: each message carries whatever has
-// changed since the previous one. While Send blocks, changes merge in the router.
+// sendUplinks sends whatever has changed since the previous message, at once unless
+// the gateway is busy. While Send blocks, changes merge in the router.
 func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transport rpc.Controller_RelayClient) {
 	keepalive := time.NewTicker(keepalivePeriod)
 	defer keepalive.Stop()
 	for {
 		g.mutex.Lock()
 		message := g.router.PopUplink(stream.routed)
+		mayWait := g.isBusy && !stream.routed.HasUplink()
 		g.mutex.Unlock()
 		if message != nil {
 			if transport.Send(message) != nil {
 				return // Recv returns the cause.
 			}
 			g.metrics.uplinkBatches.Inc()
+			if mayWait {
+				time.Sleep(busyUplinkInterval)
+			}
 			continue
 		}
 		select {
