@@ -90,8 +90,13 @@ func (c *Controller) stepDepotsSoon(depots []*depot) {
 	wait.Notify(c.wakeTimers)
 }
 
-// stepDepots steps the depots, starting them in order.
+// stepDepots steps the depots, starting them in order. Their frames share messages,
+// since a message costs as much as the steps of several depots.
 func (c *Controller) stepDepots(depots []*depot) {
+	if len(depots) == 0 {
+		return
+	}
+	defer c.flushOutboxes()
 	if len(depots) < parallelStepCount {
 		for _, d := range depots {
 			c.stepDepot(d)
@@ -109,6 +114,14 @@ func (c *Controller) stepDepots(depots []*depot) {
 		})
 	}
 	workers.Wait()
+}
+
+func (c *Controller) flushOutboxes() {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, relay := range c.relays {
+		relay.outbox.flushFrames()
+	}
 }
 
 func (c *Controller) stepDepot(d *depot) {

@@ -83,6 +83,7 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 // match its rules.
 func (c *Controller) inspectDepot(id string, read func(*depot)) error {
 	d := c.getDepot(id)
+	defer c.flushOutboxes()
 	if d == nil || !d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d); read(d) }) {
 		return status.Errorf(codes.NotFound, "controller %q does not own depot %q", c.config.Node.Name, id)
 	}

@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxBatchSize bounds the deliveries that a new safety cut can find ahead of it.
-	maxBatchSize    = 256
+	maxBatchSize = 256
+	// earlyBatchSize frames are sent while further depots are being stepped.
+	earlyBatchSize  = 64
 	keepalivePeriod = 500 * time.Millisecond
 )
 
@@ -40,12 +42,23 @@ func (o *outbox) putClaim(claim *wire.Claim) {
 	wait.Notify(o.wakeSender)
 }
 
+// putFrame wakes the sender only for a safety cut or a large batch. The caller
+// calls flushFrames after its last frame.
 func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.Downlink) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.frames.Put(connectionID, lane, frame) {
 		o.metrics.supersededDeliveries.Inc()
-	} else if o.frames.Len() == 1 {
+	}
+	if lane == wire.Lane_LANE_SAFETY || o.frames.Len() == earlyBatchSize {
+		wait.Notify(o.wakeSender)
+	}
+}
+
+func (o *outbox) flushFrames() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.frames.Len() > 0 {
 		wait.Notify(o.wakeSender)
 	}
 }

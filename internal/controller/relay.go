@@ -124,6 +124,7 @@ func (r *relay) attach(request *wire.Attachment) {
 			r.controller.config.Node.Logger.Warn("charger refused", "charger", request.ChargerId, "error", err)
 			r.outbox.putFrame(request.ConnectionId, wire.Lane_LANE_ROUTINE,
 				&chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
+			r.outbox.flushFrames()
 			return
 		}
 		r.attachments[request.ConnectionId] = attachment{d, index}
