@@ -69,14 +69,14 @@ func (r *Router) attach(c *connection) {
 	c.detach()
 	if c.owner = r.claimsByCharger[c.chargerID]; c.owner != nil && c.owner.stream != nil {
 		c.stream = c.owner.stream
-		c.stream.markChanged(c.id, true)
+		c.stream.markChanged(c, true)
 		c.reachability = ownerReachable
 	}
 }
 
 func (c *connection) detach() {
 	if c.stream != nil {
-		c.stream.markDetached(c.id)
+		c.stream.markDetached(c)
 		c.stream = nil
 	}
 }

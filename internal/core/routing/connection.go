@@ -131,7 +131,7 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 	}
 	isUrgent := c.isAwaited(status)
 	c.status = status.CloneVT()
-	if c.stream != nil && c.stream.markChanged(c.id, isUrgent) {
+	if c.stream != nil && c.stream.markChanged(c, isUrgent) {
 		r.counters.SupersededStatuses++
 	}
 }
@@ -158,15 +158,13 @@ func isNewer(status, other *chargerpb.Status) bool {
 // PopFrame returns the next frame to write. If it is a Close, the caller
 // closes the socket after writing it. The caller must not modify the frame.
 func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found bool) {
-	id, _, frame, found = r.frames.Pop()
+	id, _, queued, found := r.frames.Pop()
 	if !found {
 		return 0, nil, false
 	}
 	r.counters.SentFrames++
-	if c := r.connectionsByID[id]; c != nil {
-		c.credit = min(c.credit+creditPerFrame, maxCredit)
-	}
-	return id, frame, true
+	queued.connection.credit = min(queued.connection.credit+creditPerFrame, maxCredit)
+	return id, queued.frame, true
 }
 
 func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Downlink) (superseded bool) {
@@ -174,7 +172,7 @@ func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Down
 	if lane != wire.Lane_LANE_ROUTINE {
 		c.lastCutSequence = frame.Grant.GetSequence()
 	}
-	return r.frames.Put(c.id, lane, frame)
+	return r.frames.Put(c.id, lane, queuedFrame{c, frame})
 }
 
 // Close ends a connection and queues a Close frame that gives reason and

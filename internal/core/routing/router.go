@@ -69,7 +69,7 @@ type Router struct {
 	connections          []*connection
 	connectionsByID      map[ConnectionID]*connection
 	connectionsByCharger map[string][]*connection
-	frames               lanes.Queue[ConnectionID, *chargerpb.Downlink]
+	frames               lanes.Queue[ConnectionID, queuedFrame]
 
 	// sweepIndex is the number of connections that the current sweep has yet to check.
 	sweepIndex    int
@@ -78,6 +78,12 @@ type Router struct {
 	drainDeadline time.Duration
 
 	counters Counters
+}
+
+// queuedFrame spares PopFrame a lookup. Its connection may have ended.
+type queuedFrame struct {
+	connection *connection
+	frame      *chargerpb.Downlink
 }
 
 // Counters count events since New.

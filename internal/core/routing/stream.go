@@ -10,13 +10,13 @@ import (
 
 // Stream is one relay stream to a controller.
 //
-// It queues connection ids, not events: PopUplink sends the difference between
+// It queues connections, not events: PopUplink sends the difference between
 // a connection's state and what the controller was told. A controller that
 // does not read therefore costs at most one entry for each connection.
 type Stream struct {
 	isClosed       bool
 	lastReceivedAt time.Duration
-	changed        lanes.Queue[ConnectionID, struct{}]
+	changed        lanes.Queue[ConnectionID, *connection]
 	isUplinkDue    bool
 	// sentClaims has the claim of each Attachment that was sent and not yet
 	// followed by a detachment.
@@ -35,16 +35,16 @@ func (s *Stream) HasUplink() bool {
 	return s.isUplinkDue && s.changed.Len() > 0
 }
 
-func (s *Stream) markChanged(id ConnectionID, isUrgent bool) (wasQueued bool) {
+func (s *Stream) markChanged(c *connection, isUrgent bool) (wasQueued bool) {
 	s.isUplinkDue = isUrgent || s.HasUplink()
-	return s.changed.Put(id, wire.Lane_LANE_ROUTINE, struct{}{})
+	return s.changed.Put(c.id, wire.Lane_LANE_ROUTINE, c)
 }
 
-func (s *Stream) markDetached(id ConnectionID) {
-	if s.sentClaims[id] == nil {
-		s.changed.Remove(id)
+func (s *Stream) markDetached(c *connection) {
+	if s.sentClaims[c.id] == nil {
+		s.changed.Remove(c.id)
 	} else {
-		s.markChanged(id, true)
+		s.markChanged(c, true)
 	}
 }
 
@@ -110,16 +110,18 @@ func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
 		return nil
 	}
 	message := &wire.RelayUplink{Statuses: make([]*wire.RelayedStatus, 0, connectionCount)}
-	for range connectionCount {
-		id, _, _, _ := stream.changed.Pop()
-		r.appendChanges(message, stream, id)
+	statuses := make([]wire.RelayedStatus, connectionCount)
+	for index := range statuses {
+		_, _, c, _ := stream.changed.Pop()
+		appendChanges(message, stream, c, &statuses[index])
 	}
 	return message
 }
 
-func (r *Router) appendChanges(message *wire.RelayUplink, stream *Stream, id ConnectionID) {
-	c := r.connectionsByID[id]
-	if c == nil || c.stream != stream {
+// appendChanges stores the Status of c, if any, in relayed.
+func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, relayed *wire.RelayedStatus) {
+	id := c.id
+	if c.stream != stream {
 		delete(stream.sentClaims, id)
 		message.DetachedConnectionIds = append(message.DetachedConnectionIds, id)
 		return
@@ -135,6 +137,7 @@ func (r *Router) appendChanges(message *wire.RelayUplink, stream *Stream, id Con
 		})
 	}
 	if c.status != nil {
-		message.Statuses = append(message.Statuses, &wire.RelayedStatus{ConnectionId: id, Status: c.status})
+		relayed.ConnectionId, relayed.Status = id, c.status
+		message.Statuses = append(message.Statuses, relayed)
 	}
 }
