@@ -70,6 +70,85 @@ busy during the 298. The depot rules are now nearly as slow as the charger rules
 push takes 170 to 200 ms. In the push, `write` with its loopback delivery is 75% of a gateway's writer and 46% of a simulator's frame
 loop. [The target](../docs/performance.md) is still missed by 4 to 11%.
 
+## Second round: where the core-seconds go
+
+`perf record -a -g` over a depot-rule flip, with the simulators' event loop in place. One push is about 4 core-seconds under
+the profiler, half of it in the kernel.
+
+| Part | Share of gateways, simulators and controllers |
+|---|---|
+| `sendto` with its loopback delivery: simulators, gateways | 22%, 17% |
+| `recvfrom` and `epoll_pwait`, both sides | 10% |
+| `crypto/tls` without its system calls | 12% |
+| Controllers | 15% |
+| The rest: routing, gRPC, charger logic, history, scheduler, collector | 24% |
+
+No function of ours has more than 2%. The samples fall on the first access to each connection's structures, in the kernel and
+in the heap, so we take the cost to be cache and TLB misses; the machine has no counters to confirm it. The entry into a system call
+hardly shows, so we did not try io_uring.
+
+### Each change by itself
+
+Four series on a 32-core VM with nothing else in it, each with three alternating runs and new seeds. The host stole up to 31
+core-seconds of a run, and the same code's p99 varied by up to 100 ms, so compare rows only within a series. Figures are p99 in ms.
+
+| Series 1, 12 s; each row adds to the one above | Convergence | Depot rules | Simulators, cores | Kept |
+|---|---|---|---|---|
+| `e9af1ff` | 355, 291, 308 | 303, 263, 243 | 1.59, 1.62, 1.66 | |
+| Event loops in the simulator (`7aa24eb`) | 239, 282, 281 | 245, 253, 241 | 1.31, 1.46, 1.42 | Yes |
+| No queue on a link without delay (`82af6e4`) | 238, 237, 247 | 252, 216, 227 | 1.33, 1.27, 1.33 | Yes |
+| `recvfrom` and `sendto` (`6a1a420`) | 261, 232, 246 | 250, 240, 230 | 1.29, 1.27, 1.32 | Yes; within the noise |
+| or also: Reno instead of the host's BBR | 251, 224, 255 | 203, 219, 205 | 1.31, 1.26, 1.31 | No; see series 3 |
+| or also: huge pages for the heaps, by `madvise` | 226, 246, 283 | 206, 237, 269 | 1.27, 1.29, 1.35 | No |
+| or also: periodic statuses 4 to 5 s apart | 272, 236, 240 | 193, 177, 180 | 1.70, 1.64, 1.66 | No; see below |
+
+| Series 2, 12 s | Convergence | Safety cut | Kept |
+|---|---|---|---|
+| `6a1a420` | 325, 278, 249 | 39, 38, 33 | |
+| A busy gateway's statuses 4 ms apart (`852df0b`) | 297, 307, 257 | 44, 31, 33 | With the controller's half, in series 3 |
+| Also `TCP_QUICKACK` after a heartbeat, to save the next grant's bare ACK | 276, 268, 279 | 34, 34, 34 | No; it costs the simulators 5 to 10% |
+| Also Reno | 273, 249, 227 | 36, 28, 29 | No; see series 3 |
+| Or also two threads for a simulator | 298, 269, 243 | 96, 50, 51 | No |
+
+| Series 3, 27 s, with the store's packed tables | Convergence | First fleet rule | Controllers, cores | Kept |
+|---|---|---|---|---|
+| Two lookups fewer for each grant in the router; not measured by itself | 288, 225, 278 | 210, 178, 210 | 0.49, 0.45, 0.51 | Yes |
+| Reno on the chargers' connections | 258, 325, 475 | 204, 206, 232 | 0.49, 0.51, 0.53 | No |
+| Statuses 4 ms apart, and one flush for a batch of depots | 259, 270, 273 | 196, 187, 197 | 0.44, 0.49, 0.48 | Yes; about 5% |
+| A busy simulator's reads 1 ms apart | 280, 254, 249 | 179, 190, 187 | 0.48, 0.47, 0.46 | No |
+| Reno on all connections | 234, 227, 257 | 176, 174, 175 | 0.44, 0.43, 0.45 | No; the stores' CPU, which it hardly affects, fell as much |
+
+| Series 4, 27 s; in the first runs (*) the host stole 76 to 260 core-seconds | Convergence | Safety cut | Kept |
+|---|---|---|---|
+| The kept changes | 541*, 236, 286 | 73*, 29, 36 | |
+| The generator uses the api nodes in turn | 428*, 265, 284 | 63*, 32, 36 | No; committed and reverted in `dbfa5ac` |
+| Also a routine window of 256 KiB in the store, instead of 128 | 404*, 277, 218 | 66*, 47, 29 | No |
+| Or one of 512 KiB | 325*, 239, 265 | 49*, 39, 42 | No |
+
+Reno was ahead in most pairs and behind in one series. It deserves a longer series on a quieter host.
+
+### What bounds each kind of flip
+
+- **Charger rules: the store leader.** Its applier needs 2.4 ms for a batch and was 60% busy. In a traced run with the larger window, the last batch was
+  answered after about 190 ms, and the machine's CPU was then the limit. The generator can also send all 60 batches to one
+  api node, because its idle connections line up in the order of their last replies. Spreading them gained nothing.
+- **Depot rules: a first push longer than 150 ms.** The next revisions then meet a saturated machine, and their writes take 30 to 45 ms.
+- **Flips are 5 s apart, which is also the period of a charger's `Status`.** So the half of the fleet that was cut in one flip reports in the middle of the
+  next, which is a fifth or more of that push. Jitter took the depot rules from about 240 to 180 ms. We did not keep it: it only
+  moves that work out of the measured flip, and adds statuses at `peak`.
+
+### A wrong measurement
+
+The first event loop read the clock before the socket, so the history could show a grant in force before it was sent: 4 of 147,768
+grants in one run, and one by 42 ms in another. That caused a false P1 violation, and left the read and the decryption out of every latency. `e09c52f`
+reads the clock afterwards, and `TestClockIsReadAfterTheSocket` checks it. Series 1 to 3 have this error in all rows but `e9af1ff`; series 4 does not.
+
+### Result
+
+**The target is not met with a margin.** The kept code gave 236 and 286 ms in the two runs of series 4 with a usable host. Three last runs
+of 31 s at `dbfa5ac` gave 719, 443 and 522 ms, with safety cuts of 84, 46 and 55 ms, while the host stole 370, 74 and 32 core-seconds. In each of
+them the second flip by charger rules was the worst by far; the other five flips took 187 to 347 ms. We did not find out why.
+
 ## Superseded grants
 
 The controller's and the gateway's queues hold one frame for each connection, so a newer grant replaces an unsent one.

@@ -74,6 +74,8 @@ One run each, in this order, at `GOMAXPROCS=4` and a load average of 5 to 7:
 
 ## How crypto/tls runs without blocking
 
+The poller and the socket are in package `socket`, since [the simulator uses them too](flip.md).
+
 - `readRecordOrCCS` records a read error as permanent unless it is a temporary `net.Error`, and keeps a
   partial record in its buffer. `EAGAIN` is such an error, so reading resumes at the next event.
 - Any write error is permanent. So a full send buffer closes the connection, which suits us: its
