@@ -1,18 +1,133 @@
 # Ten times the fleet
 
 The target is `peak --scale 10` (600,000 chargers, 50,000 changes/s) on 24 machines of 8 cores, with a
-convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. **The CPU target is met, but convergence
-is not met reliably.** With 24 GiB for each store's heap and a warm-up of 65 s, one run took 89 ms, and
-[three repetitions](#repeating-run-410) took 316, 79 and 361 ms. With a smaller heap or a
-3 s warm-up, three runs took 318 to 543 ms. The limit is the store leader's apply goroutine.
+convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. With Go's default collector settings,
+**the CPU target and the 40 KiB for each charger are met. Convergence was met in two of six runs:** 75, 81, 105, 112, 195 and 244 ms.
+The store leader's garbage collection no longer decides the tail. The two worst runs had a leader that lost much of its CPU to steal,
+and the two near misses had one controller with most of the hot depots.
 
 ## Setup
 
 Virtual machines with 32 GiB, joined by a tunnel with a round trip of 2 ms or more. Their speed differs by up to a
-factor of two, and each lost between 0 and 3.5 cores to steal, changing within minutes. The tunnel cannot carry 40,000 charger
+factor of two, and each loses between 0 and 3.5 cores to steal, changing within minutes. The tunnel cannot carry 40,000 charger
 links on a machine ([separate-machines.md](separate-machines.md)). So each edge machine ran three gateways, three
-simulators, an api node and a generator, and **charger links and REST requests used loopback**, with TLS. All links
-to stores and controllers crossed the network. Three stores had a machine each.
+simulators, an api node and a generator, and **charger links and REST requests used loopback**, the former with TLS. All links
+to stores and controllers crossed the network. Scale 10 has three store, six controller and 15 edge machines.
+
+## With a pointer-free store
+
+These runs are at dbfa5ac, [whose store keeps its records without pointers](state-machine.md), one after the other on one set of machines.
+Each had a new cluster and the default warm-up of 3 s. **Every event of every depot was verified**, read-back included, and no run has a violation or a failed write.
+
+No process had `GOGC` or `GOMEMLIMIT`. These settings are not defaults:
+
+- `GOMAXPROCS=4` for gateways, api nodes and simulators, and `--connections 1000` for each generator.
+- Transparent huge pages `always`; histories and the simulators' data on tmpfs.
+- `GODEBUG=gctrace=1`, and a CPU profile of 10 s on each store and on one process of every other role.
+
+The stores of 521 to 523 ran on the three machines that were fastest in a test of 3 s. Both misses there had the same leader, so its machine was
+then swapped with an edge machine that had little steal. **That choice was made after seeing the results**, to test the cause.
+
+| Seed | 521 | 522 | 523 | 531 | 532 | 533 |
+|---|---|---|---|---|---|---|
+| Duration | 60 s | 60 s | 60 s | 60 s | 60 s | 120 s |
+| Changes/s | 50,005 | 50,000 | 49,934 | 49,983 | 49,983 | 50,012 |
+| Convergence p50, ms | 35 | 30 | 56 | 30 | 36 | 36 |
+| Convergence p99, ms | **244, missed** | 75 | **195, missed** | 81 | **105, missed** | **112, missed** |
+| Safety cut p99, ms | 158 | 49 | 115 | 52 | 62 | 67 |
+| Plug-to-limit p99, ms | 183 | 56 | 114 | 52 | 67 | 77 |
+| Write acknowledgement p99, ms | 187 | 49 | 118 | 53 | 48 | 47 |
+| Clock error, ms | 4.2 | 3.9 | 4.3 | 4.1 | 4.5 | 4.2 |
+| Steal on the leader, cores | 1.7, then 0.5 | 0.1 | 0.9 | 0.3 | 0.3 | 0.2 |
+| Routine proposal until applied, mean ms | 30, then 10 | 9.1 | 19 | 8.5 | 8.4 | 8.5 |
+| Grants/s | 212,500 | 209,600 | 204,800 | 213,100 | 212,800 | 194,600 |
+| Server CPU per grant, µs | 184 | 180 | 177 | 178 | 182 | 201 |
+| Server memory per charger, KiB | 36.8 | 37.7 | 36.4 | 36.9 | 36.9 | 38.2 |
+| Leases expired [while connecting](#expired-leases-while-connecting); none under load | 0 | 0 | 0 | 11 | 327 | 299 |
+| Million events | 58 | 56 | 55 | 56 | 59 | 90 |
+
+The smaller scales ran at the same time on disjoint machines of that set, for 60 s. No lease expired.
+
+| | Scale 1 | Scale 1 | Scale 3 | Scale 10 |
+|---|---|---|---|---|
+| Seed | 527 | 528 | 526 | 522 |
+| Store, controller and edge machines | 3, 1, 2 | 3, 1, 2 | 3, 2, 5 | 3, 6, 15 |
+| Convergence p50, p99 | 16, 30 ms | 17, 37 ms | 22, 51 ms | 30, 75 ms |
+| Safety cut p99 | 18 ms | 22 ms | 33 ms | 49 ms |
+| Clock error | 3.1 ms | 3.3 ms | 4.0 ms | 3.9 ms |
+| Cores: store, api, controller, gateway | 1.8, 0.9, 0.6, 1.8 | 1.8, 0.9, 1.3, 1.6 | 2.7, 2.7, 2.7, 5.7 | 4.6, 7.2, 10.0, 16.0 |
+| Server CPU per grant | 224 µs | 241 µs | 203 µs | 180 µs |
+| Server memory per charger | 35.5 KiB | 35.4 KiB | 32.9 KiB | 37.7 KiB |
+
+Scale 10 costs 0.8 times as much per grant as scale 1, or 0.9 in the longer run, whose later seconds cause fewer grants. A store's memory still grew
+between 60 s (0.7 GiB) and 120 s (0.9 GiB), so the steady state is not measured.
+
+### Where the tail comes from
+
+In run 532, a log write took 1.3 ms on average, a proposal until applied 8.4 ms, and a request inside the api node 17.5 ms.
+
+**Not the leader's collections.** It allocates 210 MB/s and collects every 1.3 s. Most marks take 10 to 30 ms, against 1.1 s [before](#repeating-run-410).
+The applier used 0.43 of the leader's 1.9 cores in a profile of run 510.
+
+**Steal on the leader.** In run 521 the leader lost 1.4 to 2.0 cores, and a second's p99 was 108 to 393 ms. After 14 s it transferred its leadership, because
+its log writes took 20 ms. Most later seconds took 50 to 65 ms. In run 523 the same machine led throughout. With another
+leader, the acknowledgement p99 was 47 to 53 ms in four runs of four. The speed test did not predict steal: that machine won it. The rule that moves
+the leadership looks only at log writes, so it did not act in run 523.
+
+**One controller with the hot depots.** In runs 510 and 521 the controllers used 1.5 to 2.1 cores each. In the other five, one controller joined last, a few seconds after the
+others or after a timeout, while the depots were being created. It then used 2.4 to 3.3 cores, and handled about 2.5 times as many `Status` messages as most others, with the same count of chargers.
+`balanceLoads` weighs chargers and moves the first depots by id, and this workload's lowest ids are its hottest. A rolling restart probably does the same.
+That controller collected every 1.7 s, with marks of up to 173 and 207 ms in runs 532 and 533. Of all machines' steal and all controllers' marks, its marks correlate best with a second's p99 there (r = 0.5).
+Runs 522 and 531 met the target with the same imbalance, so it is not the only cause.
+
+**Steal on the edge.** In run 532, the p99 of a grant's delivery, above the fastest, was 6 to 9 ms on a machine with 0.1 cores of steal, and 24 to 34 ms on two
+with 1.1 and 1.3. A change that needs a cut and then an increase pays that twice.
+
+**Snapshots.** The leader writes 100 MB every 15 s, in 1 to 2 s. In run 522, four of those five seconds had a p99 of 88 to 116 ms, against about 60 ms between them.
+
+**First use of memory.** These machines return freed memory to their host within seconds. Its next use costs 4.5 ms for each MiB instead of 0.2 ms,
+which is 9 ms for a huge page. That is why touching the memory beforehand never helped.
+
+**Not tried.** Moving depots in an order that is independent of their ids, or by their rate of changes. Allocating less for each grant and `Status` in the
+controller. Moving the leadership when proposals are slow. One Raft group for each share of the depots, which would scale at the price of one version order.
+
+### Killing a machine
+
+In run 524 (40 s), the busiest controller's machine lost power after 7 s, and the store leader's after 21 s. Neither came back.
+
+| Fault | Convergence p99 of that second | The next | The third |
+|---|---|---|---|
+| A controller with 100,000 chargers | 1,079 ms | 603 ms | 102 ms |
+| The store leader | 814 ms | 387 ms | 60 ms |
+
+The slowest change took 1.4 s. Outside the faults the p99 was 156 ms; the first leader was the machine with much steal. No write failed, no lease expired, and
+the 51 million events have no violation. The clock error was 11.7 ms. The same faults at b402efa (run 408) took 903 and 779 ms.
+
+### Expired leases while connecting
+
+All 40,000 chargers of an edge machine connect at once, with both ends of each handshake on its 8 cores. That usually took 20 to 35 s. On the slowest
+machine of runs 531 to 533 it took 41 to 55 s. In run 532, about 145,000 handshakes failed there, and chargers that had a grant lost their connection and needed over 20 s for the next.
+All expiries were on those machines and before the load. Whether a gateway alone on an overloaded machine does the same is not measured.
+
+### Other runs
+
+| Seed | Build | Result |
+|---|---|---|
+| 501 | e9af1ff, scale 1, stores of 2 cores; a controller and the leader lost power | A rehearsal: 84 ms outside the faults |
+| 502, 503 | e9af1ff, scale 2 on 7 machines, for 40 and 130 s | 44 and 45 ms. Only 502 had `GOGC=off` for simulators, so they do not need it. |
+| 510 | af3f87c, scale 10 | 94 ms with a clock error of 206 ms, **which does not count** |
+
+In run 510 the simulator read its clock before its socket, and recorded a grant 42 ms too early. The verifier loosened all clock bounds to fit that. A
+patched verifier without the outliers gave 71 ms for a quarter of the depots. e09c52f fixed the simulator.
+
+## A topology of 600,000 chargers
+
+One `PUT /v1/topology` of 49 MB got a 504 on every attempt, and leadership moved several times meanwhile. A write of over 200,000 chargers is
+now refused. `PUT /v1/depots/{id}` for all 4,000 depots takes 9 to 17 s from 15 clients. In three of eight such setups, a controller missed its 400 ms timeout and rejoined.
+
+## With a 24 GiB heap
+
+Before the store's records lost their pointers, the leader's garbage collection decided the p99.
 
 Each column is one run at e784cce, with transparent huge pages, `--connections 1000`, and `GOMAXPROCS=4` for gateways, api
 nodes and simulators.
@@ -47,7 +162,7 @@ The workload causes fewer grants as a run goes on. Over the first 20 s (run 405)
 
 The leader collected every 113 s, so the 125 s include one collection, in which a second's p99 reached 170 ms, and seven snapshots.
 
-## Repeating run 410
+### Repeating run 410
 
 Three consecutive runs at 2a1d87d with the settings of run 410, on one new set of 24 machines. The stores ran on the three that were
 fastest in a short test, and the same machine led each time. One depot in eight was verified, and P2 for all 9.5 million writes of each run.
@@ -74,9 +189,7 @@ One collection decides the p99: it affects 2 to 3 s of the 125 s, which is more 
 outside it had a p99 as high as the whole run's. The leader lost 0.7 to 0.8 cores to steal in both misses, and at most 0.1 in runs 410 and 422.
 So it probably lacked the headroom to absorb a mark, but four runs do not establish that.
 
-Scale 10 has not been measured at this commit with the stores' default collector settings or without huge pages.
-
-## The runs at scale 10
+### Runs 401 to 410
 
 Runs without a convergence figure kept only metrics. Steal differs between runs, so the rows do not isolate each change.
 
@@ -114,21 +227,6 @@ prevent it. The warm-up of run 410 covers that phase; a new leader may go throug
 **Periodic collections on the edge.** In run 407, grants took up to 1 s to arrive about two minutes after the simulators started, when Go
 forces a collection in every process that has had none. Simulators then ran with `GOGC=off GOMEMLIMIT=6GiB`. Runs 409 and 410 still have a peak
 of 0.3 s at that age, probably from the gateways.
-
-**Not tried.** Records without pointers, preparing more outside the apply goroutine, or one Raft group for each share of the depots.
-Depots are independent except for fleet rules and batches, so the last would scale, at the price of one version order.
-
-## Killing a machine
-
-In run 408, a controller's machine with about 100,000 chargers lost power, and 11 s later the store leader's. Neither came back. The worst p99 of a
-second's changes was 903 ms and 779 ms, and it was below 90 ms again after 2 s and 1 s. No write failed, no lease expired, and
-the 38 million events have no violation.
-
-## A topology of 600,000 chargers
-
-One `PUT /v1/topology` of 49 MB got a 504 on every attempt, and leadership moved several times meanwhile. A write of over 200,000 chargers is
-now refused. `PUT /v1/depots/{id}` for all 4,000 depots took 8 to 13 s with the default collector, and about 40 s with `GOGC=off`, in which
-the leader allocated over 8 GB.
 
 ## Before the store's rework
 
