@@ -183,6 +183,64 @@ Within an epoch the bound is 1.1 s, because only the fence's answer cancels the 
 so a depot whose topology or owner changes more than once a second postpones that cut for as long as this lasts. In the
 80.2 s cases the limits exceeded the cap, which was not yet `enforced`, until the lease expired after 27.7 s.
 
+## The repeat at commit dbfa5ac
+
+Since e9af1ff, the store's state lost its pointers, the simulator got event loops, and resends, fence timeouts and batching
+changed. A model that wrote none of this reviewed it against S1 to S13, compared [docs/promises.md](../docs/promises.md) with
+the runs below, and ran each seed once. **No promise was violated at dbfa5ac.** The review found two errors, both in the measurement:
+
+| Error | Effect | Fix |
+|---|---|---|
+| Since 7aa24eb, the simulator read its clock before its socket. | A grant could be recorded as applied before it was sent: 4 of 147,768 on four busy cores, by up to 1.3 ms, and none of 127,082 at e9af1ff. Latencies were too low, and that run reported a false violation of P1. | e09c52f. The same run then had none of 152,790. |
+| Since 5b07acc, `bench` and `chaos` accepted a history that was verified only up to a cutoff. | An open event file could have hidden a violation. Not observed. | 70a9962 |
+
+**The new state behaves as the old one.** A temporary test applied the same 96,000 random entries, from 24 seeds, to both packages, and
+compared every result, session update, read and snapshot. It had up to 3,805 rules with ids that are prefixes of each other, every kind of
+write, about 600 restores from the other package's snapshot, and 1,800 snapshots that were encoded late. It covered 97% of the
+statements; 20 seeds used lower limits and retentions, to reach them. Two seeds first failed by the test's own error, when both packages
+refused a new generation for the same reason. Two million writes with idempotency keys, 203,122 of them repeats, also gave equal results. A `dev`
+directory with a snapshot went from the old build to the new one, back and forth again, with equal rules, topology, audit entries, tokens and repeated writes.
+
+The local runs shared 32 cores with benchmarks, at load averages of 46 to 120. Rows P1 to P5 count evaluations.
+
+| Audit | Seed 7201 | Seed 7202 | Seed 7203 |
+|---|---|---|---|
+| Machines, stores, chargers | 1, 3, 480 | 1, 5, 960 | 11, 5, 960 |
+| Faults | 22 in 150 s | 32 in 150 s | 21 in 270 s |
+| Saved writes | 8,296 | 18,847 | 52,123 |
+| P1 | 1,163,286 | 3,240,367 | 6,695,950 |
+| P2 | 41,343 | 93,844 | 262,306 |
+| P3 | 122,112 | 292,342 | 634,102 |
+| P4: changes outside faults | 2,360 | 3,989 | 3,998 |
+| Their p50, p99 | 6, 25 ms | 21, 113 ms | 21, 48 ms |
+| P5 | 135,704 | 315,618 | 686,516 |
+| Expired leases | 283 | 306 | 336 |
+| Of those, on a working link with a majority | 0 | 0 | 0 |
+
+Seed 7203 had six partitions, two of them one-way and one without a majority for 36 s. One, two and all five stores lost power, as did an
+api node, and one and all machines with controllers and gateways. The leader was paused for 4 s and killed twice, a store was wiped, and a
+controller and a gateway were paused for 34 s. For 26 s, what the chargers and clients sent had 2% loss, reordering and 60 to 100 ms of delay,
+during which a controller and a gateway were killed. The two lost majorities were marked as for seed 5101, and the record passes with and without the markers.
+
+| `chaos --scale 0.01 --rate 300 --duration 1200s` | Seed 921 | Seed 922 | Seed 923 | Seed 924 |
+|---|---|---|---|---|
+| Further flags | | `--stores 5` | `--network cellular` | `--controllers 3 --gateways 3` |
+| Faults | 147 | 147 | 140 | 138 |
+| Saved changes | 360,912 | 355,582 | 367,127 | 360,914 |
+| P1 | 1,638,376 | 2,000,486 | 1,522,218 | 1,793,520 |
+| P2 | 1,246,129 | 1,227,722 | 1,271,887 | 1,249,754 |
+| P3 | 2,025,457 | 2,292,080 | 2,362,250 | 2,069,814 |
+| P4 | 78,770 | 86,283 | 83,492 | 82,884 |
+| Of those, changes outside faults | 4,445 | 5,234 | 4,682 | 4,536 |
+| P5 | 1,762,199 | 2,027,569 | 2,080,462 | 1,765,456 |
+| Convergence p99, faults included | 4.1 s | 5.8 s | 4.9 s | 4.6 s |
+
+Only seed 922 had failed writes (5,872) and expired leases (1,086, one for each charger), through its 30 s without a majority.
+The simulation passed 200,000 schedules (3,585 simulated hours), and caught all 30 mutations.
+
+These runs do not saturate an api node, so only unit tests and [rest-api.md](rest-api.md) cover the new pacing of TLS handshakes.
+They have at most 1,086 chargers, and probably never make a gateway busy enough to space its messages.
+
 ## Changed tests
 
 **The recovery simulation counts a rejoining member as failed.** With that exemption removed, 23 of 2,500 seeds
@@ -207,3 +265,7 @@ the routine lane. The router's tests follow the new behavior and are as strict a
 **Two tests no longer depend on the machine's speed (79dc4fc).** Both are stricter. A process counts as exited only
 without other threads, and the forged latency is 2 s more instead of 10,000 times as much. That forgery now delays
 only rule changes, not plug events, and as before it proves nothing on a machine whose own record misses P4.
+
+**Two expectations changed between e9af1ff and dbfa5ac, and both are still exact.** A stalled safety cut is sent seven times instead
+of six, by the early resend. The released snapshot is compared with its rules sorted by id, because their order has no meaning.
+The simulator skips a link's queue only if the link has no delay, loss or impairment, so the network profiles are unchanged.
