@@ -99,6 +99,12 @@ A fleet-wide safety cap caused about 40,000 such resends. We added one to 6 s of
 The first two pairs suggested a cost of 200 ms, and the later ones show that the slowest of so many delays varies as much by itself. The exemption
 stays for the load that it avoids. A lost cut of a fleet or label rule therefore waits as long as before.
 
+## On a starved machine
+
+A first final series of `dbfa5ac` ran beside the fault tests, at load averages of 60 to 110 on 32 cores. That was a mistake, and it was repeated on the idle machine.
+Three of its runs violated P4, with a convergence p99 of 2.2 and 3.9 s in `hub` and 10.7 s on `lossy`, and one run of `peak` took 844 ms. `baseline` took 1.1 to 43 s beside them.
+No other promise was violated, and no lease expired. The ratios in [the table](../docs/performance.md) are from that series' later pairs, at load averages of 20 to 40.
+
 ## Left
 
 - Other lost grants still wait for their resend. The slowest change on `lossy` took 0.6 to 1.8 s, with or without the early resend.

@@ -149,6 +149,17 @@ reads the clock afterwards, and `TestClockIsReadAfterTheSocket` checks it. Serie
 of 31 s at `dbfa5ac` gave 719, 443 and 522 ms, with safety cuts of 84, 46 and 55 ms, while the host stole 370, 74 and 32 core-seconds. In each of
 them the second flip by charger rules was the worst by far; the other five flips took 187 to 347 ms. We did not find out why.
 
+That did not recur on a second machine of the same size, where `dbfa5ac` alternated with `e9af1ff`:
+
+| Runs | Convergence p99, ms | Steal, core-seconds |
+|---|---|---|
+| `e9af1ff`, 31 s | 213, 230 | 2, 2 |
+| `dbfa5ac`, 31 s; the first had no partner | 242, 207, 198 | 6, 4, 2 |
+| `dbfa5ac`, 60 s | 201, 205, 253 | 2, 6, 31 |
+
+In the three runs of 31 s, the sixth flip's slowest depot took 208 to 223 ms. The [final series](../docs/performance.md), on the first kind of machine, gave 293, 243 and 243 ms.
+So the target is met on a quiet host and missed with steal. A push is about 4 core-seconds, or 125 ms on all 32 cores, and the specification's bare push takes 143 to 203 ms.
+
 ## Superseded grants
 
 The controller's and the gateway's queues hold one frame for each connection, so a newer grant replaces an unsent one.

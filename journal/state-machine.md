@@ -111,6 +111,9 @@ A real cluster with the topology of scale 10, 50,000 changes/s and no chargers c
 | `33f1ecb` | 12 to 17 ms | 0.59 | 0.24, 0.08 |
 | `3d6d59c` | 12 to 15 ms | 0.52 | 0.20, 0.03 |
 
+At `peak --rate 50000`, four alternating runs on a quiet host gave a convergence p99 of 45, 37, 35 and 34 ms at `dbfa5ac`, against 75, 51, 56 and 55 ms at
+`e9af1ff`. Changes to the gateway and the simulator lie between them too. Three earlier runs of `dbfa5ac`, on a host with steal, gave 45, 89 and 144 ms.
+
 Wrong guesses:
 
 - **A binary search within one page is cheap.** It was seven dependent cache misses, and made the applier slower than before. With a

@@ -156,8 +156,8 @@ simulators needed 29% more CPU than in the run before, the servers took 5.46 cor
 
 ## Targets that this trade affects
 
-The spacing adds 3 to 4 ms to every path. On `cellular`, one of three runs missed the safety cut's target by 8 ms, and one the
-hub's by 3 ms. Those p99s rest on a few hundred samples and vary by 23 and 114 ms between seeds; [longer runs](cellular.md) meet both targets.
+The spacing adds 3 to 4 ms to every path. That is small beside [the tails of cellular links](cellular.md).
 
-Half of etcd's 5.4 ms is out of reach in either mode. One commit with its HTTP request took 2.7 ms at the median, before any
-grant was sent.
+Half of etcd's p99, which is 2.6 to 4.5 ms, is out of reach in either mode. One commit with its HTTP request took 2.7 ms at the median without the spacing,
+before any grant was sent. At `dbfa5ac`, with 100 changes/s and 1,200 chargers, the write alone took 5.1 to 5.4 ms at p99 and the whole path 7.7 to 8.6 ms.
+etcd's path is one commit and one stream. Ours adds HTTP before the same commit, two more hops to the charger, and a round trip before an increase.
