@@ -102,7 +102,7 @@ stays for the load that it avoids. A lost cut of a fleet or label rule therefore
 ## On a starved machine
 
 A first final series of `dbfa5ac` ran beside the fault tests, at load averages of 60 to 110 on 32 cores. That was a mistake, and it was repeated on the idle machine.
-Three of its runs violated P4, with a convergence p99 of 2.2 and 3.9 s in `hub` and 10.7 s on `lossy`, and one run of `peak` took 844 ms. `baseline` took 1.1 to 43 s beside them.
+Three of its runs violated P4, with a convergence p99 of 2.2 and 3.9 s in `hub` and 10.7 s on `lossy`, and one run of `peak` took 844 ms. `baseline` took 1.1 s or more beside them.
 No other promise was violated, and no lease expired. The ratios in [the table](../docs/performance.md) are from that series' later pairs, at load averages of 20 to 40.
 
 ## Left

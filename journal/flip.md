@@ -158,7 +158,7 @@ That did not recur on a second machine of the same size, where `dbfa5ac` alterna
 | `dbfa5ac`, 60 s | 201, 205, 253 | 2, 6, 31 |
 
 In the three runs of 31 s, the sixth flip's slowest depot took 208 to 223 ms. The [final series](../docs/performance.md), on the first kind of machine, gave 293, 243 and 243 ms.
-So the target is met on a quiet host and missed with steal. A push is about 4 core-seconds, or 125 ms on all 32 cores, and the specification's bare push takes 143 to 203 ms.
+So the target is met on a quiet host and missed with steal. A push is about 4 core-seconds, or 125 ms on all 32 cores, and a bare TLS program needs 143 to 203 ms for one.
 
 ## Superseded grants
 
