@@ -50,8 +50,8 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 // faster, but writes labels in random order.
 func encodeChange(write *wire.Write) ([]byte, error) {
 	change := &wire.Write{Change: write.Change}
-	hasLabels := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
-	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabels) {
+	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
+	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {
 		return change.MarshalVT()
 	}
 	return proto.MarshalOptions{Deterministic: true}.Marshal(change)

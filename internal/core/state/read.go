@@ -55,10 +55,10 @@ func (s *State) Read(read *wire.Read) Answer {
 	case *wire.Read_Audit:
 		result = s.readAudit(caller, query.Audit)
 	case *wire.Read_ChargerId:
-		layout, _, refusal := s.findVisibleCharger(caller, query.ChargerId)
+		depot, refusal := s.findChargerDepot(caller, query.ChargerId)
 		result = &wire.ReadResult{Refusal: refusal}
 		if refusal == nil {
-			result.ChargerDepotId = layout.depot.id
+			result.ChargerDepotId = depot.id
 		}
 	default:
 		result = &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_INVALID, "query", "", "is missing or of an unknown kind")}
@@ -120,10 +120,12 @@ func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) 
 	}
 	switch {
 	case chargerID != "":
-		layout, index, refusal := s.findVisibleCharger(caller, chargerID)
-		if refusal != nil || depotID != "" && depotID != layout.depot.id {
+		depot, refusal := s.findChargerDepot(caller, chargerID)
+		if refusal != nil || depotID != "" && depotID != depot.id {
 			return slices.Values[[]*wire.Rule](nil), refusal
 		}
+		layout := depot.decodeLayout()
+		index := layout.findSlot(chargerID)
 		return slices.Values(slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool {
 			return !layout.slots[index].isInScope(rule.Scope)
 		})), nil
@@ -146,13 +148,13 @@ func (s *slot) isInScope(scope *wire.Scope) bool {
 		(scope.Circuit == "" || slices.Contains(s.circuitPath, scope.Circuit))
 }
 
-// findVisibleCharger is findCharger among the depots that the caller may access.
-func (s *State) findVisibleCharger(caller *wire.Token, chargerID string) (*depotLayout, int, *wire.Refusal) {
-	layout, index, refusal := s.findCharger(chargerID)
-	if refusal == nil && !s.canAccessDepot(caller, layout.depot.id) {
-		return nil, 0, refuseUnknownCharger(chargerID)
+// findChargerDepot returns the depot in which a charger counts, if the caller may access it.
+func (s *State) findChargerDepot(caller *wire.Token, chargerID string) (*depot, *wire.Refusal) {
+	depot := s.chargers.getCharger(chargerID).countingDepot
+	if depot == nil || !s.canAccessDepot(caller, depot.id) {
+		return nil, refuseUnknownCharger(chargerID)
 	}
-	return layout, index, refusal
+	return depot, nil
 }
 
 // checkDepotAccess checks that the caller may access the depot and that it exists.
