@@ -19,7 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 func TestMain(m *testing.M) {

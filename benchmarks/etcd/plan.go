@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/allocator"
-	"github.com/veltra-depots/ampgrant/internal/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/core/policy"
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
-	"github.com/veltra-depots/ampgrant/internal/sim"
-	"github.com/veltra-depots/ampgrant/internal/wire"
-	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
 // report is the JSON output. README.md defines its fields.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"strings"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
-	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
 // The geometry of a panel, in pixels.

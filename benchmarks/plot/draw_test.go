@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 )
 
 func TestEachNonEmptyIntervalIsOnePoint(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 )
 
 func main() {

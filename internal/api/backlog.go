@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/governor"
-	"github.com/veltra-depots/ampgrant/internal/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/node/nodetest"
-	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 )
 
 // newStalledBacklog returns a backlog whose probe does not arrive until receiveProbes is called.

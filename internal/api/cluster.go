@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/document"
-	"github.com/veltra-depots/ampgrant/internal/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 

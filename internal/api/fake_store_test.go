@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
-	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 const fakeBackup = "\x00backup\xff"

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
-	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 

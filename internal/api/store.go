@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/veltra-depots/ampgrant/internal/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 

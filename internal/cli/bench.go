@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/verify"
-	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 type benchOptions struct {

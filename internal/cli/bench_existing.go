@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
-	"github.com/veltra-depots/ampgrant/internal/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/token"
-	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 // existingClusterOptions direct a benchmark at a running cluster.

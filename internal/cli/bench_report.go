@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
-	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
 func newBenchReportCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/chaos"
+	"github.com/veltra-depots/ampgrant/internal/testbed/chaos"
 )
 
 func newChaosCommand() *cobra.Command {

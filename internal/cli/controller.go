@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/controller"
-	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/node"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
 func newControllerCommand() *cobra.Command {

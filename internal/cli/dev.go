@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
-	"github.com/veltra-depots/ampgrant/internal/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/fleetfile"
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/token"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/fleetfile"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
 type devOptions struct {

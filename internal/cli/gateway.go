@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
-	"github.com/veltra-depots/ampgrant/internal/node"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
 func newVerifyCommand() *cobra.Command {

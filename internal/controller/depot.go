@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/governor"
-	"github.com/veltra-depots/ampgrant/internal/wait"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
 const (

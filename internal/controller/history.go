@@ -1,7 +1,7 @@
 package controller
 
 import (
-	"github.com/veltra-depots/ampgrant/internal/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 

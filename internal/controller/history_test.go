@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/history"
-	"github.com/veltra-depots/ampgrant/internal/history/historypb"
-	"github.com/veltra-depots/ampgrant/internal/node/nodetest"
-	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/internal/pki/pkitest"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 

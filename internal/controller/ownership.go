@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/reconciler"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
 // applyUpdate applies the depots' part of an update from the store. Depots with

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
-	"github.com/veltra-depots/ampgrant/internal/wait"
-	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/internal/socket"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"crypto/tls"
 	"sync"
 
-	"github.com/veltra-depots/ampgrant/internal/core/routing"
-	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/internal/socket"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 )
 
 // connection is the TLS connection of an authenticated charger. It has no

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/veltra-depots/ampgrant/internal/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 )
 
 // metrics holds the counters of events that the router does not see.

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/gateway"
-	"github.com/veltra-depots/ampgrant/internal/node"
-	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/internal/pki/pkitest"
 )
 
 // gatewayArgument makes the test binary run a gateway, so that a benchmark can

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/veltra-depots/ampgrant/internal/core/routing"
-	"github.com/veltra-depots/ampgrant/internal/socket"
+	"github.com/veltra-depots/ampgrant/internal/common/socket"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )

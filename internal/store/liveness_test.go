@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 var controllerA, controllerB = state.ControllerID{Name: "a"}, state.ControllerID{Name: "b"}

@@ -6,8 +6,8 @@ import (
 	"io"
 	"sync"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 // proposalIDBytes is the length of the prefix of a log entry's data. The rest is

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 const metricPrefix = "ampgrant_store_"

@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
-	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 // Genesis defines a new cluster. All its members need the same one.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/veltra-depots/ampgrant/internal/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 )
 
 var errOutboxOverflow = status.Error(codes.ResourceExhausted, "the client reads its stream too slowly")

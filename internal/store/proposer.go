@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
-	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 // lane is a class of proposals with its own backpressure.

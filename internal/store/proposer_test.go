@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
-	"github.com/veltra-depots/ampgrant/internal/wire"
 )
 
 // stalledLog accepts proposals and commits none by itself.

@@ -8,12 +8,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/veltra-depots/ampgrant/internal/core/state"
-	"github.com/veltra-depots/ampgrant/internal/node"
-	"github.com/veltra-depots/ampgrant/internal/pki"
-	"github.com/veltra-depots/ampgrant/internal/wait"
-	"github.com/veltra-depots/ampgrant/internal/wire"
-	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 // maxSessionWeight bounds the unsent depot updates, rules and records of a stream.

@@ -18,12 +18,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/veltra-depots/ampgrant/internal/node/nodetest"
-	"github.com/veltra-depots/ampgrant/internal/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
-	"github.com/veltra-depots/ampgrant/internal/wire"
-	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
 )
 
 func TestWritesApplyExactlyOnceAcrossLeaderChanges(t *testing.T) {

@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // zoneOffsets decides which entries carry the UTC offsets of the depots' time

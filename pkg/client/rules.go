@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 )
 
 // The types of a rule.

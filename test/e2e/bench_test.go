@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/bench"
-	"github.com/veltra-depots/ampgrant/internal/chaos"
-	"github.com/veltra-depots/ampgrant/internal/token"
-	"github.com/veltra-depots/ampgrant/internal/workload"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/chaos"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 // These tests are not parallel: every run is verified, and P4 does not hold on

@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/history"
-	"github.com/veltra-depots/ampgrant/internal/history/historypb"
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/sim"
-	"github.com/veltra-depots/ampgrant/internal/token"
-	"github.com/veltra-depots/ampgrant/internal/verify"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
-	"github.com/veltra-depots/ampgrant/internal/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
 // startAddedStore starts a store with an empty disk, and waits until it votes.

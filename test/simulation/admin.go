@@ -3,7 +3,7 @@ package simulation
 import (
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // maxDeviceCount bounds the spare and retired devices, which stay connected.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // capacity is a rating or the cap of a rule. A higher value holds as soon as it is

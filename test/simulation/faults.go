@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // action is a fault or a change of the load. until is when a fault ends.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v4"
 
-	"github.com/veltra-depots/ampgrant/internal/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 )
 
 func addFileFlag(command *cobra.Command, path *string) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/veltra-depots/ampgrant/internal/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
-	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 // Propose queues data for the log without blocking and takes ownership of it.

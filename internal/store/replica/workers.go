@@ -7,10 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/veltra-depots/ampgrant/internal/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
-	"github.com/veltra-depots/ampgrant/internal/wait"
 )
 
 // minBatchInterval limits the rate of group commits on a fast disk, since each

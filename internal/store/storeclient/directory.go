@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
-	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
 
 // WatchDirectory calls handle with the current directory and again after each

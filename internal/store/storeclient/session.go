@@ -3,7 +3,7 @@ package storeclient
 import (
 	"context"
 
-	"github.com/veltra-depots/ampgrant/internal/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // SessionStream is a controller's stream to the leader. One goroutine may call

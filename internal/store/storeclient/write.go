@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/veltra-depots/ampgrant/internal/wait"
-	"github.com/veltra-depots/ampgrant/internal/wire"
-	"github.com/veltra-depots/ampgrant/internal/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
 
 const (

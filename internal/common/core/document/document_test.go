@@ -1,0 +1,68 @@
+package document_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+)
+
+type sample struct {
+	Name    string    `json:"name,omitempty"`
+	Numbers [][][]int `json:"numbers,omitempty"`
+}
+
+func parseSample(text string) (sample, error) {
+	var result sample
+	err := document.Parse([]byte(text), &result, func() error { return nil })
+	return result, err
+}
+
+func TestParseRefusesMalformedDocuments(t *testing.T) {
+	aliasBomb := "numbers: [&b [&a [" + strings.Repeat("1,", 200) + "]" + strings.Repeat(",*a", 200) + "]" + strings.Repeat(",*b", 200) + "]"
+	for _, test := range []struct {
+		name, text, message string
+		line                int
+	}{
+		{"empty", "# nothing\n", "empty", 1},
+		{"tab indentation", "name: a\nnumbers:\n\t- 1\n", `the line starts with "\t- 1"`, 3},
+		{"error on the first line", "name: a: b\n", "syntax error", 1},
+		{"unknown alias", "name: a\n\nnumbers: *x\n", "syntax error", 3},
+		{"wrong indentation", "name: a\nnumbers:\n  - []\n  - []\n x: 1\n", "syntax error", 5},
+		{"Latin-1", "name: a\n# M\xfcnchen\n", "UTF-8", 2},
+		{"JSON without a comma", "{\n\"name\": \"a\",\n\"numbers\": [\n[]\n[]]\n}", "syntax error", 5},
+		{"two documents", "name: a\n---\nname: b\n", "second one", 2},
+		{"list at the top", "- name", "must be a mapping", 1},
+		{"duplicate JSON key", "{\n\"name\": \"a\",\n\"name\": \"b\"}", "duplicate key", 3},
+		{"quoted number", `{"numbers": [[["1"]]]}`, "without quotes", 1},
+		{"alias bomb", aliasBomb, "aliases add more than", 1},
+		{"merge cycle", "&a {<<: [*a, *a]}", "merges are nested", 1},
+		{"deep JSON", strings.Repeat("[", 100) + strings.Repeat("]", 100), "nested more than", 1},
+		{"dense JSON", "[" + strings.Repeat("0,", 100_000) + "0]", "too many values", 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			_, err := parseSample(test.text)
+			var actual *invalid.Error
+			require.ErrorAs(t, err, &actual)
+			assert.Contains(t, actual.Message, test.message)
+			assert.Equal(t, test.line, actual.Line, actual.Message)
+		})
+	}
+}
+
+func TestParseReadsJSONSurrogatePairs(t *testing.T) {
+	actual, err := parseSample(`{"name": "\ud83d\ude8c"}`)
+	require.NoError(t, err)
+	assert.Equal(t, "\U0001F68C", actual.Name)
+}
+
+func TestDecodeJSONRefusesAnythingButOneJSONValue(t *testing.T) {
+	for _, text := range []string{"", "name: a", `{"name": "a"} {}`, `{"name": "a",}`, `{"name": "a"`, "null"} {
+		var target sample
+		assert.IsType(t, &invalid.Error{}, document.DecodeJSON([]byte(text), &target), text)
+	}
+}

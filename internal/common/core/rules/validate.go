@@ -1,0 +1,120 @@
+package rules
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// MaxPriority is the highest priority, and its negation is the lowest.
+const MaxPriority = 100
+
+// Validate checks the rule by itself; the store checks that its scope exists.
+// The error is an *invalid.Error and depends on the rule alone, so a replicated
+// state machine may call it.
+func (r *Rule) Validate() error {
+	return cmp.Or(r.Tier.Validate(), r.Scope.validate(), r.validateEffects(), r.validateSchedule())
+}
+
+// Validate checks that the tier is one of the three.
+func (t Tier) Validate() error {
+	if t != TierSafety && t != TierUtility && t != TierOperator {
+		return invalid.Errorf("tier", string(t), "must be safety, utility or operator")
+	}
+	return nil
+}
+
+func (s *Scope) validate() error {
+	selectorCount := 0
+	for _, isSet := range [...]bool{s.Fleet, len(s.Labels) > 0, s.Depot != "", s.Charger != ""} {
+		if isSet {
+			selectorCount++
+		}
+	}
+	switch {
+	case s.Circuit != "" && s.Depot == "":
+		return invalid.Errorf("scope.circuit", s.Circuit, "needs scope.depot")
+	case selectorCount != 1:
+		return invalid.Errorf("scope", "", "must set exactly one of fleet, labels, depot and charger, but sets %d", selectorCount)
+	case s.Circuit != "":
+		return cmp.Or(topology.ValidateID("scope.depot", s.Depot), topology.ValidateID("scope.circuit", s.Circuit))
+	case s.Depot != "":
+		return topology.ValidateID("scope.depot", s.Depot)
+	case s.Charger != "":
+		return topology.ValidateID("scope.charger", s.Charger)
+	}
+	return topology.ValidateLabels("scope.labels", s.Labels)
+}
+
+func (r *Rule) validateEffects() error {
+	effects := [...]struct {
+		field            string
+		value            *int32
+		minimum, maximum int32
+		operatorOnly     bool
+	}{
+		{"max_amps", r.MaxAmps, 0, topology.MaxCircuitAmps, false},
+		{"max_percent", r.MaxPercent, 0, 100, false},
+		{"charger_max_amps", r.ChargerMaxAmps, 0, topology.MaxChargerAmps, false},
+		{"priority", r.Priority, -MaxPriority, MaxPriority, true},
+		{"floor_amps", r.FloorAmps, 0, topology.MaxChargerAmps, true},
+	}
+	effectCount := 0
+	for _, effect := range effects {
+		if effect.value == nil {
+			continue
+		}
+		effectCount++
+		if effect.operatorOnly && r.Tier != TierOperator {
+			return invalid.Errorf(effect.field, *effect.value, "is allowed in the operator tier only")
+		}
+		if err := invalid.CheckRange(effect.field, *effect.value, effect.minimum, effect.maximum); err != nil {
+			return err
+		}
+	}
+	if effectCount == 0 {
+		return invalid.Errorf("max_amps", "", "a rule needs at least one of max_amps, max_percent, charger_max_amps, priority and floor_amps")
+	}
+	return nil
+}
+
+func (r *Rule) validateSchedule() error {
+	if r.Daily != nil {
+		if r.StartTime != nil || r.EndTime != nil {
+			return invalid.Errorf("daily", "", "cannot be combined with start_time or end_time")
+		}
+		return r.Daily.validate()
+	}
+	// The store keeps microseconds.
+	if r.StartTime != nil && r.EndTime != nil && r.EndTime.UnixMicro() <= r.StartTime.UnixMicro() {
+		return invalid.Errorf("end_time", formatTime(r.EndTime), "must be after start_time (%s)", formatTime(r.StartTime))
+	}
+	return cmp.Or(validateYear("start_time", r.StartTime), validateYear("end_time", r.EndTime))
+}
+
+func validateYear(field string, instant *time.Time) error {
+	if instant != nil && (instant.UTC().Year() < 1970 || instant.UTC().Year() > 9999) {
+		return invalid.Errorf(field, formatTime(instant), "must be in the years 1970 to 9999, in UTC")
+	}
+	return nil
+}
+
+func formatTime(instant *time.Time) string {
+	return instant.UTC().Format(time.RFC3339Nano)
+}
+
+func (w *DailyWindow) validate() error {
+	const message = "must be a time of day from 00:00 to 23:59"
+	start, end := parseMinuteOfDay(w.Start), parseMinuteOfDay(w.End)
+	switch {
+	case start == invalidMinute:
+		return invalid.Errorf("daily.start", w.Start, message)
+	case end == invalidMinute:
+		return invalid.Errorf("daily.end", w.End, message)
+	case start == end:
+		return invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active")
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package topology
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+)
+
+// Limits on ids and labels.
+const (
+	MaxIDLength        = 128
+	MaxLabelCount      = 32
+	MaxLabelValueBytes = 128
+)
+
+// timeZonePattern matches the form of IANA names. The capital letter excludes
+// files that only some hosts have, such as "localtime" and "posix/UTC".
+var timeZonePattern = regexp.MustCompile(`^[A-Z][A-Za-z0-9_+/-]{0,63}$`)
+
+// ValidateID checks the id of a depot, circuit, charger, rule or token. The
+// error names field.
+func ValidateID(field, id string) error {
+	switch {
+	case id == "":
+		return invalid.Errorf(field, id, "is required")
+	case len(id) > MaxIDLength:
+		return invalid.Errorf(field, id, "has %d bytes; the limit is %d", len(id), MaxIDLength)
+	case id == "." || id == "..":
+		return invalid.Errorf(field, id, "is not usable as a URL path segment")
+	case strings.ContainsFunc(id, func(r rune) bool { return !isIDCharacter(r) }):
+		return invalid.Errorf(field, id, "may contain only ASCII letters, digits and the characters ._:-")
+	}
+	return nil
+}
+
+func isIDCharacter(r rune) bool {
+	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' ||
+		r == '.' || r == '_' || r == ':' || r == '-'
+}
+
+// ValidateLabels checks that keys are ids and that values are short text
+// without control characters. The error names field.
+func ValidateLabels(field string, labels map[string]string) error {
+	if len(labels) > MaxLabelCount {
+		return invalid.Errorf(field, "", "has %d labels; the limit is %d", len(labels), MaxLabelCount)
+	}
+	// Sorted, so that every replica reports the same error.
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		if err := ValidateID(field, key); err != nil {
+			return err
+		}
+		value := labels[key]
+		if len(value) > MaxLabelValueBytes || !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
+			return invalid.Errorf(field+"."+key, value,
+				"must be UTF-8 text of at most %d bytes without control characters", MaxLabelValueBytes)
+		}
+	}
+	return nil
+}
+
+func validateTimeZoneSyntax(name string) error {
+	if name != "" && (name == "Local" || !timeZonePattern.MatchString(name)) {
+		return newTimeZoneError(name)
+	}
+	return nil
+}
+
+func newTimeZoneError(name string) error {
+	return invalid.Errorf("time_zone", name, "must be an IANA time zone name such as Europe/Berlin")
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+)
+
+const (
+	maxMessageBytes = 256 << 20
+	// Static windows turn off gRPC's bandwidth estimation, which sends a ping
+	// after nearly every message on a low-latency link. The stream window also
+	// bounds what can queue ahead of a safety cut when the receiver is slow.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 16 << 20
+	// Keepalives only close dead connections; each role detects a failed peer
+	// sooner with its own heartbeats. 10 s is the least that gRPC clients accept.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+	handshakeTimeout  = 3 * time.Second
+)
+
+// reconnectBackoff is short, because a restarted peer is unusable until the next
+// attempt, and a cluster has few nodes.
+var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 200 * time.Millisecond}
+
+// NewGRPCServer returns a server that accepts only nodes with an allowed role.
+// Its Stop waits for running handlers.
+func (n *Node) NewGRPCServer(allowed ...pki.Role) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(newTransportCredentials(n.Credentials.ServerConfig(allowed...))),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(handleQuery),
+	)
+}
+
+// handleQuery keeps a unary call, which may cover the whole fleet, from delaying the streams.
+func handleQuery(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
+	governor.RunParallel(func() { response, err = handle(ctx, request) })
+	return response, err
+}
+
+// Dial returns a client of the node at address, which must have the role server.
+// It connects in the background, at once, and reconnects when next used. The
+// caller closes it.
+func (n *Node) Dial(address string, server pki.Role) (*grpc.ClientConn, error) {
+	config := n.Credentials.ClientConfig(server)
+	// The passthrough scheme leaves name resolution to each dial.
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(newTransportCredentials(config)),
+		grpc.WithContextDialer(n.DialTCP),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithIdleTimeout(0),
+	)
+	if err != nil {
+		return nil, err
+	}
+	connection.Connect()
+	return connection, nil
+}
+
+// DialTCP connects to address from Options.SourceAddress.
+func (n *Node) DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return n.dialer.DialContext(ctx, "tcp", address)
+}
+
+// GetPeer returns the identity of the caller of the gRPC handler that received ctx.
+// Its error is a gRPC status.
+func GetPeer(ctx context.Context) (pki.Peer, error) {
+	var tlsInfo credentials.TLSInfo
+	if caller, ok := peer.FromContext(ctx); ok {
+		tlsInfo, _ = caller.AuthInfo.(credentials.TLSInfo)
+	}
+	identity, err := pki.GetPeer(tlsInfo.State)
+	if err != nil {
+		return pki.Peer{}, status.Error(codes.Unauthenticated, err.Error())
+	}
+	return identity, nil
+}
+
+// RequireRole returns a gRPC status error unless the caller has an allowed role.
+func RequireRole(ctx context.Context, allowed ...pki.Role) error {
+	identity, err := GetPeer(ctx)
+	if err != nil {
+		return err
+	}
+	if err := identity.CheckRole(allowed...); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return nil
+}

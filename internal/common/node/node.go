@@ -1,0 +1,136 @@
+// Package node holds what the processes of all roles share: common flags,
+// credentials, the logger, the monitoring endpoints and gRPC settings.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+)
+
+// Options are the settings of every role.
+type Options struct {
+	// Name defaults to the name in the certificate, and must equal it.
+	Name string
+	// CredentialsDirectory is empty for a simulator, which is not a node of the
+	// cluster.
+	CredentialsDirectory string
+	// MetricsAddress is empty to serve no monitoring endpoints.
+	MetricsAddress string
+	// SourceAddress is the IP address of outgoing connections. If it is empty,
+	// the kernel selects one.
+	SourceAddress string
+	// LogLevel is "debug", "info" (also if empty), "warn" or "error".
+	LogLevel string
+	// SaveCPU runs the governor, which saves 40% of the CPU for 0.4 ms of latency.
+	// Without it, GOMAXPROCS follows a container's CPU limit. See journal/wakeups.md.
+	SaveCPU bool
+}
+
+// AddFlags binds the options to flags.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.Name, "name", "", "name of this node (default: the name in its certificate)")
+	flags.StringVar(&o.CredentialsDirectory, "credentials", "", "`directory` of this node's credentials, written by \"ampgrant init\"")
+	flags.StringVar(&o.MetricsAddress, "metrics-listen", "", "`address` of /metrics, /healthz and /readyz (plain HTTP), and on loopback of /debug/pprof")
+	flags.StringVar(&o.SourceAddress, "source-address", "", "source `IP` address of outgoing connections")
+	flags.StringVar(&o.LogLevel, "log-level", "info", "`level`: debug, info, warn or error")
+	flags.BoolVar(&o.SaveCPU, "save-cpu", true, "use one core while the load is light")
+	cobra.CheckErr(cobra.MarkFlagRequired(flags, "credentials"))
+}
+
+// Node is the environment in which a role runs.
+type Node struct {
+	Name     string
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+	// Credentials is nil if Options.CredentialsDirectory is empty.
+	Credentials *pki.Credentials
+
+	stopGovernor   func()
+	dialer         net.Dialer
+	monitor        *monitor
+	readinessCheck atomic.Pointer[func() error]
+}
+
+// Start loads the credentials and starts the monitoring endpoints. The node
+// logs JSON to standard error.
+func Start(options Options) (*Node, error) {
+	var level slog.Level
+	if options.LogLevel != "" && level.UnmarshalText([]byte(options.LogLevel)) != nil {
+		return nil, fmt.Errorf("--log-level %q is not debug, info, warn or error", options.LogLevel)
+	}
+	n := &Node{Name: options.Name, Registry: prometheus.NewRegistry()}
+	if options.SourceAddress != "" {
+		ip := net.ParseIP(options.SourceAddress)
+		if ip == nil {
+			return nil, fmt.Errorf("--source-address %q is not an IP address", options.SourceAddress)
+		}
+		n.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}, Control: deferPortSelection}
+	}
+	if options.CredentialsDirectory != "" {
+		if err := n.loadCredentials(options.CredentialsDirectory); err != nil {
+			return nil, err
+		}
+	}
+	n.Logger = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", n.Name)
+	n.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if options.MetricsAddress != "" {
+		if err := n.startMonitor(options.MetricsAddress); err != nil {
+			return nil, fmt.Errorf("--metrics-listen %q: %w", options.MetricsAddress, err)
+		}
+	}
+	return n, nil
+}
+
+// StartServer is Start for a server role that has the process to itself. It also
+// applies Options.SaveCPU.
+func StartServer(options Options) (*Node, error) {
+	n, err := Start(options)
+	if err != nil || !options.SaveCPU {
+		return n, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { governor.Run(ctx) })
+	n.stopGovernor = func() { cancel(); running.Wait() }
+	return n, nil
+}
+
+func (n *Node) loadCredentials(directory string) error {
+	credentials, err := pki.Load(directory)
+	if err != nil {
+		return err
+	}
+	if n.Name != "" && n.Name != credentials.Name {
+		return fmt.Errorf("--name %q differs from the name %q in the certificate in %q", n.Name, credentials.Name, directory)
+	}
+	n.Name, n.Credentials = credentials.Name, credentials
+	promauto.With(n.Registry).NewGauge(prometheus.GaugeOpts{
+		Name: "ampgrant_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which the first of this node's and the CAs' certificates expires.",
+	}).Set(float64(credentials.GetExpiryTime().Unix()))
+	return nil
+}
+
+// Close stops what Start has started.
+func (n *Node) Close() {
+	if n.stopGovernor != nil {
+		n.stopGovernor()
+	}
+	if n.monitor != nil {
+		n.monitor.stop()
+	}
+}

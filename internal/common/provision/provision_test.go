@@ -1,0 +1,100 @@
+package provision
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+)
+
+var validNodes = []NodeSpec{
+	{Role: pki.RoleStore, Name: "store-1", Address: "store-1.example:7410"},
+	{Role: pki.RoleGateway, Name: "gateway-1"},
+}
+
+// readFiles returns the content of every file below directory, and checks that
+// only the owner has access.
+func readFiles(t *testing.T, directory Directory) map[string]string {
+	t.Helper()
+	files := map[string]string{}
+	require.NoError(t, filepath.Walk(string(directory), func(path string, info fs.FileInfo, err error) error {
+		require.NoError(t, err)
+		assert.Zero(t, info.Mode().Perm()&0o077, path)
+		if !info.IsDir() {
+			content, err := os.ReadFile(path)
+			files[path] = string(content)
+			return err
+		}
+		return nil
+	}))
+	return files
+}
+
+func createCluster(t *testing.T) Directory {
+	t.Helper()
+	directory := Directory(filepath.Join(t.TempDir(), "cluster"))
+	require.NoError(t, Create(directory, validNodes))
+	return directory
+}
+
+func TestCreateWritesEachSecretOnce(t *testing.T) {
+	directory := createCluster(t)
+	for _, node := range validNodes {
+		credentials, err := pki.Load(directory.GetCredentialsPath(node.Name))
+		require.NoError(t, err)
+		assert.Equal(t, node.Role, credentials.Role)
+	}
+	assert.DirExists(t, directory.GetDataPath("store-1"))
+	tokens, err := directory.ReadTokens()
+	require.NoError(t, err)
+	require.Len(t, tokens, 5)
+	for path, content := range readFiles(t, directory) {
+		for role, bearer := range tokens {
+			if _, secret, _ := token.Split(bearer); path != directory.GetTokenPath(role) {
+				assert.NotContains(t, content, secret, path)
+			}
+		}
+	}
+}
+
+func TestNothingIsOverwritten(t *testing.T) {
+	directory := createCluster(t)
+	expected := readFiles(t, directory)
+	assert.ErrorContains(t, Create(directory, validNodes), "is not empty")
+	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "gateway-1"), "already has credentials")
+	assert.Equal(t, expected, readFiles(t, directory))
+}
+
+func TestAddNodeCreatesNoStoreData(t *testing.T) {
+	directory := createCluster(t)
+	require.NoError(t, AddNode(directory, pki.RoleStore, "store-2"))
+	_, err := pki.Load(directory.GetCredentialsPath("store-2"))
+	assert.NoError(t, err)
+	assert.NoDirExists(t, directory.GetDataPath("store-2"))
+	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "../api"), `node name "../api"`)
+}
+
+func TestCreateRefusesBadNodesAndLeavesNoFile(t *testing.T) {
+	for expectedError, node := range map[string]NodeSpec{
+		`node name "a/b"`:                      {Role: pki.RoleAPI, Name: "a/b"},
+		`node name "tokens" is reserved`:       {Role: pki.RoleAPI, Name: "tokens"},
+		`node name "store-1" is used twice`:    {Role: pki.RoleAPI, Name: "store-1"},
+		`role "charger" is not one of`:         {Role: pki.RoleCharger, Name: "c"},
+		`address ":7410" of store "s"`:         {Role: pki.RoleStore, Name: "s", Address: ":7410"},
+		`address "host:70000" of store "s"`:    {Role: pki.RoleStore, Name: "s", Address: "host:70000"},
+		`"store-1.example:7410" is used twice`: {Role: pki.RoleStore, Name: "s", Address: "store-1.example:7410"},
+		"store count 2":                        {Role: pki.RoleStore, Name: "s", Address: "s.example:7410"},
+	} {
+		directory := t.TempDir()
+		assert.ErrorContains(t, Create(Directory(directory), append([]NodeSpec{node}, validNodes...)), expectedError)
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		assert.Empty(t, entries)
+	}
+}

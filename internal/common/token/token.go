@@ -1,0 +1,56 @@
+// Package token creates and checks the bearer tokens of the REST API.
+//
+// A bearer token is "<id>.<secret>". The store holds only a hash of the secret.
+// The secret has at least 128 random bits, so an unsalted SHA-256 is sufficient.
+package token
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"strings"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// The roles that a token can have.
+const (
+	RoleAdmin    = "admin"
+	RoleSafety   = "safety"
+	RoleUtility  = "utility"
+	RoleOperator = "operator"
+	RoleViewer   = "viewer"
+)
+
+// Roles lists every role, the most privileged first.
+var Roles = []string{RoleAdmin, RoleSafety, RoleUtility, RoleOperator, RoleViewer}
+
+// Generate returns a new bearer token and the record that the store keeps of it.
+func Generate(id, role string) (bearer string, record *wire.Token) {
+	secret := rand.Text()
+	hash := sha256.Sum256([]byte(secret))
+	return id + "." + secret, &wire.Token{
+		Id:                id,
+		Role:              role,
+		SecretSha256:      hash[:],
+		CreatedUnixMicros: time.Now().UnixMicro(),
+	}
+}
+
+// Split separates bearer at its last dot, since an id may contain dots. ok is
+// false if either part is empty.
+func Split(bearer string) (id, secret string, ok bool) {
+	index := strings.LastIndexByte(bearer, '.')
+	if index <= 0 || index == len(bearer)-1 {
+		return "", "", false
+	}
+	return bearer[:index], bearer[index+1:], true
+}
+
+// Matches reports, in constant time, whether secret is the secret of record. A
+// nil record matches nothing.
+func Matches(record *wire.Token, secret string) bool {
+	hash := sha256.Sum256([]byte(secret))
+	return subtle.ConstantTimeCompare(hash[:], record.GetSecretSha256()) == 1
+}

@@ -1,0 +1,127 @@
+// Package wire holds the messages that nodes exchange and store, generated from
+// proto/ampgrant/wire, and their conversions from and to the core's types. The
+// gRPC services are in the subpackage rpc, so that the core can use these
+// messages without importing any I/O.
+package wire
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// EncodeDepot converts a valid depot and fills in the chargers' defaults.
+func EncodeDepot(depot *topology.Depot) *Depot {
+	encoded := &Depot{
+		Id:             depot.ID,
+		TimeZone:       depot.TimeZone,
+		Labels:         depot.Labels,
+		ReserveStandby: depot.ReserveStandby,
+	}
+	for _, circuit := range depot.Circuits {
+		encoded.Circuits = append(encoded.Circuits,
+			&Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps})
+	}
+	for _, charger := range depot.Chargers {
+		encoded.Chargers = append(encoded.Chargers, &Charger{
+			Id:           charger.ID,
+			Circuit:      charger.Circuit,
+			MaxAmps:      charger.MaxAmps,
+			MinAmps:      charger.GetMinAmps(),
+			FallbackAmps: charger.FallbackAmps,
+			PhaseMask:    uint32(charger.GetPhaseMask()),
+		})
+	}
+	return encoded
+}
+
+// Decode converts the depot and leaves out values that equal their default.
+func (d *Depot) Decode() topology.Depot {
+	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby}
+	for _, circuit := range d.Circuits {
+		depot.Circuits = append(depot.Circuits,
+			topology.Circuit{ID: circuit.Id, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps})
+	}
+	for _, charger := range d.Chargers {
+		depot.Chargers = append(depot.Chargers, charger.Decode())
+	}
+	return depot
+}
+
+// Decode converts the charger and leaves out values that equal their default.
+func (c *Charger) Decode() topology.Charger {
+	charger := topology.Charger{ID: c.Id, Circuit: c.Circuit, MaxAmps: c.MaxAmps, FallbackAmps: c.FallbackAmps}
+	if c.MinAmps != topology.DefaultMinAmps {
+		charger.MinAmps = new(c.MinAmps)
+	}
+	if mask := topology.PhaseMask(c.PhaseMask); mask != topology.AllPhases {
+		charger.Phases = mask.List()
+	}
+	return charger
+}
+
+// EncodeRule converts a rule. The result shares the rule's effects and labels.
+func EncodeRule(id string, rule *rules.Rule) *Rule {
+	encoded := &Rule{
+		Id:   id,
+		Tier: string(rule.Tier),
+		Scope: &Scope{
+			Fleet:   rule.Scope.Fleet,
+			Labels:  rule.Scope.Labels,
+			Depot:   rule.Scope.Depot,
+			Circuit: rule.Scope.Circuit,
+			Charger: rule.Scope.Charger,
+		},
+		MaxAmps:         rule.MaxAmps,
+		MaxPercent:      rule.MaxPercent,
+		ChargerMaxAmps:  rule.ChargerMaxAmps,
+		Priority:        rule.Priority,
+		FloorAmps:       rule.FloorAmps,
+		StartUnixMicros: encodeTime(rule.StartTime),
+		EndUnixMicros:   encodeTime(rule.EndTime),
+	}
+	if rule.Daily != nil {
+		encoded.Daily = &DailyWindow{Start: rule.Daily.Start, End: rule.Daily.End}
+	}
+	return encoded
+}
+
+// Decode converts the rule. The result shares its effects and labels.
+func (r *Rule) Decode() rules.Rule {
+	rule := rules.Rule{
+		Tier: rules.Tier(r.Tier),
+		Scope: rules.Scope{
+			Fleet:   r.Scope.GetFleet(),
+			Labels:  r.Scope.GetLabels(),
+			Depot:   r.Scope.GetDepot(),
+			Circuit: r.Scope.GetCircuit(),
+			Charger: r.Scope.GetCharger(),
+		},
+		MaxAmps:        r.MaxAmps,
+		MaxPercent:     r.MaxPercent,
+		ChargerMaxAmps: r.ChargerMaxAmps,
+		Priority:       r.Priority,
+		FloorAmps:      r.FloorAmps,
+		StartTime:      decodeTime(r.StartUnixMicros),
+		EndTime:        decodeTime(r.EndUnixMicros),
+	}
+	if r.Daily != nil {
+		rule.Daily = &rules.DailyWindow{Start: r.Daily.Start, End: r.Daily.End}
+	}
+	return rule
+}
+
+func encodeTime(instant *time.Time) *int64 {
+	if instant == nil {
+		return nil
+	}
+	return new(instant.UnixMicro())
+}
+
+func decodeTime(unixMicros *int64) *time.Time {
+	if unixMicros == nil {
+		return nil
+	}
+	return new(time.UnixMicro(*unixMicros).UTC())
+}

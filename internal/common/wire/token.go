@@ -1,0 +1,18 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+)
+
+// IsLimited reports whether the token is limited to depots or labels.
+func (t *Token) IsLimited() bool {
+	return len(t.DepotIds) > 0 || len(t.Labels) > 0
+}
+
+// CanAccessDepot reports whether the token's limits include the depot that has
+// depotID and labels.
+func (t *Token) CanAccessDepot(depotID string, labels map[string]string) bool {
+	return !t.IsLimited() || slices.Contains(t.DepotIds, depotID) || (&rules.Scope{Labels: t.Labels}).MatchesLabels(labels)
+}

@@ -1,0 +1,186 @@
+// Package layout compiles a depot's topology into index-based tables, which the
+// policy, the allocator and the ledger share.
+package layout
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// NoCircuit is the Root of a removed depot, which has no circuits.
+const NoCircuit = -1
+
+// Layout is immutable. Sums of current are kept in counters, one for each
+// circuit and phase; a depot with only three-phase chargers needs just one for
+// each circuit.
+type Layout struct {
+	Circuits []Circuit
+	// Chargers is sorted by id, so index order is the allocator's tie-break.
+	Chargers       []Charger
+	Root           int
+	ReserveStandby bool
+
+	countersPerCircuit int
+	circuitIndexes     map[string]int
+	chargerIndexes     map[string]int
+}
+
+// Circuit is a node of the tree.
+type Circuit struct {
+	ID         string
+	ParentID   string
+	RatingAmps int32
+	// Chargers lists every charger that counts on the circuit, at any depth.
+	Chargers []int
+}
+
+// Charger is a charger's configuration and its position in the tree.
+type Charger struct {
+	ID           string
+	CircuitID    string
+	MaxAmps      int32
+	MinAmps      int32
+	FallbackAmps int32
+	// Draining chargers get a target of 0 and count where they were (S13).
+	Draining bool
+	// RecordIndex is the charger's index in wire.Assignment.Records.
+	RecordIndex int
+	// Path lists the circuits that the charger counts on, innermost first.
+	Path []int
+	// Counters lists the counters of those circuits for the charger's phases.
+	Counters []int32
+}
+
+// New compiles a valid depot and its draining chargers.
+func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
+	l := &Layout{
+		Root:               NoCircuit,
+		ReserveStandby:     depot.ReserveStandby,
+		countersPerCircuit: countCountersPerCircuit(depot, draining),
+		circuitIndexes:     make(map[string]int, len(depot.Circuits)),
+		chargerIndexes:     make(map[string]int, len(depot.Chargers)+len(draining)),
+		Chargers:           make([]Charger, 0, len(depot.Chargers)+len(draining)),
+	}
+	for index, circuit := range depot.Circuits {
+		l.Circuits = append(l.Circuits, Circuit{ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: circuit.RatingAmps})
+		l.circuitIndexes[circuit.Id] = index
+		if circuit.Parent == "" {
+			l.Root = index
+		}
+	}
+	for _, charger := range depot.Chargers {
+		l.addCharger(charger, l.findAncestors(charger.Circuit), false)
+	}
+	for _, charger := range draining {
+		l.addCharger(charger.Charger, l.findRemainingCircuits(charger.CircuitIds), true)
+	}
+	slices.SortFunc(l.Chargers, func(a, b Charger) int { return strings.Compare(a.ID, b.ID) })
+	for index, charger := range l.Chargers {
+		l.chargerIndexes[charger.ID] = index
+		for _, circuit := range charger.Path {
+			l.Circuits[circuit].Chargers = append(l.Circuits[circuit].Chargers, index)
+		}
+	}
+	return l
+}
+
+func countCountersPerCircuit(depot *wire.Depot, draining []*wire.DrainingCharger) int {
+	common := uint32(topology.AllPhases)
+	for _, charger := range depot.Chargers {
+		common &= charger.PhaseMask
+	}
+	for _, charger := range draining {
+		common &= charger.Charger.PhaseMask
+	}
+	if common == uint32(topology.AllPhases) {
+		return 1
+	}
+	return topology.PhaseCount
+}
+
+func (l *Layout) findAncestors(circuitID string) []int {
+	var path []int
+	for circuitID != "" {
+		index := l.circuitIndexes[circuitID]
+		path = append(path, index)
+		circuitID = l.Circuits[index].ParentID
+	}
+	return path
+}
+
+// findRemainingCircuits returns those of circuitIDs that still exist, and the root in
+// any case: a renamed root still feeds the charger.
+func (l *Layout) findRemainingCircuits(circuitIDs []string) []int {
+	var path []int
+	for _, id := range circuitIDs {
+		if index, exists := l.circuitIndexes[id]; exists && index != l.Root {
+			path = append(path, index)
+		}
+	}
+	if l.Root != NoCircuit {
+		path = append(path, l.Root)
+	}
+	return path
+}
+
+func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
+	counters := make([]int32, 0, len(path)*l.countersPerCircuit)
+	for _, circuit := range path {
+		for phase := range l.countersPerCircuit {
+			if config.PhaseMask&(1<<phase) != 0 {
+				counters = append(counters, int32(circuit*l.countersPerCircuit+phase))
+			}
+		}
+	}
+	l.Chargers = append(l.Chargers, Charger{
+		ID:           config.Id,
+		CircuitID:    config.Circuit,
+		MaxAmps:      config.MaxAmps,
+		MinAmps:      config.MinAmps,
+		FallbackAmps: config.FallbackAmps,
+		Draining:     draining,
+		RecordIndex:  len(l.Chargers),
+		Path:         path,
+		Counters:     counters,
+	})
+}
+
+// FindCircuit returns the index of the circuit with this id.
+func (l *Layout) FindCircuit(id string) (index int, exists bool) {
+	index, exists = l.circuitIndexes[id]
+	return index, exists
+}
+
+// FindCharger returns the index of the charger with this id.
+func (l *Layout) FindCharger(id string) (index int, exists bool) {
+	index, exists = l.chargerIndexes[id]
+	return index, exists
+}
+
+// GetCircuit returns the circuit that a counter belongs to.
+func (l *Layout) GetCircuit(counter int32) int {
+	return int(counter) / l.countersPerCircuit
+}
+
+// Counters holds one current for each circuit and phase of a Layout.
+type Counters []int32
+
+// NewCounters returns counters at 0 A.
+func (l *Layout) NewCounters() Counters {
+	return make(Counters, len(l.Circuits)*l.countersPerCircuit)
+}
+
+// GetPhases returns the part of counters that belongs to a circuit.
+func (l *Layout) GetPhases(counters Counters, circuit int) []int32 {
+	return counters[circuit*l.countersPerCircuit : (circuit+1)*l.countersPerCircuit]
+}
+
+// Add adds amps to each counter that the charger counts on.
+func (c Counters) Add(charger *Charger, amps int32) {
+	for _, counter := range charger.Counters {
+		c[counter] += amps
+	}
+}

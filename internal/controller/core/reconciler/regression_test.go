@@ -1,0 +1,91 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// These are counterexamples from test/simulation. See journal/simulation.md.
+
+func TestLateFenceAnswerDoesNotReviveReleasedLease(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	late := f.devices["a"]
+	late.dropsDownlink = true
+	f.takeOver()
+	delayedStatus := late.HandleFence(f.now.Microseconds(), &chargerpb.Fence{Epoch: f.owner.GetEpoch()}).Status.CloneVT()
+	late.HandleDisconnect(f.now.Microseconds())
+	f.run(35 * time.Second)
+	f.requireLimits(6, 32)
+
+	require.EqualValues(t, 20, delayedStatus.LimitAmps)
+	f.owner.HandleStatus(f.now, late.index, late.route, delayedStatus)
+	require.EqualValues(t, 6, f.getReport("a").ExposureAmps)
+	late.dropsDownlink = false
+	f.perform(late, late.HandleConnect(f.now.Microseconds()))
+	f.run(5 * time.Second)
+	f.requireLimits(20, 20)
+}
+
+func TestChargerRecoversFromGrantsWhoseAnchorArrivedLate(t *testing.T) {
+	for _, demandAmps := range []int32{6, 32} {
+		f := newFixture(t, reconciler.DefaultConfig, 40, "a")
+		d := f.devices["a"]
+		f.setDemand("a", demandAmps)
+		f.run(time.Second)
+		delayedStatus := d.HandleConnect(f.now.Microseconds()).Status.CloneVT()
+		d.HandleDisconnect(f.now.Microseconds())
+		f.run(28 * time.Second)
+
+		// The renewal from this anchor is lost, and has expired 2 s later.
+		d.dropsDownlink = true
+		f.owner.HandleStatus(f.now, d.index, d.route, delayedStatus)
+		f.run(3 * time.Second)
+		require.False(t, f.getReport("a").Responsive)
+		d.dropsDownlink = false
+		f.perform(d, d.HandleConnect(f.now.Microseconds()))
+		f.run(5 * time.Second)
+		require.True(t, f.getReport("a").Responsive)
+		f.requireLimits(demandAmps)
+	}
+}
+
+func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a")
+	d := f.devices["a"]
+	d.dropsDownlink = true
+	f.takeOver()
+	f.run(700 * time.Millisecond)
+	d.dropsDownlink = false
+	d.route.ConnectionID++
+	f.perform(d, d.HandleConnect(f.now.Microseconds()))
+	f.run(2 * stepDuration)
+	require.Equal(t, []uint64{f.owner.GetEpoch(), 1}, []uint64{d.GetLimit().Epoch, d.GetLimit().Sequence})
+}
+
+// This one is from a rolling restart. See journal/chaos.md.
+func TestDisconnectDuringTakeoverCausesNoCutUntilTheFenceIsOverdue(t *testing.T) {
+	for _, reconnects := range []bool{true, false} {
+		config := reconciler.DefaultConfig
+		f := newFixture(t, config, 40, "a", "b")
+		moved := f.devices["a"]
+		moved.dropsDownlink = true
+		f.takeOver()
+		f.owner.HandleDetach(moved.index, moved.route)
+		f.clearLogs()
+		f.run(config.AcknowledgementTimeout / 2)
+		f.requireLimits(20, 20)
+
+		expectedLimits := []int32{20, 20 - config.CeilingSlackAmps}
+		if reconnects {
+			moved.dropsDownlink, expectedLimits = false, []int32{20}
+			f.perform(moved, moved.HandleConnect(f.now.Microseconds()))
+		}
+		f.run(config.AcknowledgementTimeout)
+		require.Equal(t, expectedLimits, f.devices["b"].limits)
+	}
+}

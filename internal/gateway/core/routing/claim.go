@@ -1,0 +1,82 @@
+package routing
+
+import "github.com/veltra-depots/ampgrant/internal/common/wire"
+
+// claim is the highest epoch seen of a depot. It outlives its stream and its
+// release, so that lower epochs stay rejected and each charger's depot known.
+type claim struct {
+	depotID    string
+	epoch      uint64
+	chargerIDs []string
+	// stream is nil once the epoch is released or the stream closed.
+	stream *Stream
+}
+
+func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
+	previous := r.claimsByDepot[message.DepotId]
+	if previous != nil && message.Epoch < previous.epoch {
+		return
+	}
+	if message.Released {
+		if previous != nil {
+			r.suspendClaim(previous)
+		}
+		return
+	}
+	added := &claim{depotID: message.DepotId, epoch: message.Epoch, chargerIDs: message.ChargerIds, stream: stream}
+	r.claimsByDepot[added.depotID] = added
+	for _, chargerID := range added.chargerIDs {
+		if other := r.claimsByCharger[chargerID]; other == nil || other.epoch <= added.epoch {
+			r.claimsByCharger[chargerID] = added
+			r.attachCharger(chargerID)
+		}
+	}
+	if previous != nil {
+		r.removeRoutes(previous)
+	}
+}
+
+// suspendClaim detaches the connections that suspended routes.
+func (r *Router) suspendClaim(suspended *claim) {
+	suspended.stream = nil
+	for _, chargerID := range suspended.chargerIDs {
+		if r.claimsByCharger[chargerID] == suspended {
+			r.attachCharger(chargerID)
+		}
+	}
+}
+
+// removeRoutes forgets the chargers of removed that no later claim lists.
+func (r *Router) removeRoutes(removed *claim) {
+	for _, chargerID := range removed.chargerIDs {
+		if r.claimsByCharger[chargerID] == removed {
+			delete(r.claimsByCharger, chargerID)
+			r.attachCharger(chargerID)
+		}
+	}
+}
+
+func (r *Router) attachCharger(chargerID string) {
+	for _, c := range r.connectionsByCharger[chargerID] {
+		if c.hasHello {
+			r.attach(c)
+		}
+	}
+}
+
+// attach moves c to the stream of its charger's claim, or detaches it if there is none.
+func (r *Router) attach(c *connection) {
+	c.detach()
+	if c.owner = r.claimsByCharger[c.chargerID]; c.owner != nil && c.owner.stream != nil {
+		c.stream = c.owner.stream
+		c.stream.markChanged(c, true)
+		c.reachability = ownerReachable
+	}
+}
+
+func (c *connection) detach() {
+	if c.stream != nil {
+		c.stream.markDetached(c)
+		c.stream = nil
+	}
+}

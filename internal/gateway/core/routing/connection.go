@@ -1,0 +1,220 @@
+package routing
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// creditPerFrame is the number of answers that a frame permits. It leaves
+	// room for a network that duplicates both the frame and its answers.
+	creditPerFrame = 4
+	// maxCredit lets a charger answer a full socket buffer of grants at once.
+	maxCredit = 16384
+)
+
+// ConnectionID identifies a charger's connection. It is never 0 and never reused.
+type ConnectionID = uint64
+
+type connection struct {
+	id        ConnectionID
+	index     int // in Router.connections
+	chargerID string
+	deviceID  []byte
+	hasHello  bool
+	// owner is the claim that lists the charger, or nil. It is nil until Hello.
+	owner *claim
+	// stream is the stream that the connection is attached to, or nil.
+	stream *Stream
+	status *chargerpb.Status
+	// lastCutSequence is that of the latest grant above the routine lane, or 0
+	// after a fence.
+	lastCutSequence uint64
+
+	lastSentAt     time.Duration
+	lastReceivedAt time.Duration
+	// credit is the number of frames that the charger may send before refillAt.
+	credit   int
+	refillAt time.Duration
+	// reachability has been the state of the charger's owner since reachabilitySince.
+	reachability      reachability
+	reachabilitySince time.Duration
+}
+
+// Connect adds a connection whose certificate names chargerID and deviceID.
+// It is attached once it has sent a Hello and a claim lists chargerID.
+func (r *Router) Connect(chargerID string, deviceID []byte) ConnectionID {
+	r.lastConnectionID++
+	added := &connection{
+		id:             r.lastConnectionID,
+		index:          len(r.connections),
+		chargerID:      chargerID,
+		deviceID:       deviceID,
+		lastSentAt:     r.now,
+		lastReceivedAt: r.now,
+	}
+	r.connections = append(r.connections, added)
+	r.connectionsByID[added.id] = added
+	r.connectionsByCharger[chargerID] = append(r.connectionsByCharger[chargerID], added)
+	r.limitDuplicates(added)
+	return added.id
+}
+
+// limitDuplicates closes the oldest connection of the added device, so that
+// one device cannot displace another.
+func (r *Router) limitDuplicates(added *connection) {
+	duplicates := r.connectionsByCharger[added.chargerID]
+	if len(duplicates) <= MaxConnectionsPerCharger {
+		return
+	}
+	index := slices.IndexFunc(duplicates, func(c *connection) bool { return bytes.Equal(c.deviceID, added.deviceID) })
+	r.Close(duplicates[index].id, ReasonDuplicate,
+		fmt.Sprintf("charger_id %q has more than %d connections", added.chargerID, MaxConnectionsPerCharger))
+}
+
+// HandleFrame processes a frame from a charger without retaining it, and
+// reports whether the connection is still open.
+func (r *Router) HandleFrame(id ConnectionID, frame *chargerpb.Uplink) (isOpen bool) {
+	c := r.connectionsByID[id]
+	if c == nil {
+		return false
+	}
+	r.counters.ReceivedFrames++
+	c.lastReceivedAt = r.now
+	switch {
+	case !c.takeCredit(r.now):
+		r.Close(id, ReasonRateLimit, fmt.Sprintf("more than %d unsolicited frames in a second", MaxFramesPerSecond))
+	case (frame.Hello == nil) == (frame.Status == nil):
+		r.Close(id, ReasonMalformedFrame, "exactly one of hello and status must be set")
+	case frame.Hello != nil:
+		r.handleHello(c, frame.Hello)
+	case !c.hasHello:
+		r.Close(id, ReasonMalformedFrame, "the first frame must be a hello")
+	default:
+		r.handleStatus(c, frame.Status)
+	}
+	return c.index >= 0
+}
+
+func (c *connection) takeCredit(now time.Duration) bool {
+	if now >= c.refillAt {
+		c.credit = max(c.credit, MaxFramesPerSecond)
+		c.refillAt = now + time.Second
+	}
+	c.credit--
+	return c.credit >= 0
+}
+
+func (r *Router) handleHello(c *connection, hello *chargerpb.Hello) {
+	switch {
+	case hello.ProtocolVersion != charger.ProtocolVersion:
+		r.Close(c.id, ReasonUnsupportedVersion,
+			fmt.Sprintf("protocol_version is %d, expected %d", hello.ProtocolVersion, charger.ProtocolVersion))
+	case hello.ChargerId != c.chargerID:
+		r.Close(c.id, ReasonHelloMismatch, fmt.Sprintf("charger_id must be %q, as in the certificate", c.chargerID))
+	case !c.hasHello:
+		c.hasHello = true
+		r.attach(c)
+	}
+}
+
+func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
+	if c.status != nil && !isNewer(status, c.status) {
+		r.counters.SupersededStatuses++
+		return
+	}
+	isUrgent := c.isAwaited(status)
+	c.status = status.CloneVT()
+	if c.stream != nil && c.stream.markChanged(c, isUrgent) {
+		r.counters.SupersededStatuses++
+	}
+}
+
+// isAwaited reports whether an increase or an allocation may wait for status.
+// Any other Status only offers a newer anchor, or acknowledges a renewal or an
+// increase, which frees nothing.
+func (c *connection) isAwaited(status *chargerpb.Status) bool {
+	previous := c.status
+	return previous == nil || status.BootId != previous.BootId || status.Epoch != previous.Epoch ||
+		status.Sequence != previous.Sequence && previous.Sequence < c.lastCutSequence ||
+		status.LimitAmps < previous.LimitAmps ||
+		status.DemandMinAmps != previous.DemandMinAmps || status.DemandMaxAmps != previous.DemandMaxAmps ||
+		status.SessionEnergyWh/charger.EnergyStepWh != previous.SessionEnergyWh/charger.EnergyStepWh
+}
+
+func isNewer(status, other *chargerpb.Status) bool {
+	if status.BootId != other.BootId {
+		return status.BootId > other.BootId
+	}
+	return status.Clock > other.Clock
+}
+
+// PopFrame returns the next frame to write. If it is a Close, the caller
+// closes the socket after writing it. The caller must not modify the frame.
+func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found bool) {
+	id, _, queued, found := r.frames.Pop()
+	if !found {
+		return 0, nil, false
+	}
+	r.counters.SentFrames++
+	queued.connection.credit = min(queued.connection.credit+creditPerFrame, maxCredit)
+	return id, queued.frame, true
+}
+
+func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Downlink) (superseded bool) {
+	c.lastSentAt = r.now
+	if lane != wire.Lane_LANE_ROUTINE {
+		c.lastCutSequence = frame.Grant.GetSequence()
+	}
+	return r.frames.Put(c.id, lane, queuedFrame{c, frame})
+}
+
+// Close ends a connection and queues a Close frame that gives reason and
+// detail. It ignores a connection that has ended.
+func (r *Router) Close(id ConnectionID, reason CloseReason, detail string) {
+	if c := r.connectionsByID[id]; c != nil {
+		r.closeWithFrame(c, reason, &chargerpb.Downlink{Close: &chargerpb.Close{
+			Reason:  reason.String() + ": " + detail,
+			Refused: reasons[reason].isRefusal,
+		}})
+	}
+}
+
+func (r *Router) closeWithFrame(c *connection, reason CloseReason, frame *chargerpb.Downlink) {
+	r.queueFrame(c, wire.Lane_LANE_ROUTINE, frame)
+	r.removeConnection(c, reason)
+}
+
+// Disconnect reports that a connection's socket is closed, and discards its
+// queued frame. reason is counted unless the connection has already ended.
+func (r *Router) Disconnect(id ConnectionID, reason CloseReason) {
+	r.frames.Remove(id)
+	if c := r.connectionsByID[id]; c != nil {
+		r.removeConnection(c, reason)
+	}
+}
+
+func (r *Router) removeConnection(c *connection, reason CloseReason) {
+	r.counters.Closes[reason]++
+	c.detach()
+	delete(r.connectionsByID, c.id)
+
+	duplicates := slices.DeleteFunc(r.connectionsByCharger[c.chargerID], func(other *connection) bool { return other == c })
+	if len(duplicates) == 0 {
+		delete(r.connectionsByCharger, c.chargerID)
+	} else {
+		r.connectionsByCharger[c.chargerID] = duplicates
+	}
+
+	lastIndex := len(r.connections) - 1
+	last := r.connections[lastIndex]
+	r.connections[c.index], last.index = last, c.index
+	r.connections = slices.Delete(r.connections, lastIndex, lastIndex+1)
+	c.index = -1
+}

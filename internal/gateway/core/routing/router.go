@@ -1,0 +1,127 @@
+// Package routing holds the decisions of a gateway: which controller receives
+// a charger's Status, which frame a charger receives next, and when a
+// connection is closed. It never creates or changes a grant.
+//
+// The package does no I/O and reads no clock. Its caller reports events, calls
+// Tick a few times a second or more, and takes the output from PopFrame and
+// PopUplink. The same calls in the same order give the same output.
+//
+// Memory is bounded by the number of connections and claimed chargers: each
+// connection has one slot for its newest Status and one for its next frame.
+package routing
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// Timeouts. Each one can expire up to SweepInterval late.
+const (
+	// HelloTimeout is the time from Connect within which the Hello must arrive.
+	HelloTimeout = 10 * time.Second
+	// IdleTimeout is the time without a frame from a charger after which its
+	// connection is closed.
+	IdleTimeout = 60 * time.Second
+	// StreamTimeout is the time without a message after which a stream is closed.
+	StreamTimeout = 2500 * time.Millisecond
+	// ShedTimeout is how long a charger's owner may be unreachable before the
+	// charger is sent to another gateway.
+	ShedTimeout = 2 * time.Second
+	// UnclaimedTimeout is how long a charger that is in no depot stays connected.
+	UnclaimedTimeout = 10 * time.Second
+	// DrainDuration is the time over which Drain spreads the closes.
+	DrainDuration = 1500 * time.Millisecond
+	// SweepInterval is the time in which Tick checks every connection once.
+	SweepInterval = 500 * time.Millisecond
+)
+
+// Limits.
+const (
+	// MaxConnectionsPerCharger bounds the connections that share a charger id.
+	MaxConnectionsPerCharger = 4
+	// MaxFramesPerSecond bounds the frames from a charger that answer no frame
+	// from the gateway.
+	MaxFramesPerSecond = 200
+	// MaxBatchSize bounds the connections that one RelayUplink covers.
+	MaxBatchSize = 256
+)
+
+// Router is the state of one gateway. It is not safe for concurrent use.
+type Router struct {
+	// now is the time of the latest Tick. It timestamps all other events.
+	now       time.Duration
+	directory directory
+
+	streams         []*Stream
+	claimsByDepot   map[string]*claim
+	claimsByCharger map[string]*claim
+
+	// isolatedSince is the time from which the gateway has reached none of the
+	// owners, or noIsolation. ShedTimeout runs from then for new connections too,
+	// or a charger would spend its lease at one isolated gateway after another.
+	isolatedSince time.Duration
+
+	lastConnectionID ConnectionID
+	// connections, connectionsByID and connectionsByCharger hold the same open
+	// connections. A closed one remains only as a Close in frames.
+	connections          []*connection
+	connectionsByID      map[ConnectionID]*connection
+	connectionsByCharger map[string][]*connection
+	frames               lanes.Queue[ConnectionID, queuedFrame]
+
+	// sweepIndex is the number of connections that the current sweep has yet to check.
+	sweepIndex    int
+	sweepDeadline time.Duration
+	isDraining    bool
+	drainDeadline time.Duration
+
+	counters Counters
+}
+
+// queuedFrame spares PopFrame a lookup. Its connection may have ended.
+type queuedFrame struct {
+	connection *connection
+	frame      *chargerpb.Downlink
+}
+
+// Counters count events since New.
+type Counters struct {
+	ReceivedFrames uint64
+	SentFrames     uint64
+	// SupersededDeliveries were replaced by a newer delivery while queued.
+	SupersededDeliveries uint64
+	// DroppedDeliveries addressed a connection that was closed or attached to
+	// another stream.
+	DroppedDeliveries uint64
+	// SupersededStatuses were not relayed because a newer Status had arrived.
+	SupersededStatuses uint64
+	Closes             [CloseReasonCount]uint64
+}
+
+// New returns a Router without connections, streams or directory, at time 0.
+func New() *Router {
+	return &Router{
+		isolatedSince:        noIsolation,
+		claimsByDepot:        make(map[string]*claim),
+		claimsByCharger:      make(map[string]*claim),
+		connectionsByID:      make(map[ConnectionID]*connection),
+		connectionsByCharger: make(map[string][]*connection),
+	}
+}
+
+// GetCounters returns a copy of the event counters.
+func (r *Router) GetCounters() Counters {
+	return r.counters
+}
+
+// GetConnectionCount returns the number of open connections.
+func (r *Router) GetConnectionCount() int {
+	return len(r.connections)
+}
+
+// GetQueuedFrameCount returns the number of frames that PopFrame would return.
+func (r *Router) GetQueuedFrameCount() int {
+	return r.frames.Len()
+}

@@ -1,0 +1,143 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Stream is one relay stream to a controller.
+//
+// It queues connections, not events: PopUplink sends the difference between
+// a connection's state and what the controller was told. A controller that
+// does not read therefore costs at most one entry for each connection.
+type Stream struct {
+	isClosed       bool
+	lastReceivedAt time.Duration
+	changed        lanes.Queue[ConnectionID, *connection]
+	isUplinkDue    bool
+	// sentClaims has the claim of each Attachment that was sent and not yet
+	// followed by a detachment.
+	sentClaims map[ConnectionID]*claim
+}
+
+// IsClosed reports whether CloseStream or StreamTimeout has closed the stream.
+func (s *Stream) IsClosed() bool {
+	return s.isClosed
+}
+
+// HasUplink reports whether it is time to call PopUplink. A Status that nothing
+// waits for goes with the next message or the next Tick, which spares both ends
+// a wakeup.
+func (s *Stream) HasUplink() bool {
+	return s.isUplinkDue && s.changed.Len() > 0
+}
+
+func (s *Stream) markChanged(c *connection, isUrgent bool) (wasQueued bool) {
+	s.isUplinkDue = isUrgent || s.HasUplink()
+	return s.changed.Put(c.id, wire.Lane_LANE_ROUTINE, c)
+}
+
+func (s *Stream) markDetached(c *connection) {
+	if s.sentClaims[c.id] == nil {
+		s.changed.Remove(c.id)
+	} else {
+		s.markChanged(c, true)
+	}
+}
+
+// OpenStream adds a stream. It has no connections until it delivers a claim.
+func (r *Router) OpenStream() *Stream {
+	stream := &Stream{lastReceivedAt: r.now, sentClaims: make(map[ConnectionID]*claim)}
+	r.streams = append(r.streams, stream)
+	r.isolatedSince = noIsolation
+	return stream
+}
+
+// CloseStream detaches the connections of stream. They stay open, and are
+// attached again by the next claim. Closing a closed stream has no effect.
+func (r *Router) CloseStream(stream *Stream) {
+	r.streams = slices.DeleteFunc(r.streams, func(other *Stream) bool { return other == stream })
+	*stream = Stream{isClosed: true}
+	// The iteration order has no effect: a closed stream queues nothing.
+	for _, depotClaim := range r.claimsByDepot {
+		if depotClaim.stream == stream {
+			r.suspendClaim(depotClaim)
+		}
+	}
+}
+
+// GetStreamCount returns the number of open streams.
+func (r *Router) GetStreamCount() int {
+	return len(r.streams)
+}
+
+// HandleDownlink processes a message from a controller, and retains its
+// claims and frames. It ignores a message on a closed stream.
+func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
+	if stream.isClosed {
+		return
+	}
+	stream.lastReceivedAt = r.now
+	for _, depotClaim := range message.Claims {
+		r.handleClaim(stream, depotClaim)
+	}
+	for _, delivery := range message.Deliveries {
+		r.handleDelivery(stream, delivery)
+	}
+}
+
+func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
+	c := r.connectionsByID[delivery.ConnectionId]
+	switch {
+	case c == nil || c.stream != stream || delivery.Frame == nil:
+		// A deposed owner must not supersede a frame of its successor.
+		r.counters.DroppedDeliveries++
+	case delivery.Frame.Close != nil:
+		r.closeWithFrame(c, ReasonClosedByOwner, delivery.Frame)
+	case r.queueFrame(c, delivery.Lane, delivery.Frame):
+		r.counters.SupersededDeliveries++
+	}
+}
+
+// PopUplink returns the next message for the controller of stream, or nil if
+// there is none. The caller must not modify the statuses in it.
+func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
+	connectionCount := min(stream.changed.Len(), MaxBatchSize)
+	if connectionCount == 0 {
+		return nil
+	}
+	message := &wire.RelayUplink{Statuses: make([]*wire.RelayedStatus, 0, connectionCount)}
+	statuses := make([]wire.RelayedStatus, connectionCount)
+	for index := range statuses {
+		_, _, c, _ := stream.changed.Pop()
+		appendChanges(message, stream, c, &statuses[index])
+	}
+	return message
+}
+
+// appendChanges stores the Status of c, if any, in relayed.
+func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, relayed *wire.RelayedStatus) {
+	id := c.id
+	if c.stream != stream {
+		delete(stream.sentClaims, id)
+		message.DetachedConnectionIds = append(message.DetachedConnectionIds, id)
+		return
+	}
+	if owner := c.owner; stream.sentClaims[id] != owner {
+		stream.sentClaims[id] = owner
+		message.Attachments = append(message.Attachments, &wire.Attachment{
+			ConnectionId: id,
+			DepotId:      owner.depotID,
+			Epoch:        owner.epoch,
+			ChargerId:    c.chargerID,
+			DeviceId:     c.deviceID,
+		})
+	}
+	if c.status != nil {
+		relayed.ConnectionId, relayed.Status = id, c.status
+		message.Statuses = append(message.Statuses, relayed)
+	}
+}

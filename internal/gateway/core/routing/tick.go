@@ -1,0 +1,99 @@
+package routing
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const noIsolation = time.Duration(math.MaxInt64)
+
+var heartbeat = &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{}}
+
+// Tick advances the monotonic time to now and acts on expired timeouts.
+// isDirectoryFresh tells whether the gateway currently reaches a store leader.
+func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
+	previous := r.now
+	r.now = now
+	r.directory.isFresh = isDirectoryFresh
+	for _, stream := range slices.Clone(r.streams) {
+		stream.isUplinkDue = true
+		if now-stream.lastReceivedAt >= StreamTimeout {
+			r.CloseStream(stream)
+		}
+	}
+	if len(r.streams) > 0 || r.getUnclaimedReachability() != ownerUnreachable {
+		r.isolatedSince = noIsolation
+	} else {
+		r.isolatedSince = min(r.isolatedSince, now)
+	}
+	if r.isDraining {
+		for range getDueCount(len(r.connections), previous, now, r.drainDeadline) {
+			r.Close(r.connections[0].id, ReasonDraining, "the gateway is shutting down")
+		}
+	}
+	r.sweepConnections(previous)
+}
+
+// Drain makes Tick close all connections, spread evenly over DrainDuration so
+// that the other gateways do not receive all handshakes at once.
+func (r *Router) Drain() {
+	r.isDraining = true
+	r.drainDeadline = r.now + DrainDuration
+}
+
+// getDueCount returns how many of itemCount items fall between previous and
+// now if they are spread evenly from previous to deadline.
+func getDueCount(itemCount int, previous, now, deadline time.Duration) int {
+	if now >= deadline {
+		return itemCount
+	}
+	return int(int64(itemCount) * int64(now-previous) / int64(deadline-previous))
+}
+
+// sweepConnections checks the share of the connections that is due, so that
+// heartbeats do not leave in one burst that delays grants. It goes from the
+// last index to the first, because a removal moves only the last connection.
+func (r *Router) sweepConnections(previous time.Duration) {
+	if r.sweepIndex == 0 && previous >= r.sweepDeadline {
+		r.sweepIndex, r.sweepDeadline = len(r.connections), previous+SweepInterval
+	}
+	r.sweepIndex = min(r.sweepIndex, len(r.connections))
+	// It takes a pass over all depots, and is rarely needed.
+	unclaimedReachability := ownerReachable
+	for range getDueCount(r.sweepIndex, previous, r.now, r.sweepDeadline) {
+		r.sweepIndex--
+		c := r.connections[r.sweepIndex]
+		if c.owner != nil {
+			r.checkConnection(c, r.getDepotReachability(c.owner.depotID))
+			continue
+		}
+		if unclaimedReachability == ownerReachable {
+			unclaimedReachability = r.getUnclaimedReachability()
+		}
+		r.checkConnection(c, unclaimedReachability)
+	}
+}
+
+func (r *Router) checkConnection(c *connection, current reachability) {
+	if c.reachability != current {
+		c.reachability, c.reachabilitySince = current, r.now
+	}
+	switch {
+	case !c.hasHello && r.now-c.lastReceivedAt >= HelloTimeout:
+		r.Close(c.id, ReasonHelloTimeout, fmt.Sprintf("no hello within %v", HelloTimeout))
+	case r.now-c.lastReceivedAt >= IdleTimeout:
+		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v", IdleTimeout))
+	case current == ownerUnreachable && r.now-min(c.reachabilitySince, r.isolatedSince) >= ShedTimeout:
+		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
+	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
+		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
+	case r.now-c.lastSentAt >= charger.HeartbeatPeriod && !r.frames.Contains(c.id):
+		r.queueFrame(c, wire.Lane_LANE_ROUTINE, heartbeat)
+	}
+}

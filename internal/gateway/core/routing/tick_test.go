@@ -1,0 +1,182 @@
+package routing_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+)
+
+// sweepSlack covers one sweep to notice a state and one to act on its timeout.
+const sweepSlack = 2 * routing.SweepInterval
+
+// newServingHarness has charger "a" attached to the owner of depot "north".
+func newServingHarness(t *testing.T) (*harness, *routing.Stream) {
+	h := newHarness(t)
+	h.setOwner("controller-1", 5)
+	stream := h.openStream()
+	h.sendClaim(stream, "north", 5, "a")
+	h.connectCharger("a")
+	h.advanceTime(time.Second)
+	return h, stream
+}
+
+func TestShedding(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		injectFault    func(*harness, *routing.Stream)
+		isShedExpected bool
+	}{
+		{"stream to a live owner is broken", func(h *harness, stream *routing.Stream) { h.CloseStream(stream) }, true},
+		{"claim of a new owner is missing", func(h *harness, _ *routing.Stream) { h.setOwner("controller-2", 6) }, true},
+		{"store and owner are unreachable", func(h *harness, stream *routing.Stream) {
+			h.isDirectoryFresh = false
+			h.CloseStream(stream)
+		}, true},
+		{"store is unreachable", func(h *harness, _ *routing.Stream) { h.isDirectoryFresh = false }, false},
+		{"depot has no owner", func(h *harness, stream *routing.Stream) {
+			h.CloseStream(stream)
+			h.setOwner("", 5)
+		}, false},
+		{"directory lags behind the claim", func(h *harness, _ *routing.Stream) { h.sendClaim(h.openStream(), "north", 6, "a") }, false},
+		{"another depot's owner is unreachable", func(h *harness, _ *routing.Stream) {
+			h.SetDirectory(&wire.Directory{Depots: []*wire.DepotEntry{
+				{Id: "north", Owner: "controller-1", Epoch: 5}, {Id: "south", Owner: "controller-2", Epoch: 5},
+			}})
+		}, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h, stream := newServingHarness(t)
+			test.injectFault(h, stream)
+			h.advanceTime(routing.ShedTimeout)
+			require.Equal(t, 1, h.GetConnectionCount())
+			if test.isShedExpected {
+				h.advanceTime(sweepSlack)
+				h.requireFrames("1: close owner_unreachable: this gateway cannot reach the depot's controller")
+			} else {
+				h.advanceTime(charger.LeaseDuration)
+				require.Equal(t, 1, h.GetConnectionCount())
+			}
+		})
+	}
+}
+
+func TestRepeatedFailoversCauseNoReconnect(t *testing.T) {
+	h, stream := newServingHarness(t)
+	for epoch := uint64(6); epoch < 12; epoch++ {
+		h.CloseStream(stream)
+		h.setOwner("controller-2", epoch)
+		h.advanceTime(routing.ShedTimeout / 2)
+		stream = h.openStream()
+		h.sendClaim(stream, "north", epoch, "a")
+	}
+	require.Equal(t, 1, h.GetConnectionCount())
+}
+
+func TestSilentStreamCountsAsBroken(t *testing.T) {
+	h, stream := newServingHarness(t)
+	delete(h.liveStreams, stream)
+	h.advanceTime(routing.StreamTimeout)
+	require.True(t, stream.IsClosed())
+	h.advanceTime(routing.ShedTimeout + sweepSlack)
+	require.EqualValues(t, 1, h.GetCounters().Closes[routing.ReasonOwnerUnreachable])
+}
+
+func TestIsolatedGatewayShedsANewConnectionWithinOneSweep(t *testing.T) {
+	h, stream := newServingHarness(t)
+	h.CloseStream(stream)
+	h.advanceTime(routing.ShedTimeout + sweepSlack)
+	require.Zero(t, h.GetConnectionCount())
+
+	h.connectCharger("a")
+	h.advanceTime(routing.SweepInterval)
+	require.EqualValues(t, 2, h.GetCounters().Closes[routing.ReasonOwnerUnreachable])
+}
+
+func TestUnclaimedCharger(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		prepare        func(*harness)
+		expectedReason routing.CloseReason
+	}{
+		{"every depot is claimed", func(h *harness) {
+			h.setOwner("controller-1", 5)
+			h.sendClaim(h.openStream(), "north", 5, "other")
+		}, routing.ReasonUnknownCharger},
+		{"its depot was removed", func(h *harness) {
+			stream := h.openStream()
+			h.sendClaim(stream, "north", 5, "a")
+			h.sendRelease(stream, "north", 5)
+			h.SetDirectory(&wire.Directory{Revision: 6})
+		}, routing.ReasonUnknownCharger},
+		{"a claim is missing", func(h *harness) { h.setOwner("controller-1", 5) }, routing.ReasonOwnerUnreachable},
+		{"the store was never reached", func(h *harness) { h.isDirectoryFresh = false }, routing.ReasonOwnerUnreachable},
+		{"a depot has no owner", func(h *harness) { h.setOwner("", 5) }, routing.ReasonIdleTimeout},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t)
+			test.prepare(h)
+			h.connectCharger("a")
+			h.advanceTime(routing.IdleTimeout + sweepSlack)
+			require.EqualValues(t, 1, h.GetCounters().Closes[test.expectedReason])
+		})
+	}
+}
+
+func TestHelloTimeout(t *testing.T) {
+	h, _ := newServingHarness(t)
+	h.Connect("a", nil)
+	h.advanceTime(routing.HelloTimeout + sweepSlack)
+	require.EqualValues(t, 1, h.GetCounters().Closes[routing.ReasonHelloTimeout])
+	require.Equal(t, 1, h.GetConnectionCount())
+}
+
+func TestHeartbeatFollowsSilenceAndNeverSupersedesAGrant(t *testing.T) {
+	h, stream := newServingHarness(t)
+	h.sendGrant(stream, 1, wire.Lane_LANE_ROUTINE, 1)
+	h.advanceTime(charger.HeartbeatPeriod + sweepSlack)
+	h.requireFrames("1: grant 1")
+
+	h.advanceTime(routing.SweepInterval)
+	h.requireFrames("1: heartbeat")
+	h.advanceTime(charger.HeartbeatPeriod - routing.SweepInterval)
+	h.requireFrames()
+}
+
+func TestHeartbeatLeavesTimeForFourRetransmissions(t *testing.T) {
+	// Linux retransmits after at least 200 ms, and doubles that each time.
+	const retransmissionDelay = (200 + 400 + 800 + 1600) * time.Millisecond
+	h, _ := newServingHarness(t)
+	h.advanceTime(charger.SilenceTimeout - retransmissionDelay)
+	h.requireFrames("1: heartbeat")
+}
+
+func TestHeartbeatsAndDrainAreSpreadOverTicks(t *testing.T) {
+	const connectionCount = 1500
+	h := newHarness(t)
+	h.setOwner("", 5)
+	for index := range connectionCount {
+		h.connectCharger(fmt.Sprint(index))
+	}
+	popEvenShares := func(duration time.Duration) (frameCount int) {
+		for range duration / tickInterval {
+			h.advanceTime(tickInterval)
+			require.InDelta(t, connectionCount*int(tickInterval)/int(duration), h.GetQueuedFrameCount(), 1)
+			for ; h.GetQueuedFrameCount() > 0; frameCount++ {
+				h.PopFrame()
+			}
+		}
+		return frameCount
+	}
+	h.advanceTime(charger.HeartbeatPeriod - tickInterval)
+	require.Equal(t, connectionCount, popEvenShares(routing.SweepInterval))
+
+	h.Drain()
+	require.Equal(t, connectionCount, popEvenShares(routing.DrainDuration))
+	require.EqualValues(t, connectionCount, h.GetCounters().Closes[routing.ReasonDraining])
+}

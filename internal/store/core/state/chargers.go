@@ -1,0 +1,88 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+)
+
+// chargerLocation has the depot that lists a charger in its config, and the depot
+// that holds its slot. They differ while it drains, and either may be nil.
+type chargerLocation struct {
+	configuredDepot, countingDepot *depot
+}
+
+// chargerEntry is a chargerLocation as indexes of chargerTable.depots.
+type chargerEntry struct {
+	configuredIndex, countingIndex uint32
+}
+
+// chargerTable has an entry for each charger that has a depot.
+type chargerTable struct {
+	entries packed.Map
+	// depots is indexed by depot.index. Index 0 is always nil.
+	depots          []*depot
+	configuredCount int
+}
+
+func newChargerTable() chargerTable {
+	return chargerTable{depots: []*depot{nil}}
+}
+
+// addDepot gives added the lowest unused index.
+func (t *chargerTable) addDepot(added *depot) {
+	index := 1 + slices.Index(t.depots[1:], nil)
+	if index == 0 {
+		index, t.depots = len(t.depots), append(t.depots, nil)
+	}
+	t.depots[index], added.index = added, uint32(index)
+}
+
+// removeDepot needs a depot that no entry names.
+func (t *chargerTable) removeDepot(removed *depot) {
+	t.depots[removed.index] = nil
+}
+
+func (t *chargerTable) getEntry(id string) chargerEntry {
+	data, exists := t.entries.Get(id)
+	if !exists {
+		return chargerEntry{}
+	}
+	return chargerEntry{binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:])}
+}
+
+// getCharger returns the zero value for an unknown charger.
+func (t *chargerTable) getCharger(id string) chargerLocation {
+	entry := t.getEntry(id)
+	return chargerLocation{t.depots[entry.configuredIndex], t.depots[entry.countingIndex]}
+}
+
+func (t *chargerTable) updateEntry(id string, change func(*chargerEntry)) {
+	entry := t.getEntry(id)
+	if change(&entry); entry == (chargerEntry{}) {
+		t.entries.Delete(id)
+		return
+	}
+	data := binary.BigEndian.AppendUint32(make([]byte, 0, 8), entry.configuredIndex)
+	t.entries.Put(id, string(binary.BigEndian.AppendUint32(data, entry.countingIndex)))
+}
+
+// addConfigured needs a charger that no config lists.
+func (t *chargerTable) addConfigured(id string, depot *depot) {
+	t.updateEntry(id, func(entry *chargerEntry) { entry.configuredIndex = depot.index })
+	t.configuredCount++
+}
+
+func (t *chargerTable) removeConfigured(id string) {
+	t.updateEntry(id, func(entry *chargerEntry) { entry.configuredIndex = 0 })
+	t.configuredCount--
+}
+
+func (t *chargerTable) addCounting(id string, depot *depot) {
+	t.updateEntry(id, func(entry *chargerEntry) { entry.countingIndex = depot.index })
+}
+
+func (t *chargerTable) removeCounting(id string) {
+	t.updateEntry(id, func(entry *chargerEntry) { entry.countingIndex = 0 })
+}

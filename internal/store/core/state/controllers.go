@@ -1,0 +1,170 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// ControllerID identifies one process of a controller.
+type ControllerID struct {
+	Name        string
+	Incarnation uint64
+}
+
+type controller struct {
+	id         ControllerID
+	address    string
+	isDraining bool
+}
+
+func (c *controller) getName() string {
+	if c == nil {
+		return ""
+	}
+	return c.id.Name
+}
+
+// findController returns nil unless this incarnation is registered.
+func (s *State) findController(id ControllerID) *controller {
+	if registered := s.controllers[id.Name]; registered != nil && registered.id == id {
+		return registered
+	}
+	return nil
+}
+
+// IsRegistered reports whether this incarnation is registered. The stream of one
+// that is not must end without any further confirmation. It is read-only.
+func (s *State) IsRegistered(id ControllerID) bool {
+	return s.findController(id) != nil
+}
+
+// ListControllers returns the registered controllers in name order. It is read-only.
+func (s *State) ListControllers() []*wire.ControllerEntry {
+	var entries []*wire.ControllerEntry
+	for _, controller := range getSortedValues(s.controllers) {
+		entries = append(entries, &wire.ControllerEntry{
+			Name:        controller.id.Name,
+			Incarnation: controller.id.Incarnation,
+			Address:     controller.address,
+			Draining:    controller.isDraining,
+		})
+	}
+	return entries
+}
+
+func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
+	id := ControllerID{command.Name, command.Incarnation}
+	registered := s.findController(id)
+	isRegistration := command.Action == wire.ControllerCommand_ACTION_REGISTER
+	isResumption := command.Action == wire.ControllerCommand_ACTION_RESUME
+	switch {
+	case isRegistration && registered == nil:
+		s.controllers[id.Name] = &controller{id: id, address: command.Address}
+	case command.Action == wire.ControllerCommand_ACTION_DRAIN && registered != nil && !registered.isDraining:
+		registered.isDraining = true
+	case isResumption && registered != nil && registered.isDraining:
+		registered.isDraining = false
+	case command.Action == wire.ControllerCommand_ACTION_EXPIRE && registered != nil:
+		delete(s.controllers, id.Name)
+	default:
+		return
+	}
+	s.revision++
+	s.effects.DirectoryChanged = true
+	plan := s.newAssignmentPlan()
+	plan.assignUnowned()
+	if isRegistration || isResumption {
+		plan.balanceLoads()
+	}
+	for _, depot := range s.sortedDepots {
+		if owner := plan.owners[depot]; owner != depot.owner {
+			s.startEpoch(depot, owner)
+		}
+	}
+}
+
+// getWeight is a depot's share of a controller's load.
+func (d *depot) getWeight() int {
+	return 1 + len(d.records)
+}
+
+func compareHeaviestFirst(a, b *depot) int {
+	return cmp.Or(cmp.Compare(b.getWeight(), a.getWeight()), cmp.Compare(a.id, b.id))
+}
+
+type controllerLoad struct {
+	controller *controller
+	weight     int
+	depots     []*depot
+}
+
+func compareLoads(a, b *controllerLoad) int {
+	return cmp.Compare(a.weight, b.weight)
+}
+
+// assignmentPlan computes new owners without changing the state.
+type assignmentPlan struct {
+	// loads has the eligible controllers in name order, which breaks all ties.
+	loads   []*controllerLoad
+	owners  map[*depot]*controller
+	unowned []*depot
+}
+
+// newAssignmentPlan leaves each depot with its owner if that owner is eligible. A
+// draining controller is eligible only if all controllers are draining.
+func (s *State) newAssignmentPlan() *assignmentPlan {
+	plan := &assignmentPlan{owners: map[*depot]*controller{}}
+	eligible := getSortedValues(s.controllers)
+	if slices.ContainsFunc(eligible, func(c *controller) bool { return !c.isDraining }) {
+		eligible = slices.DeleteFunc(eligible, func(c *controller) bool { return c.isDraining })
+	}
+	for _, controller := range eligible {
+		plan.loads = append(plan.loads, &controllerLoad{controller: controller})
+	}
+	for _, depot := range s.sortedDepots {
+		if index := slices.Index(eligible, depot.owner); index >= 0 {
+			plan.assignDepot(depot, plan.loads[index])
+		} else {
+			plan.unowned = append(plan.unowned, depot)
+		}
+	}
+	return plan
+}
+
+func (p *assignmentPlan) assignDepot(depot *depot, load *controllerLoad) {
+	p.owners[depot] = load.controller
+	load.weight += depot.getWeight()
+	load.depots = append(load.depots, depot)
+}
+
+// assignUnowned gives each unowned depot, heaviest first, to the least loaded controller.
+func (p *assignmentPlan) assignUnowned() {
+	if len(p.loads) == 0 {
+		return
+	}
+	slices.SortFunc(p.unowned, compareHeaviestFirst)
+	for _, depot := range p.unowned {
+		p.assignDepot(depot, slices.MinFunc(p.loads, compareLoads))
+	}
+}
+
+// balanceLoads moves depots from the most to the least loaded controller while a
+// move does not reverse their order. Each move lowers the sum of the squared
+// loads, so the loop ends.
+func (p *assignmentPlan) balanceLoads() {
+	for {
+		source, destination := slices.MaxFunc(p.loads, compareLoads), slices.MinFunc(p.loads, compareLoads)
+		index := slices.IndexFunc(source.depots, func(depot *depot) bool {
+			return 2*depot.getWeight() <= source.weight-destination.weight
+		})
+		if index < 0 {
+			return
+		}
+		moved := source.depots[index]
+		source.depots = slices.Delete(source.depots, index, index+1)
+		source.weight -= moved.getWeight()
+		p.assignDepot(moved, destination)
+	}
+}

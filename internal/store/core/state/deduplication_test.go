@@ -1,0 +1,113 @@
+package state_test
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+func TestClientRetryIsAppliedOnce(t *testing.T) {
+	h := newFleetHarness(t)
+	send := func(sequence, oldestPending uint64, rule *wire.Rule) *wire.WriteResult {
+		write, refusal := state.PrepareWrite(newRuleWrite("utility", "cap", rule))
+		require.Nil(t, refusal)
+		write.ClientId, write.Sequence, write.OldestPendingSequence = 7, sequence, oldestPending
+		return h.applyEntry(&wire.Entry{Writes: []*wire.ClientWrite{write}}).Results[0]
+	}
+	require.NotNil(t, send(0, 0, nil).Refusal)
+	putVersion := send(2, 0, newRule("utility", northScope)).Version
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	assert.NotNil(t, send(0, 0, nil).Refusal, "a retry gets the first refusal, although it would succeed now")
+	assert.Equal(t, putVersion, send(2, 2, newRule("utility", northScope)).Version)
+	assert.Nil(t, send(1, 0, nil), "an abandoned write is skipped")
+	assert.Equal(t, putVersion, h.state.GetRevision())
+	assert.Len(t, decodeSnapshot(t, h.state.TakeSnapshot()).Clients[0].Results, 1)
+}
+
+func TestIdempotencyKeyAppliesAtMostOnce(t *testing.T) {
+	h := newFleetHarness(t)
+	newKeyedWrite := func(tokenID string, scope *wire.Scope) *wire.Write {
+		write := newRuleWrite(tokenID, "cap", newRule("utility", scope))
+		write.IdempotencyKey = "key"
+		return write
+	}
+	h.requireRefused(newKeyedWrite("utility", &wire.Scope{Depot: "west"}), wire.Refusal_CODE_INVALID, "scope.depot")
+	version := h.requireSaved(newKeyedWrite("utility", northScope))
+	h.requireSaved(newRuleWrite("utility", "cap", nil))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	assert.Equal(t, version, h.requireSaved(newKeyedWrite("utility", northScope)))
+	assert.Empty(t, h.readRuleIDs("viewer", nil))
+	h.requireRefused(newKeyedWrite("utility", southScope), wire.Refusal_CODE_CONFLICT, "Idempotency-Key")
+	assert.Greater(t, h.requireSaved(newKeyedWrite("admin", northScope)), version, "keys are per token")
+}
+
+// Body hashes are stored, so a retry must get the same one from every release.
+func TestBodyHashIsThatOfTheDeterministicEncoding(t *testing.T) {
+	labelScope := &wire.Scope{Labels: map[string]string{"a": "1", "b": "2", "c": "3", "d": "4"}}
+	for _, scope := range []*wire.Scope{fleetScope, {Depot: "north", Circuit: "left"}, {Charger: "n1"}, labelScope} {
+		timed := &wire.Rule{
+			Tier: "operator", Scope: scope, MaxAmps: new(int32(0)), MaxPercent: new(int32(2)), ChargerMaxAmps: new(int32(3)),
+			Priority: new(int32(-4)), FloorAmps: new(int32(5)), StartUnixMicros: new(int64(6)), EndUnixMicros: new(int64(7)),
+		}
+		daily := newRule("utility", scope)
+		daily.Daily = &wire.DailyWindow{Start: "22:00", End: "06:00"}
+		write := newBatch("admin", &wire.RuleOperation{Id: "timed", Rule: timed, IfVersion: new(uint64(0))},
+			&wire.RuleOperation{Id: "daily", Rule: daily}, &wire.RuleOperation{Id: "deleted"})
+		write.IdempotencyKey = "key"
+		for range 10 {
+			prepared, refusal := state.PrepareWrite(write)
+			require.Nil(t, refusal)
+			body, err := proto.MarshalOptions{Deterministic: true}.Marshal(&wire.Write{Change: write.Change})
+			require.NoError(t, err)
+			expected := sha256.Sum256(body)
+			assert.Equal(t, binary.BigEndian.Uint64(expected[:]), prepared.BodyHash)
+		}
+	}
+}
+
+func TestRetentionOfKeysAndClientsIsBounded(t *testing.T) {
+	replica := state.New([]*wire.Token{newToken("safety", "safety"), newToken("utility", "utility")})
+	const safetyNumber = 0
+	send := func(number, clientID uint64) uint64 {
+		tier := "utility"
+		if number == safetyNumber {
+			tier = "safety"
+		}
+		write := &wire.ClientWrite{
+			Write: newRuleWrite(tier, tier, newRule(tier, fleetScope)), ClientId: clientID,
+			KeyHash: binary.BigEndian.AppendUint64(make([]byte, 8, 16), number),
+		}
+		write.Write.GetRules().Operations[0].Rule.Id = tier
+		effects, err := replica.Apply(&wire.Entry{FormatVersion: state.FormatVersion, Writes: []*wire.ClientWrite{write}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return effects.Results[0].Version
+	}
+	safetyVersion := send(safetyNumber, 0)
+	require.NotZero(t, safetyVersion)
+	const excessCount = 1500
+	for number := uint64(1); number <= state.RetainedKeyCount+excessCount; number++ {
+		if number <= excessCount {
+			send(number, number)
+		} else {
+			send(number, 0)
+		}
+	}
+	replica = restoreCopy(t, replica.TakeSnapshot())
+	assert.Equal(t, safetyVersion, send(safetyNumber, 0), "routine writes do not displace a safety token's key")
+	assert.Equal(t, safetyVersion+excessCount+1, send(excessCount+1, 0), "the oldest key within the retention")
+	assert.Greater(t, send(1, 0), uint64(state.RetainedKeyCount), "a forgotten key")
+	snapshot := decodeSnapshot(t, replica.TakeSnapshot())
+	assert.Less(t, len(snapshot.IdempotencyRecords), 32*(state.RetainedKeyCount+excessCount/2))
+	assert.Len(t, snapshot.Clients, 1024)
+}

@@ -1,0 +1,165 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+type depot struct {
+	id string
+	// index belongs to chargerTable.
+	index uint32
+	// summary is nil if the depot was removed and its chargers are still draining.
+	summary *configSummary
+	layout  encodedLayout
+
+	// records is parallel to the layout's slots, of which the first activeCount are
+	// not draining. A snapshot may hold it if isRecordsShared.
+	records         []record
+	activeCount     int
+	isRecordsShared bool
+	bindings        bindingLog
+
+	owner       *controller
+	epoch       uint64
+	revision    uint64
+	writeNumber uint64
+	// latestRuleUpdate is for recordRuleChange.
+	latestRuleUpdate *wire.DepotUpdate
+}
+
+// record is a wire.ChargerRecord without its index, message overhead and pointers.
+type record struct {
+	targetAmps, limitCeilingAmps, fallbackCeilingAmps int32
+	demandMinAmps, demandMaxAmps                      int32
+	isResponsive                                      bool
+	sessionEnergyWh                                   int64
+	binding                                           bindingSpan
+}
+
+// boundRecord is a record outside a depot.
+type boundRecord struct {
+	record  record
+	binding binding
+}
+
+// decodeRecord leaves out the binding.
+func decodeRecord(encoded *wire.ChargerRecord) record {
+	return record{
+		targetAmps:          encoded.TargetAmps,
+		limitCeilingAmps:    encoded.LimitCeilingAmps,
+		fallbackCeilingAmps: encoded.FallbackCeilingAmps,
+		demandMinAmps:       encoded.DemandMinAmps,
+		demandMaxAmps:       encoded.DemandMaxAmps,
+		isResponsive:        encoded.Responsive,
+		sessionEnergyWh:     encoded.SessionEnergyWh,
+	}
+}
+
+// encodeRecord sets all of encoded but the binding.
+func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
+	record := &d.records[index]
+	encoded.Index, encoded.TargetAmps = uint32(index), record.targetAmps
+	encoded.LimitCeilingAmps, encoded.FallbackCeilingAmps = record.limitCeilingAmps, record.fallbackCeilingAmps
+	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
+	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
+}
+
+func (d *depot) encodeRecords() []*wire.ChargerRecord {
+	encoded := make([]*wire.ChargerRecord, len(d.records))
+	for index := range d.records {
+		encoded[index] = decodeMessage(d.bindings.getFields(d.records[index].binding), &wire.ChargerRecord{})
+		d.encodeRecord(index, encoded[index])
+	}
+	return encoded
+}
+
+func (d *depot) setRecords(records []boundRecord) {
+	d.records, d.bindings, d.isRecordsShared = make([]record, len(records)), nil, false
+	for index, bound := range records {
+		d.records[index] = bound.record
+		d.records[index].binding = d.bindings.appendBinding(bound.binding)
+	}
+}
+
+func (d *depot) getBinding(index int) binding {
+	return d.bindings.getBinding(d.records[index].binding)
+}
+
+// isDrained reports that no grant of any epoch lets the charger draw current.
+func (r *record) isDrained() bool {
+	return r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0
+}
+
+func (d *depot) getWritableRecords() []record {
+	if d.isRecordsShared {
+		d.records, d.isRecordsShared = slices.Clone(d.records), false
+	}
+	return d.records
+}
+
+func (d *depot) newUpdate() *wire.DepotUpdate {
+	return &wire.DepotUpdate{DepotId: d.id, Epoch: d.epoch, Revision: d.revision}
+}
+
+// acceptsWrite implements the store's side of S7 and S12. A write is accepted or
+// ignored as a whole, because its owner acts on all of it once it is committed.
+func (d *depot) acceptsWrite(write *wire.DepotWrite) bool {
+	if d.owner == nil || write.Epoch != d.epoch || write.Number <= d.writeNumber {
+		return false
+	}
+	return !slices.ContainsFunc(write.Records, func(written *wire.ChargerRecord) bool {
+		return int(written.Index) >= len(d.records) ||
+			len(written.DeviceId) > 0 && !d.getBinding(int(written.Index)).canBind(written.DeviceId)
+	})
+}
+
+func (s *State) applyDepotWrite(write *wire.DepotWrite) {
+	target := s.depots[write.DepotId]
+	if target == nil || !target.acceptsWrite(write) {
+		return
+	}
+	target.writeNumber = write.Number
+	records := target.getWritableRecords()
+	endsDrain := false
+	for _, written := range write.Records {
+		stored, next := &records[written.Index], decodeRecord(written)
+		next.binding = stored.binding
+		if len(written.DeviceId) > 0 {
+			if current := target.getBinding(int(written.Index)); len(current.deviceID) == 0 {
+				next.binding = target.bindings.appendBinding(binding{written.DeviceId, current.retiredDeviceIDs})
+			}
+		}
+		*stored = next
+		endsDrain = endsDrain || stored.isDrained() && int(written.Index) >= target.activeCount
+	}
+	update := target.newUpdate()
+	update.CommittedWriteNumber = write.Number
+	s.effects.addDepotUpdate(target.owner, update)
+	if endsDrain {
+		s.revision++
+		s.rebuildDepots([]*depotLayout{target.decodeLayout()})
+	}
+}
+
+// startEpoch gives the depot to owner, which may be nil or the present owner, in
+// an epoch equal to the current revision.
+func (s *State) startEpoch(depot *depot, owner *controller) {
+	if depot.owner != owner {
+		s.revokeDepot(depot)
+	}
+	depot.owner, depot.epoch, depot.revision, depot.writeNumber = owner, s.revision, s.revision, 0
+	depot.latestRuleUpdate = nil
+	s.effects.DirectoryChanged = true
+	if owner != nil {
+		s.effects.addDepotUpdate(owner, s.buildCatchUpUpdate(depot, 0))
+	}
+}
+
+func (s *State) revokeDepot(depot *depot) {
+	update := depot.newUpdate()
+	update.Revoked = true
+	s.effects.addDepotUpdate(depot.owner, update)
+	s.effects.DirectoryChanged = true
+}

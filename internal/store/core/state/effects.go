@@ -1,0 +1,119 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Effects is the output of one entry.
+type Effects struct {
+	// Results has one element for each of the entry's writes. It is nil for a
+	// write that its client had already abandoned, which was skipped.
+	Results []*wire.WriteResult
+	// DirectoryChanged reports that BuildDirectory may have a new result.
+	DirectoryChanged bool
+
+	sessions []sessionOutput
+}
+
+type sessionOutput struct {
+	controller ControllerID
+	update     *wire.SessionUpdate
+}
+
+// GetSessionUpdate returns the entry's incremental update for a controller, or
+// nil if the entry changed none of its depots. A stream gets it only if it has
+// had its complete update before the entry.
+func (e *Effects) GetSessionUpdate(id ControllerID) *wire.SessionUpdate {
+	for _, output := range e.sessions {
+		if output.controller == id {
+			return output.update
+		}
+	}
+	return nil
+}
+
+// addDepotUpdate drops the update if owner is nil.
+func (e *Effects) addDepotUpdate(owner *controller, update *wire.DepotUpdate) {
+	if owner == nil {
+		return
+	}
+	sessionUpdate := e.GetSessionUpdate(owner.id)
+	if sessionUpdate == nil {
+		sessionUpdate = &wire.SessionUpdate{}
+		e.sessions = append(e.sessions, sessionOutput{owner.id, sessionUpdate})
+	}
+	sessionUpdate.Depots = append(sessionUpdate.Depots, update)
+}
+
+// recordRuleChange returns the update that holds the depot's rule changes of the
+// current revision.
+func (s *State) recordRuleChange(depot *depot) *wire.DepotUpdate {
+	if depot.revision != s.revision {
+		if depot.latestRuleUpdate == nil {
+			s.updatedDepots = append(s.updatedDepots, depot)
+		}
+		depot.revision = s.revision
+		depot.latestRuleUpdate = depot.newUpdate()
+		s.effects.addDepotUpdate(depot.owner, depot.latestRuleUpdate)
+	}
+	return depot.latestRuleUpdate
+}
+
+// releaseRuleUpdates keeps the depots from holding the decoded rules of a batch.
+func (s *State) releaseRuleUpdates() {
+	for _, depot := range s.updatedDepots {
+		depot.latestRuleUpdate = nil
+	}
+	s.updatedDepots = s.updatedDepots[:0]
+}
+
+// BuildCompleteUpdate returns the first update of the stream that began with
+// open, or nil if that incarnation is not registered. Call it after applying an
+// ACTION_REGISTER that was proposed after open arrived. It is read-only.
+func (s *State) BuildCompleteUpdate(open *wire.SessionOpen) *wire.SessionUpdate {
+	owner := s.findController(ControllerID{open.Name, open.Incarnation})
+	if owner == nil {
+		return nil
+	}
+	complete := &wire.SessionUpdate{Revision: s.revision, Complete: true}
+	for _, depot := range s.sortedDepots {
+		if depot.owner == owner {
+			complete.Depots = append(complete.Depots, s.buildCatchUpUpdate(depot, open.Revision))
+		}
+	}
+	return complete
+}
+
+// buildCatchUpUpdate returns what an owner lacks if it has applied every change
+// up to knownRevision.
+func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.DepotUpdate {
+	update := depot.newUpdate()
+	update.CommittedWriteNumber = depot.writeNumber
+	if depot.revision <= knownRevision {
+		return update
+	}
+	layout := depot.decodeLayout()
+	if depot.epoch > knownRevision {
+		update.Assignment = layout.buildAssignment()
+	}
+	update.ReplaceRules = true
+	update.PutRules = slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool { return !s.clock.isRuleActive(rule, depot) })
+	return update
+}
+
+// BuildDirectory returns the controllers and depots in name order, and the
+// tokens if includeTokens is set. It is read-only.
+func (s *State) BuildDirectory(includeTokens bool) *wire.Directory {
+	directory := &wire.Directory{Revision: s.revision, Controllers: s.ListControllers()}
+	for _, depot := range s.sortedDepots {
+		directory.Depots = append(directory.Depots, &wire.DepotEntry{
+			Id: depot.id, Owner: depot.owner.getName(), Epoch: depot.epoch, Labels: depot.summary.getLabels(),
+		})
+	}
+	if includeTokens {
+		directory.Tokens = getSortedValues(s.tokens)
+	}
+	return directory
+}

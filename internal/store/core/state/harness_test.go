@@ -1,0 +1,310 @@
+package state_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+type testingT interface {
+	require.TestingT
+	Helper()
+}
+
+// harness plays the leader, and follows the session of each controller.
+type harness struct {
+	t     testingT
+	state *state.State
+	now   time.Time
+	// zones lists the time zones whose offsets each entry carries.
+	zones       []string
+	controllers map[string]*controllerView
+	// handleEntry, if set, sees a copy of each entry before it is applied.
+	handleEntry func(*wire.Entry)
+}
+
+// controllerView is what a controller knows from its session alone.
+type controllerView struct {
+	id          state.ControllerID
+	isConnected bool
+	revision    uint64
+	depots      map[string]*depotView
+}
+
+type depotView struct {
+	epoch, revision, writeNumber uint64
+	assignment                   *wire.Assignment
+	rules                        map[string]*wire.Rule
+}
+
+// newHarness creates a token for each role, with the role as its id.
+func newHarness(t testingT) *harness {
+	var tokens []*wire.Token
+	for _, role := range token.Roles {
+		tokens = append(tokens, newToken(role, role))
+	}
+	return &harness{
+		t: t, state: state.New(tokens), controllers: map[string]*controllerView{},
+		now: time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC), zones: []string{"", "Europe/Berlin", "Asia/Kolkata"},
+	}
+}
+
+// newFleetHarness has the depots north and south, owned by the controller a.
+func newFleetHarness(t testingT) *harness {
+	h := newHarness(t)
+	h.connectController("a", 1)
+	h.putDepots(newDepot("north", "n1", "n2"), newDepot("south", "s1"))
+	return h
+}
+
+func newToken(id, role string) *wire.Token {
+	return &wire.Token{Id: id, Role: role, SecretSha256: make([]byte, sha256.Size)}
+}
+
+// newDepot has the circuits root, left and right, and its chargers on left.
+func newDepot(id string, chargerIDs ...string) *wire.Depot {
+	depot := &wire.Depot{Id: id, Labels: map[string]string{"site": id}, Circuits: []*wire.Circuit{
+		{Id: "root", RatingAmps: 2000}, {Id: "left", Parent: "root", RatingAmps: 2000}, {Id: "right", Parent: "root", RatingAmps: 2000},
+	}}
+	for _, chargerID := range chargerIDs {
+		depot.Chargers = append(depot.Chargers,
+			&wire.Charger{Id: chargerID, Circuit: "left", MaxAmps: 32, MinAmps: 6, FallbackAmps: 6, PhaseMask: 7})
+	}
+	return depot
+}
+
+func newRule(tier string, scope *wire.Scope) *wire.Rule {
+	return &wire.Rule{Tier: tier, Scope: scope, MaxAmps: new(int32(100))}
+}
+
+func newBatch(tokenID string, operations ...*wire.RuleOperation) *wire.Write {
+	return &wire.Write{TokenId: tokenID, Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}}}
+}
+
+// newRuleWrite deletes the rule if rule is nil.
+func newRuleWrite(tokenID, id string, rule *wire.Rule) *wire.Write {
+	return newBatch(tokenID, &wire.RuleOperation{Id: id, Rule: rule})
+}
+
+func newTopologyWrite(deletedIDs []string, depots ...*wire.Depot) *wire.Write {
+	return &wire.Write{TokenId: "admin", Change: &wire.Write_Topology{Topology: &wire.TopologyChange{PutDepots: depots, DeletedDepotIds: deletedIDs}}}
+}
+
+func newRetireWrite(chargerID string) *wire.Write {
+	return &wire.Write{TokenId: "admin", Change: &wire.Write_RetireChargerId{RetireChargerId: chargerID}}
+}
+
+func newIsolateWrite(chargerID string) *wire.Write {
+	return &wire.Write{TokenId: "admin", Change: &wire.Write_IsolateChargerId{IsolateChargerId: chargerID}}
+}
+
+func newTokenWrite(created *wire.Token) *wire.Write {
+	return &wire.Write{TokenId: "admin", Change: &wire.Write_CreateToken{CreateToken: created}}
+}
+
+func (h *harness) applyEntry(entry *wire.Entry) *state.Effects {
+	h.t.Helper()
+	entry = entry.CloneVT()
+	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, h.now.UnixMicro()
+	for _, zone := range h.zones {
+		location, err := time.LoadLocation(zone)
+		require.NoError(h.t, err)
+		_, seconds := h.now.In(location).Zone()
+		entry.ZoneOffsets = append(entry.ZoneOffsets, &wire.ZoneOffset{TimeZone: zone, UtcOffsetSeconds: int32(seconds)})
+	}
+	if h.handleEntry != nil {
+		h.handleEntry(entry.CloneVT())
+	}
+	effects, err := h.state.Apply(entry)
+	require.NoError(h.t, err)
+	for _, view := range h.controllers {
+		if update := effects.GetSessionUpdate(view.id); update != nil && view.isConnected {
+			view.applyUpdate(h.t, update)
+		}
+		view.isConnected = view.isConnected && h.state.IsRegistered(view.id)
+	}
+	return effects
+}
+
+// applyUpdate also checks the contract of session.proto.
+func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
+	t.Helper()
+	require.GreaterOrEqual(t, update.Revision, v.revision)
+	if update.Complete {
+		maps.DeleteFunc(v.depots, func(id string, _ *depotView) bool {
+			return !slices.ContainsFunc(update.Depots, func(depot *wire.DepotUpdate) bool { return depot.DepotId == id })
+		})
+	}
+	for _, change := range update.Depots {
+		depot := v.depots[change.DepotId]
+		require.Equal(t, depot == nil || depot.epoch != change.Epoch, change.Assignment != nil, "assignment if and only if the epoch is new")
+		if change.Assignment != nil {
+			require.Greater(t, change.Epoch, v.revision, "S10: an epoch is assigned once")
+			require.True(t, change.ReplaceRules)
+			depot = &depotView{epoch: change.Epoch, assignment: change.Assignment.CloneVT()}
+			v.depots[change.DepotId] = depot
+		}
+		if change.Revoked {
+			delete(v.depots, change.DepotId)
+			continue
+		}
+		depot.applyUpdate(t, change)
+	}
+	v.revision = update.Revision
+}
+
+func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
+	require.GreaterOrEqual(t, change.Revision, max(d.revision, d.epoch))
+	d.revision, d.writeNumber = change.Revision, max(d.writeNumber, change.CommittedWriteNumber)
+	if change.ReplaceRules {
+		d.rules = map[string]*wire.Rule{}
+	}
+	for _, rule := range change.PutRules {
+		require.LessOrEqual(t, rule.Version, change.Revision)
+		d.rules[rule.Id] = rule
+	}
+	for _, id := range change.DeletedRuleIds {
+		require.Contains(t, d.rules, id)
+		delete(d.rules, id)
+	}
+}
+
+func (h *harness) applyCommand(action wire.ControllerCommand_Action, id state.ControllerID) {
+	h.t.Helper()
+	h.applyEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{{Action: action, Name: id.Name, Incarnation: id.Incarnation}}})
+}
+
+// connectController opens a session, which resumes if the incarnation is known.
+func (h *harness) connectController(name string, incarnation uint64) *controllerView {
+	h.t.Helper()
+	id := state.ControllerID{Name: name, Incarnation: incarnation}
+	view := h.controllers[name]
+	if view == nil || view.id != id {
+		view = &controllerView{id: id, depots: map[string]*depotView{}}
+		h.controllers[name] = view
+	}
+	view.isConnected = false
+	h.applyCommand(wire.ControllerCommand_ACTION_REGISTER, id)
+	view.applyUpdate(h.t, h.state.BuildCompleteUpdate(&wire.SessionOpen{Name: name, Incarnation: incarnation, Revision: view.revision}))
+	view.isConnected = true
+	return view
+}
+
+func (h *harness) setTime(rfc3339 string) {
+	h.t.Helper()
+	now, err := time.Parse(time.RFC3339Nano, rfc3339)
+	require.NoError(h.t, err)
+	h.now = now
+	h.applyEntry(&wire.Entry{})
+}
+
+func (h *harness) submitWrite(write *wire.Write) *wire.WriteResult {
+	h.t.Helper()
+	prepared, refusal := state.PrepareWrite(write.CloneVT())
+	if refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	return h.applyEntry(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
+}
+
+func (h *harness) requireSaved(write *wire.Write) uint64 {
+	h.t.Helper()
+	result := h.submitWrite(write)
+	require.Nil(h.t, result.Refusal)
+	return result.Version
+}
+
+// requireRefused also checks that the write changed nothing.
+func (h *harness) requireRefused(write *wire.Write, code wire.Refusal_Code, field string) *wire.Refusal {
+	h.t.Helper()
+	h.applyEntry(&wire.Entry{})
+	before := decodeSnapshot(h.t, h.state.TakeSnapshot())
+	refusal := h.submitWrite(write).Refusal
+	require.Equal(h.t, code, refusal.GetCode(), "%v", refusal)
+	require.Equal(h.t, field, refusal.Field)
+	require.True(h.t, before.EqualVT(decodeSnapshot(h.t, h.state.TakeSnapshot())), "a refused write changed the state")
+	return refusal
+}
+
+func (h *harness) putDepots(depots ...*wire.Depot) {
+	h.t.Helper()
+	h.requireSaved(newTopologyWrite(nil, depots...))
+}
+
+// getDepot returns the view of the connected controller that owns the depot, or nil.
+func (h *harness) getDepot(id string) *depotView {
+	for _, view := range h.controllers {
+		if depot := view.depots[id]; depot != nil && view.isConnected {
+			return depot
+		}
+	}
+	return nil
+}
+
+func (d *depotView) listActiveIDs() (ids []string) {
+	for _, charger := range d.assignment.Depot.Chargers {
+		ids = append(ids, charger.Id)
+	}
+	return ids
+}
+
+func (d *depotView) listDrainingIDs() (ids []string) {
+	for _, draining := range d.assignment.Draining {
+		ids = append(ids, draining.Charger.Id)
+	}
+	return ids
+}
+
+func (d *depotView) listRuleIDs() []string {
+	return slices.Sorted(maps.Keys(d.rules))
+}
+
+func (d *depotView) getRecord(chargerID string) *wire.ChargerRecord {
+	return d.assignment.Records[slices.Index(append(d.listActiveIDs(), d.listDrainingIDs()...), chargerID)]
+}
+
+// writeCeilings writes as the depot's owner. An empty deviceID binds nothing.
+func (h *harness) writeCeilings(depotID, chargerID string, limitAmps, fallbackAmps int32, deviceID string) (isCommitted bool) {
+	h.t.Helper()
+	depot := h.getDepot(depotID)
+	number := depot.writeNumber + 1
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{DepotId: depotID, Epoch: depot.epoch, Number: number, Records: []*wire.ChargerRecord{{
+		Index: depot.getRecord(chargerID).Index, LimitCeilingAmps: limitAmps, FallbackCeilingAmps: fallbackAmps, DeviceId: []byte(deviceID),
+	}}}}})
+	return depot.writeNumber == number
+}
+
+func (h *harness) readRuleIDs(tokenID string, filter *wire.RuleFilter) (ids []string) {
+	h.t.Helper()
+	result := h.state.Read(&wire.Read{TokenId: tokenID, Query: &wire.Read_Rules{Rules: filter}}).Decode()
+	require.Nil(h.t, result.Refusal)
+	for _, rule := range result.Rules {
+		ids = append(ids, rule.Id)
+	}
+	return ids
+}
+
+func decodeSnapshot(t testingT, snapshot *state.Snapshot) *wire.Snapshot {
+	t.Helper()
+	var data bytes.Buffer
+	require.NoError(t, snapshot.Encode(&data))
+	decoded := &wire.Snapshot{}
+	require.NoError(t, decoded.UnmarshalVT(data.Bytes()))
+	return decoded
+}
+
+// restoreCopy passes the state through its encoded form.
+func restoreCopy(t testingT, snapshot *state.Snapshot) *state.State {
+	t.Helper()
+	restored, err := state.Restore(decodeSnapshot(t, snapshot))
+	require.NoError(t, err)
+	return restored
+}

@@ -1,0 +1,153 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+)
+
+// depotLayout is a decoded copy of a depot's topology. Only a change of topology
+// or of owner and some reads need it.
+type depotLayout struct {
+	depot *depot
+	// config is nil if the depot was removed and its chargers are still draining.
+	config *wire.Depot
+	// circuitPaths maps each circuit of config to itself and its ancestors.
+	circuitPaths map[string][]string
+	// slots lists the chargers that count in the depot: the active ones in the
+	// order of config, then the draining ones. It is constant within an epoch.
+	slots []slot
+}
+
+// slot is where a charger counts.
+type slot struct {
+	charger     *wire.Charger
+	circuitPath []string
+	isDraining  bool
+	// isRetiring unbinds the device at the end of the drain.
+	isRetiring bool
+}
+
+// encodedLayout is a wire.StoredDepot with only the fields of a depotLayout. It is
+// never modified.
+type encodedLayout []byte
+
+func (e encodedLayout) decode() *wire.StoredDepot {
+	return decodeMessage(e, &wire.StoredDepot{})
+}
+
+func (d *depot) decodeLayout() *depotLayout {
+	return newLayout(d, d.layout.decode())
+}
+
+func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
+	layout := &depotLayout{depot: depot, slots: make([]slot, 0, len(stored.ActiveIndexes)+len(stored.Draining))}
+	layout.setConfig(stored.Config)
+	for _, index := range stored.ActiveIndexes {
+		layout.addActiveSlot(stored.Config.Chargers[index])
+	}
+	for _, draining := range stored.Draining {
+		layout.slots = append(layout.slots, slot{
+			charger:     draining.Charger,
+			circuitPath: draining.CircuitIds,
+			isDraining:  true,
+			isRetiring:  slices.Contains(stored.RetiringChargerIds, draining.Charger.Id),
+		})
+	}
+	return layout
+}
+
+// setConfig leaves the slots as they are.
+func (l *depotLayout) setConfig(config *wire.Depot) {
+	l.config = config
+	parents := make(map[string]string, len(config.GetCircuits()))
+	for _, circuit := range config.GetCircuits() {
+		parents[circuit.Id] = circuit.Parent
+	}
+	l.circuitPaths = make(map[string][]string, len(parents))
+	for circuitID := range parents {
+		for ancestorID := circuitID; ancestorID != ""; ancestorID = parents[ancestorID] {
+			l.circuitPaths[circuitID] = append(l.circuitPaths[circuitID], ancestorID)
+		}
+	}
+}
+
+func (l *depotLayout) addActiveSlot(charger *wire.Charger) {
+	l.slots = append(l.slots, slot{charger: charger, circuitPath: l.circuitPaths[charger.Circuit]})
+}
+
+func (l *depotLayout) findSlot(chargerID string) int {
+	return slices.IndexFunc(l.slots, func(slot slot) bool { return slot.charger.Id == chargerID })
+}
+
+// saveLayout replaces the depot's layout by l, whose active slots must match its config.
+func (l *depotLayout) saveLayout() {
+	stored := &wire.StoredDepot{Config: l.config}
+	configIndex := 0
+	for _, slot := range l.slots {
+		if slot.isRetiring {
+			stored.RetiringChargerIds = append(stored.RetiringChargerIds, slot.charger.Id)
+		}
+		if slot.isDraining {
+			stored.Draining = append(stored.Draining, slot.encodeDraining())
+			continue
+		}
+		configIndex += slices.Index(l.config.Chargers[configIndex:], slot.charger)
+		stored.ActiveIndexes = append(stored.ActiveIndexes, uint32(configIndex))
+	}
+	l.depot.layout, l.depot.activeCount = appendMessage(nil, stored), len(stored.ActiveIndexes)
+	l.depot.summary = summarizeConfig(l.config)
+}
+
+func (s *slot) encodeDraining() *wire.DrainingCharger {
+	return &wire.DrainingCharger{Charger: s.charger, CircuitIds: s.circuitPath}
+}
+
+func (l *depotLayout) buildAssignment() *wire.Assignment {
+	assignment := &wire.Assignment{
+		Depot: &wire.Depot{
+			Id:             l.depot.id,
+			TimeZone:       l.config.GetTimeZone(),
+			Labels:         l.config.GetLabels(),
+			ReserveStandby: l.config.GetReserveStandby(),
+			Circuits:       l.config.GetCircuits(),
+		},
+		Records: l.depot.encodeRecords(),
+	}
+	for _, slot := range l.slots {
+		if slot.isDraining {
+			assignment.Draining = append(assignment.Draining, slot.encodeDraining())
+		} else {
+			assignment.Depot.Chargers = append(assignment.Depot.Chargers, slot.charger)
+		}
+	}
+	return assignment
+}
+
+// configSummary is the part of a depot's config that rule writes read. It is never modified.
+type configSummary struct {
+	id, timeZone string
+	labels       map[string]string
+	circuitIDs   packed.Map
+}
+
+// summarizeConfig returns nil for a nil config.
+func summarizeConfig(config *wire.Depot) *configSummary {
+	if config == nil {
+		return nil
+	}
+	summary := &configSummary{id: config.Id, timeZone: config.TimeZone, labels: config.Labels}
+	for _, circuit := range config.Circuits {
+		summary.circuitIDs.Put(circuit.Id, "")
+	}
+	return summary
+}
+
+// getLabels accepts nil.
+func (c *configSummary) getLabels() map[string]string {
+	if c == nil {
+		return nil
+	}
+	return c.labels
+}

@@ -1,0 +1,28 @@
+package state_test
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+func countHeapObjects() int {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapObjects)
+}
+
+// The length of a garbage collection on the leader follows the number of objects.
+func TestStateHasNoObjectForEachChargerOrRule(t *testing.T) {
+	before := countHeapObjects()
+	h, _ := newFullHarness(t)
+	// The audit trail has an id and a rule for each entry.
+	const auditObjectCount = 2 * state.RetainedAuditCount
+	assert.Less(t, countHeapObjects()-before, auditObjectCount+30_000)
+	assert.Equal(t, 60_000, h.state.GetCounts().RuleCount)
+	assert.Equal(t, 60_000, h.state.GetCounts().ChargerCount)
+}

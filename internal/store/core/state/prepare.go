@@ -1,0 +1,174 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Limits on one write.
+const (
+	MaxBatchOperationCount = 100_000
+	MaxIdempotencyKeyBytes = 256
+	MaxTokenDepotCount     = 1_000
+)
+
+var errNoChange = invalid.Errorf("change", "", "is missing or of an unknown kind")
+
+// PrepareWrite checks all of write that does not depend on the state, and takes
+// ownership of it. Apply accepts only writes that have passed it. The leader calls
+// it before it proposes, so that this work is done once and does not delay the
+// entries of other writers.
+func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
+	if refusal := checkWrite(write); refusal != nil {
+		return nil, refusal
+	}
+	prepared := &wire.ClientWrite{Write: write}
+	if write.IdempotencyKey == "" || write.DryRun {
+		return prepared, nil
+	}
+	body, err := encodeChange(write)
+	if err != nil {
+		return nil, convertToRefusal(err)
+	}
+	bodyHash := sha256.Sum256(body)
+	key := sha256.Sum256([]byte(write.TokenId + "\x00" + write.IdempotencyKey))
+	prepared.KeyHash, prepared.BodyHash = key[:keyHashBytes], binary.BigEndian.Uint64(bodyHash[:])
+	return prepared, nil
+}
+
+// encodeChange returns the same bytes for equal changes. The generated encoder is
+// faster, but writes labels in random order.
+func encodeChange(write *wire.Write) ([]byte, error) {
+	change := &wire.Write{Change: write.Change}
+	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
+	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {
+		return change.MarshalVT()
+	}
+	return proto.MarshalOptions{Deterministic: true}.Marshal(change)
+}
+
+// convertToRefusal returns nil for a nil err.
+func convertToRefusal(err error) *wire.Refusal {
+	if err == nil {
+		return nil
+	}
+	if fieldError, ok := errors.AsType[*invalid.Error](err); ok {
+		return newRefusal(wire.Refusal_CODE_INVALID, fieldError)
+	}
+	return &wire.Refusal{Code: wire.Refusal_CODE_INVALID, Message: err.Error()}
+}
+
+func checkWrite(write *wire.Write) *wire.Refusal {
+	if key := write.GetIdempotencyKey(); len(key) > MaxIdempotencyKeyBytes {
+		return refuse(wire.Refusal_CODE_INVALID, "Idempotency-Key", key, "is longer than %d bytes", MaxIdempotencyKeyBytes)
+	}
+	switch change := write.GetChange().(type) {
+	case *wire.Write_Rules:
+		return checkRuleBatch(change.Rules.GetOperations())
+	case *wire.Write_Topology:
+		return convertToRefusal(validateTopologyChange(change.Topology))
+	case *wire.Write_CreateToken:
+		return convertToRefusal(validateToken(change.CreateToken))
+	case nil:
+		return convertToRefusal(errNoChange)
+	default:
+		return nil
+	}
+}
+
+func checkRuleBatch(operations []*wire.RuleOperation) *wire.Refusal {
+	if len(operations) == 0 {
+		return refuse(wire.Refusal_CODE_INVALID, "operations", "", "a batch needs at least one operation")
+	}
+	if len(operations) > MaxBatchOperationCount {
+		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "operations", len(operations),
+			"exceeds the limit of %d operations in a batch", MaxBatchOperationCount)
+	}
+	seenIDs := make(map[string]struct{}, len(operations))
+	for index, operation := range operations {
+		err := prepareRuleOperation(operation)
+		if _, isDuplicate := seenIDs[operation.Id]; isDuplicate {
+			err = invalid.Errorf("id", operation.Id, "appears twice in the batch")
+		}
+		if refusal := convertToRefusal(err); refusal != nil {
+			refusal.OperationIndex = uint32(index)
+			return refusal
+		}
+		seenIDs[operation.Id] = struct{}{}
+	}
+	return nil
+}
+
+func prepareRuleOperation(operation *wire.RuleOperation) error {
+	if err := topology.ValidateID("id", operation.Id); err != nil || operation.Rule == nil {
+		return err
+	}
+	operation.Rule.Id, operation.Rule.Version = operation.Id, 0
+	rule := operation.Rule.Decode()
+	return rule.Validate()
+}
+
+// MaxChangedChargerCount bounds the chargers in the depots of one topology write.
+// The write is one log entry, and a much larger one costs the leader its term.
+const MaxChangedChargerCount = 200_000
+
+func validateTopologyChange(change *wire.TopologyChange) error {
+	chargerCount := 0
+	for _, depot := range change.GetPutDepots() {
+		chargerCount += len(depot.Chargers)
+	}
+	if chargerCount > MaxChangedChargerCount {
+		return invalid.Errorf("chargers", chargerCount,
+			"the depots that one write adds or changes may have %d chargers; apply the change in parts", MaxChangedChargerCount)
+	}
+	var fleet topology.Fleet
+	seenIDs := map[string]bool{}
+	for _, depot := range change.GetPutDepots() {
+		seenIDs[depot.Id] = true
+		fleet.Depots = append(fleet.Depots, depot.Decode())
+		for _, charger := range depot.Chargers {
+			if charger.PhaseMask == 0 || charger.PhaseMask > uint32(topology.AllPhases) {
+				return invalid.Errorf("phase_mask", charger.PhaseMask, "of charger %s is not a set of phases", charger.Id)
+			}
+		}
+	}
+	for _, id := range change.GetDeletedDepotIds() {
+		if seenIDs[id] {
+			return invalid.Errorf("deleted_depot_ids", id, "appears twice in the change")
+		}
+		seenIDs[id] = true
+	}
+	return fleet.Validate()
+}
+
+func validateToken(created *wire.Token) error {
+	err := cmp.Or(topology.ValidateID("id", created.GetId()), topology.ValidateLabels("labels", created.GetLabels()))
+	switch {
+	case err != nil:
+		return err
+	case !slices.Contains(token.Roles, created.Role):
+		return invalid.Errorf("role", created.Role, "must be one of %v", token.Roles)
+	case isAdmin(created) && created.IsLimited():
+		return invalid.Errorf("role", created.Role, "cannot be limited to depots or labels")
+	case len(created.SecretSha256) != sha256.Size:
+		return invalid.Errorf("secret_sha256", "", "must have %d bytes", sha256.Size)
+	case len(created.DepotIds) > MaxTokenDepotCount:
+		return invalid.Errorf("depots", len(created.DepotIds), "exceeds the limit of %d depots", MaxTokenDepotCount)
+	}
+	for _, id := range created.DepotIds {
+		if err := topology.ValidateID("depots", id); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package state
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Page sizes of rule and audit queries.
+const (
+	DefaultPageSize = 100
+	MaxPageSize     = 10_000
+)
+
+// Answer is the result of a read, with the topology in it still encoded.
+type Answer struct {
+	result  *wire.ReadResult
+	layouts []encodedLayout
+}
+
+// Decode may run concurrently with any method of the State, so that a large
+// topology delays no write. Call it once.
+func (a Answer) Decode() *wire.ReadResult {
+	for _, layout := range a.layouts {
+		stored := layout.decode()
+		if stored.Config != nil {
+			a.result.Depots = append(a.result.Depots, stored.Config)
+		}
+		for _, draining := range stored.Draining {
+			a.result.DrainingChargerIds = append(a.result.DrainingChargerIds, draining.Charger.Id)
+		}
+	}
+	return a.result
+}
+
+// Read answers a query from the current state. It is read-only.
+func (s *State) Read(read *wire.Read) Answer {
+	caller, refusal := s.authenticate(read.TokenId)
+	if refusal != nil {
+		return Answer{result: &wire.ReadResult{Refusal: refusal}}
+	}
+	var result *wire.ReadResult
+	var layouts []encodedLayout
+	switch query := read.Query.(type) {
+	case *wire.Read_RuleId:
+		result = s.readRule(caller, query.RuleId)
+	case *wire.Read_Rules:
+		result = s.readRules(caller, query.Rules)
+	case *wire.Read_Topology:
+		layouts, refusal = s.readLayouts(caller, query.Topology.GetDepotIds())
+		result = &wire.ReadResult{Refusal: refusal}
+	case *wire.Read_Audit:
+		result = s.readAudit(caller, query.Audit)
+	case *wire.Read_ChargerId:
+		depot, refusal := s.findChargerDepot(caller, query.ChargerId)
+		result = &wire.ReadResult{Refusal: refusal}
+		if refusal == nil {
+			result.ChargerDepotId = depot.id
+		}
+	default:
+		result = &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_INVALID, "query", "", "is missing or of an unknown kind")}
+	}
+	result.Revision, result.TopologyRevision = s.revision, s.topologyRevision
+	return Answer{result, layouts}
+}
+
+func getPageSize(limit uint32) int {
+	if limit == 0 {
+		return DefaultPageSize
+	}
+	return int(min(limit, MaxPageSize))
+}
+
+func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
+	resolved := s.resolveRule(s.rules.getRule(id))
+	rule := resolved.rule
+	if rule == nil || !s.canSeeRule(caller, rule) {
+		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
+	}
+	result := &wire.ReadResult{Rules: []*wire.Rule{rule}}
+	for _, depot := range s.appendActiveDepots(nil, resolved) {
+		if s.canAccessDepot(caller, depot.id) {
+			result.ActiveDepotIds = append(result.ActiveDepotIds, depot.id)
+		}
+	}
+	return result
+}
+
+func (s *State) readRules(caller *wire.Token, filter *wire.RuleFilter) *wire.ReadResult {
+	candidates, refusal := s.listCandidateRules(caller, filter)
+	if refusal != nil {
+		return &wire.ReadResult{Refusal: refusal}
+	}
+	result := &wire.ReadResult{}
+	for rule := range candidates {
+		isMatch := rule.Id > filter.GetAfterId() && strings.HasPrefix(rule.Id, filter.GetIdPrefix()) &&
+			(filter.GetTier() == "" || rule.Tier == filter.Tier)
+		if !isMatch || !s.canSeeRule(caller, rule) {
+			continue
+		}
+		if len(result.Rules) == getPageSize(filter.GetLimit()) {
+			result.Truncated = true
+			break
+		}
+		result.Rules = append(result.Rules, rule)
+	}
+	return result
+}
+
+// listCandidateRules applies the filter's depot and charger, and yields in id order.
+func (s *State) listCandidateRules(caller *wire.Token, filter *wire.RuleFilter) (iter.Seq[*wire.Rule], *wire.Refusal) {
+	depotID, chargerID := filter.GetDepotId(), filter.GetChargerId()
+	if depotID != "" {
+		if refusal := s.checkDepotAccess(caller, depotID); refusal != nil {
+			return nil, refusal
+		}
+	}
+	switch {
+	case chargerID != "":
+		depot, refusal := s.findChargerDepot(caller, chargerID)
+		if refusal != nil || depotID != "" && depotID != depot.id {
+			return slices.Values[[]*wire.Rule](nil), refusal
+		}
+		layout := depot.decodeLayout()
+		index := layout.findSlot(chargerID)
+		return slices.Values(slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool {
+			return !layout.slots[index].isInScope(rule.Scope)
+		})), nil
+	case depotID != "":
+		return slices.Values(s.listDepotRules(s.depots[depotID].decodeLayout())), nil
+	default:
+		return func(yield func(*wire.Rule) bool) {
+			for _, data := range s.rules.byID.Ascend(max(filter.GetAfterId(), filter.GetIdPrefix())) {
+				if rule := decodeRule(data); !strings.HasPrefix(rule.Id, filter.GetIdPrefix()) || !yield(rule) {
+					return
+				}
+			}
+		}, nil
+	}
+}
+
+// isInScope decides for a rule that applies to the slot's depot.
+func (s *slot) isInScope(scope *wire.Scope) bool {
+	return (scope.Charger == "" || scope.Charger == s.charger.Id) &&
+		(scope.Circuit == "" || slices.Contains(s.circuitPath, scope.Circuit))
+}
+
+// findChargerDepot returns the depot in which a charger counts, if the caller may access it.
+func (s *State) findChargerDepot(caller *wire.Token, chargerID string) (*depot, *wire.Refusal) {
+	depot := s.chargers.getCharger(chargerID).countingDepot
+	if depot == nil || !s.canAccessDepot(caller, depot.id) {
+		return nil, refuseUnknownCharger(chargerID)
+	}
+	return depot, nil
+}
+
+// checkDepotAccess checks that the caller may access the depot and that it exists.
+func (s *State) checkDepotAccess(caller *wire.Token, depotID string) *wire.Refusal {
+	switch {
+	case !s.canAccessDepot(caller, depotID):
+		return refuse(wire.Refusal_CODE_FORBIDDEN, "depot_id", depotID, "is outside the depots to which token %s is limited", caller.Id)
+	case s.getSummary(depotID) == nil:
+		return refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", depotID, "no such depot")
+	}
+	return nil
+}
+
+func (s *State) readLayouts(caller *wire.Token, depotIDs []string) (layouts []encodedLayout, refusal *wire.Refusal) {
+	depots := s.sortedDepots
+	if len(depotIDs) > 0 {
+		depots = nil
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(depotIDs))) {
+		if refusal := s.checkDepotAccess(caller, id); refusal != nil {
+			return nil, refusal
+		}
+		depots = append(depots, s.depots[id])
+	}
+	for _, depot := range depots {
+		if s.canAccessDepot(caller, depot.id) {
+			layouts = append(layouts, depot.layout)
+		}
+	}
+	return layouts, nil
+}
+
+func (s *State) readAudit(caller *wire.Token, filter *wire.AuditFilter) *wire.ReadResult {
+	beforeNumber := filter.GetBeforeNumber()
+	if beforeNumber == 0 {
+		beforeNumber = math.MaxUint64
+	}
+	result := &wire.ReadResult{}
+	for entry := range s.audit.listBefore(beforeNumber) {
+		isMatch := (filter.GetRuleId() == "" || entry.rule != "" && entry.subjectID == filter.RuleId) &&
+			(filter.GetTokenId() == "" || entry.tokenID == filter.TokenId)
+		if !isMatch || !s.canSeeAuditEntry(caller, entry) {
+			continue
+		}
+		if len(result.AuditEntries) == getPageSize(filter.GetLimit()) {
+			result.Truncated = true
+			break
+		}
+		result.AuditEntries = append(result.AuditEntries, entry.encode())
+	}
+	return result
+}
+
+// canSeeAuditEntry shows a limited token the changes of its rules only.
+func (s *State) canSeeAuditEntry(caller *wire.Token, entry *auditEntry) bool {
+	return !caller.IsLimited() || entry.rule != "" && s.canSeeRule(caller, entry.rule.decode())
+}

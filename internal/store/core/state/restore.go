@@ -1,0 +1,77 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Restore returns the state that Snapshot.Encode encoded, and takes ownership of
+// snapshot. The caller has verified its checksum.
+func Restore(snapshot *wire.Snapshot) (*State, error) {
+	if snapshot.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("snapshot has format version %d; this build reads version %d", snapshot.FormatVersion, FormatVersion)
+	}
+	s := New(snapshot.Tokens)
+	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
+	s.clock.unixMicros = snapshot.UnixMicros
+	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
+	for _, entry := range snapshot.Controllers {
+		s.controllers[entry.Name] = &controller{
+			id: ControllerID{entry.Name, entry.Incarnation}, address: entry.Address, isDraining: entry.Draining,
+		}
+	}
+	for _, stored := range snapshot.Depots {
+		s.restoreDepot(stored)
+	}
+	s.sortedDepots = getSortedValues(s.depots)
+	for _, rule := range snapshot.Rules {
+		encoded, _ := encodeRule(rule)
+		s.rules.addRule(rule, encoded)
+		s.scheduleRule(rule)
+	}
+	s.restoreLogs(snapshot)
+	return s, nil
+}
+
+func (s *State) restoreDepot(stored *wire.StoredDepot) {
+	depot := s.configureDepot(stored.Id, stored.Config)
+	depot.owner = s.controllers[stored.Owner]
+	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
+	layout := newLayout(depot, stored)
+	layout.saveLayout()
+	records := make([]boundRecord, len(layout.slots))
+	for index, slot := range layout.slots {
+		encoded := stored.Records[index]
+		records[index] = boundRecord{decodeRecord(encoded), binding{encoded.DeviceId, encoded.RetiredDeviceIds}}
+		s.chargers.addCounting(slot.charger.Id, depot)
+	}
+	depot.setRecords(records)
+}
+
+func (s *State) restoreLogs(snapshot *wire.Snapshot) {
+	for _, stored := range snapshot.Clients {
+		s.clients.touchClient(stored.Id, stored.OldestPendingSequence).results = stored.Results
+	}
+	s.idempotency.restoreRecords(snapshot.IdempotencyRecords)
+	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
+	s.audit.latestNumber = snapshot.AuditNumber
+	for _, entry := range snapshot.RoutineAuditEntries {
+		s.audit.routine.appendValue(decodeAuditEntry(entry))
+	}
+	for _, entry := range snapshot.CriticalAuditEntries {
+		s.audit.critical.appendValue(decodeAuditEntry(entry))
+	}
+}
+
+func (t *idempotencyTable) restoreRecords(records []byte) {
+	for encoded := range slices.Chunk(records, idempotencyRecordBytes) {
+		t.addRecord(idempotencyRecord{
+			key:      keyHash(encoded),
+			bodyHash: binary.BigEndian.Uint64(encoded[keyHashBytes:]),
+			version:  binary.BigEndian.Uint64(encoded[keyHashBytes+8:]),
+		})
+	}
+}

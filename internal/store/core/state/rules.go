@@ -1,0 +1,222 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Limits on the number of rules. A batch that puts only safety rules may exceed
+// each by its reserve, so routine rules can never lock safety rules out.
+const (
+	MaxRuleCount      = 1_000_000
+	SafetyRuleReserve = 100_000
+	// Wide rules have a fleet or label scope.
+	MaxWideRuleCount      = 1_000
+	SafetyWideRuleReserve = 1_000
+)
+
+// ruleEdit is a RuleOperation with its lookups done.
+type ruleEdit struct {
+	// One of oldRule and newRule may be absent.
+	oldRule, newRule resolvedRule
+	// oldVersion is 0, or encoded is empty, for the absent one.
+	oldVersion uint64
+	encoded    encodedRule
+	// isUpdate is set if only effects change, as in most writes. No check reads
+	// effects, so oldRule is then newRule, and the saved rule is not decoded.
+	isUpdate bool
+}
+
+func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
+	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))
+	for index, operation := range operations {
+		edits = append(edits, s.resolveOperation(operation))
+		if refusal := s.checkRuleOperation(token, operation, &edits[index]); refusal != nil {
+			refusal.OperationIndex = uint32(index)
+			return &wire.WriteResult{Refusal: refusal}
+		}
+	}
+	if refusal := s.checkRuleCounts(edits); refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	if write.DryRun {
+		return &wire.WriteResult{Previews: s.previewRuleBatch(edits)}
+	}
+	s.revision++
+	for index := range edits {
+		edit, action := &edits[index], actionPutRule
+		if edit.newRule.rule == nil {
+			action = actionDeleteRule
+		}
+		s.recordRuleAudit(token.Id, action, edit)
+		s.applyRuleEdit(edit)
+	}
+	return &wire.WriteResult{Version: s.revision}
+}
+
+// resolveOperation gives the operation's rule the next revision as its version.
+func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
+	edit := ruleEdit{newRule: s.resolveRule(operation.Rule)}
+	saved, _ := s.rules.byID.Get(operation.Id)
+	if rule := operation.Rule; rule != nil {
+		rule.Version = s.revision + 1
+		encoded, identityBytes := encodeRule(rule)
+		edit.encoded, edit.oldVersion = encoded, readVersion(saved, encoded[:identityBytes])
+		// Several labels are encoded in random order, on which the state must not depend.
+		edit.isUpdate = edit.oldVersion != 0 && len(rule.Scope.Labels) <= 1
+	}
+	if edit.isUpdate {
+		edit.oldRule = edit.newRule
+	} else {
+		edit.oldRule = s.resolveRule(decodeRule(saved))
+		edit.oldVersion = edit.oldRule.rule.GetVersion()
+	}
+	return edit
+}
+
+func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperation, edit *ruleEdit) *wire.Refusal {
+	oldRule := edit.oldRule.rule
+	if operation.Rule != nil {
+		if refusal := s.authorizeRule(token, operation.Rule); refusal != nil {
+			return refusal
+		}
+		if refusal := s.checkScopeTarget(operation.Rule.Scope, edit.newRule.charger); refusal != nil {
+			return refusal
+		}
+	}
+	if oldRule != nil {
+		if refusal := s.authorizeRule(token, oldRule); refusal != nil {
+			refusal.Message = "cannot change existing rule " + oldRule.Id + ": " + refusal.Message
+			return refusal
+		}
+	}
+	switch {
+	case operation.IfVersion != nil && oldRule == nil && *operation.IfVersion != 0:
+		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion, "rule %s does not exist", operation.Id)
+	case operation.IfVersion != nil && oldRule != nil && *operation.IfVersion != edit.oldVersion:
+		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion,
+			"rule %s has version %d", operation.Id, edit.oldVersion)
+	case operation.Rule == nil && oldRule == nil:
+		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", operation.Id, "no such rule")
+	}
+	return nil
+}
+
+func (s *State) checkScopeTarget(scope *wire.Scope, charger chargerLocation) *wire.Refusal {
+	const code = wire.Refusal_CODE_INVALID
+	switch {
+	case scope.Charger != "":
+		if charger.configuredDepot == nil {
+			return refuse(code, "scope.charger", scope.Charger, "no such charger")
+		}
+	case scope.Depot != "":
+		summary := s.getSummary(scope.Depot)
+		if summary == nil {
+			return refuse(code, "scope.depot", scope.Depot, "no such depot")
+		}
+		if !summary.isInScope(scope) {
+			return refuse(code, "scope.circuit", scope.Circuit, "depot %s has no such circuit", scope.Depot)
+		}
+	case !scope.Fleet:
+		if !slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool { return depot.summary.isInScope(scope) }) {
+			return refuse(code, "scope.labels", formatLabels(scope.Labels), "no depot has these labels")
+		}
+	}
+	return nil
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for key, value := range labels {
+		pairs = append(pairs, key+"="+value)
+	}
+	slices.Sort(pairs)
+	return strings.Join(pairs, ",")
+}
+
+// checkRuleCounts never refuses a batch that does not raise a count.
+func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
+	addedCount, addedWideCount := 0, 0
+	maxCount, maxWideCount := MaxRuleCount+SafetyRuleReserve, MaxWideRuleCount+SafetyWideRuleReserve
+	for _, edit := range edits {
+		oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
+		addedCount += countIf(newRule != nil) - countIf(oldRule != nil)
+		addedWideCount += countIf(isWide(newRule)) - countIf(isWide(oldRule))
+		if newRule != nil && !newRule.IsSafety() {
+			maxCount, maxWideCount = MaxRuleCount, MaxWideRuleCount
+		}
+	}
+	if count := s.rules.byID.GetLength() + addedCount; addedCount > 0 && count > maxCount {
+		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count, "exceeds the limit of %d rules", maxCount)
+	}
+	if count := s.rules.wideCount + addedWideCount; addedWideCount > 0 && count > maxWideCount {
+		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count,
+			"exceeds the limit of %d rules with a fleet or label scope", maxWideCount)
+	}
+	return nil
+}
+
+// applyRuleEdit also records the change for each depot in which either rule is active.
+func (s *State) applyRuleEdit(edit *ruleEdit) {
+	oldRule, newRule := edit.oldRule, edit.newRule
+	var oldBuffer, newBuffer [1]*depot
+	newDepots := s.appendActiveDepots(newBuffer[:0], newRule)
+	for _, depot := range subtractDepots(s.appendActiveDepots(oldBuffer[:0], oldRule), newDepots) {
+		update := s.recordRuleChange(depot)
+		update.DeletedRuleIds = append(update.DeletedRuleIds, oldRule.rule.Id)
+	}
+	for _, depot := range newDepots {
+		update := s.recordRuleChange(depot)
+		update.PutRules = append(update.PutRules, newRule.rule)
+	}
+	if edit.isUpdate {
+		s.rules.updateRule(newRule.rule.Id, edit.encoded)
+	} else {
+		s.reindexRule(edit)
+	}
+	s.timers.removeRule(oldRule.rule)
+	s.scheduleRule(newRule.rule)
+}
+
+func (s *State) reindexRule(edit *ruleEdit) {
+	if edit.oldRule.rule != nil {
+		s.rules.removeRule(edit.oldRule.rule)
+	}
+	if edit.newRule.rule != nil {
+		s.rules.addRule(edit.newRule.rule, edit.encoded)
+	}
+}
+
+// subtractDepots removes the depots of excluded, which is in id order, from depots.
+func subtractDepots(depots, excluded []*depot) []*depot {
+	return slices.DeleteFunc(depots, func(candidate *depot) bool {
+		_, isExcluded := slices.BinarySearchFunc(excluded, candidate.id, func(other *depot, id string) int {
+			return strings.Compare(other.id, id)
+		})
+		return isExcluded
+	})
+}
+
+func (s *State) previewRuleBatch(edits []ruleEdit) []*wire.DepotPreview {
+	previews := map[string]*wire.DepotPreview{}
+	getPreview := func(depot *depot) *wire.DepotPreview {
+		if previews[depot.id] == nil {
+			previews[depot.id] = &wire.DepotPreview{DepotId: depot.id}
+		}
+		return previews[depot.id]
+	}
+	for _, edit := range edits {
+		newDepots := s.appendTargetDepots(nil, edit.newRule)
+		for _, depot := range subtractDepots(s.appendActiveDepots(nil, edit.oldRule), newDepots) {
+			preview := getPreview(depot)
+			preview.DeletedRuleIds = append(preview.DeletedRuleIds, edit.oldRule.rule.Id)
+		}
+		for _, depot := range newDepots {
+			preview := getPreview(depot)
+			preview.PutRules = append(preview.PutRules, edit.newRule.rule)
+		}
+	}
+	return getSortedValues(previews)
+}

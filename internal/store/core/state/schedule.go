@@ -1,0 +1,242 @@
+package state
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+const (
+	// MaxClockHold is how far a leader's clock may be behind the state's without
+	// setting it back. Within it the state waits, so a failover just after a
+	// boundary does not undo that boundary. Beyond it the state follows the leader,
+	// so one leader whose clock was far ahead cannot freeze all schedules.
+	MaxClockHold = time.Minute
+	// MaxEndedRuleCount is how many rules past their end_time are kept. Those that
+	// ended first are deleted first.
+	MaxEndedRuleCount = 10_000
+
+	microsPerSecond = int64(time.Second / time.Microsecond)
+	microsPerMinute = 60 * microsPerSecond
+	never           = math.MaxInt64
+)
+
+// clock is the time by which schedules are judged.
+type clock struct {
+	unixMicros int64
+	// offsetSeconds maps time zones to UTC offsets. It is replaced, never modified.
+	offsetSeconds map[string]int32
+}
+
+// getLocalTime returns the minute of the day at the depot, and the time since
+// that minute began.
+func (c *clock) getLocalTime(depot *depot) (minuteOfDay int, elapsedMicros int64) {
+	const microsPerDay = rules.MinutesPerDay * microsPerMinute
+	localMicros := c.unixMicros + int64(c.offsetSeconds[depot.summary.timeZone])*microsPerSecond
+	microsOfDay := (localMicros%microsPerDay + microsPerDay) % microsPerDay
+	return int(microsOfDay / microsPerMinute), microsOfDay % microsPerMinute
+}
+
+func (c *clock) hasRuleStarted(rule *wire.Rule) bool {
+	return rule.StartUnixMicros == nil || *rule.StartUnixMicros <= c.unixMicros
+}
+
+func (c *clock) hasRuleEnded(rule *wire.Rule) bool {
+	return rule.EndUnixMicros != nil && *rule.EndUnixMicros <= c.unixMicros
+}
+
+func (c *clock) isRuleActive(rule *wire.Rule, depot *depot) bool {
+	if rule.Daily == nil {
+		return c.hasRuleStarted(rule) && !c.hasRuleEnded(rule)
+	}
+	minuteOfDay, _ := c.getLocalTime(depot)
+	return decodeWindow(rule).Contains(minuteOfDay)
+}
+
+// getNextWindowBoundary assumes that the depot's UTC offset does not change.
+func (c *clock) getNextWindowBoundary(rule *wire.Rule, depot *depot) int64 {
+	minuteOfDay, elapsedMicros := c.getLocalTime(depot)
+	return c.unixMicros - elapsedMicros + int64(decodeWindow(rule).GetMinutesToBoundary(minuteOfDay))*microsPerMinute
+}
+
+func decodeWindow(rule *wire.Rule) *rules.DailyWindow {
+	return &rules.DailyWindow{Start: rule.Daily.Start, End: rule.Daily.End}
+}
+
+func hasSchedule(rule *wire.Rule) bool {
+	return rule != nil && (rule.StartUnixMicros != nil || rule.EndUnixMicros != nil || rule.Daily != nil)
+}
+
+type ruleTimer struct {
+	unixMicros int64
+	rule       *wire.Rule
+}
+
+// ruleTimers is derived from the rules and the clock. A timer may fire early,
+// which changes nothing, so replicas may differ in their timers.
+type ruleTimers struct {
+	// pending has one timer for each rule with a schedule, no later than the next
+	// time at which the rule starts or ends in any depot. dueMicros indexes it.
+	pending   *btree.BTreeG[ruleTimer]
+	dueMicros map[string]int64
+	// ended holds the rules that are past their end_time, by that time.
+	ended *btree.BTreeG[ruleTimer]
+}
+
+func newRuleTimers() ruleTimers {
+	isLess := func(a, b ruleTimer) bool {
+		return a.unixMicros < b.unixMicros || a.unixMicros == b.unixMicros && a.rule.Id < b.rule.Id
+	}
+	options := btree.Options{NoLocks: true}
+	return ruleTimers{
+		pending:   btree.NewBTreeGOptions(isLess, options),
+		dueMicros: map[string]int64{},
+		ended:     btree.NewBTreeGOptions(isLess, options),
+	}
+}
+
+func (t *ruleTimers) setTimer(rule *wire.Rule, unixMicros int64) {
+	t.removeRule(rule)
+	t.pending.Set(ruleTimer{unixMicros, rule})
+	t.dueMicros[rule.Id] = unixMicros
+}
+
+func (t *ruleTimers) removeRule(rule *wire.Rule) {
+	if !hasSchedule(rule) {
+		return
+	}
+	t.pending.Delete(ruleTimer{t.dueMicros[rule.Id], rule})
+	t.ended.Delete(ruleTimer{rule.GetEndUnixMicros(), rule})
+	delete(t.dueMicros, rule.Id)
+}
+
+// listDueRules returns, in id order, the rules whose timers fire by unixMicros.
+func (t *ruleTimers) listDueRules(unixMicros int64) []*wire.Rule {
+	var due []*wire.Rule
+	t.pending.Scan(func(timer ruleTimer) bool {
+		if timer.unixMicros > unixMicros {
+			return false
+		}
+		due = append(due, timer.rule)
+		return true
+	})
+	return sortRules(due)
+}
+
+// scheduleRule sets the timer of a rule that has a schedule.
+func (s *State) scheduleRule(rule *wire.Rule) {
+	if !hasSchedule(rule) {
+		return
+	}
+	next := int64(never)
+	switch {
+	case rule.Daily != nil:
+		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
+			next = min(next, s.clock.getNextWindowBoundary(rule, depot))
+		}
+	case !s.clock.hasRuleStarted(rule):
+		next = *rule.StartUnixMicros
+	case rule.EndUnixMicros != nil && !s.clock.hasRuleEnded(rule):
+		next = *rule.EndUnixMicros
+	}
+	s.timers.setTimer(rule, next)
+	if s.clock.hasRuleEnded(rule) {
+		s.timers.ended.Set(ruleTimer{*rule.EndUnixMicros, rule})
+	}
+}
+
+// scheduleDepotRules advances the timers of the daily rules of a depot whose time
+// zone, labels or chargers may have changed.
+func (s *State) scheduleDepotRules(layout *depotLayout) {
+	for _, rule := range s.listDepotRules(layout) {
+		if rule.Daily != nil {
+			s.timers.setTimer(rule, min(s.timers.dueMicros[rule.Id], s.clock.getNextWindowBoundary(rule, layout.depot)))
+		}
+	}
+}
+
+// advanceClock sets the clock from an entry and switches the scheduled rules.
+func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
+	previous := s.clock
+	isHeld := unixMicros < previous.unixMicros && previous.unixMicros-unixMicros <= MaxClockHold.Microseconds()
+	if !isHeld {
+		s.clock.unixMicros = unixMicros
+	}
+	hasNewOffsets := s.clock.mergeOffsets(offsets, isHeld)
+	dueMicros := s.clock.unixMicros
+	if hasNewOffsets || s.clock.unixMicros < previous.unixMicros {
+		dueMicros = never
+	}
+	activationRevision := s.revision + 1
+	for _, rule := range s.timers.listDueRules(dueMicros) {
+		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
+			isActive := s.clock.isRuleActive(rule, depot)
+			if isActive == previous.isRuleActive(rule, depot) {
+				continue
+			}
+			s.revision = activationRevision
+			if update := s.recordRuleChange(depot); isActive {
+				update.PutRules = append(update.PutRules, rule)
+			} else {
+				update.DeletedRuleIds = append(update.DeletedRuleIds, rule.Id)
+			}
+		}
+		s.scheduleRule(rule)
+	}
+}
+
+// mergeOffsets reports whether any offset changed. If isHeld, offsets are from
+// before the clock's time and are used for new zones only.
+func (c *clock) mergeOffsets(offsets []*wire.ZoneOffset, isHeld bool) bool {
+	changed := map[string]int32{}
+	for _, offset := range offsets {
+		if current, isKnown := c.offsetSeconds[offset.TimeZone]; !isKnown || !isHeld && current != offset.UtcOffsetSeconds {
+			changed[offset.TimeZone] = offset.UtcOffsetSeconds
+		}
+	}
+	if len(changed) == 0 {
+		return false
+	}
+	merged := map[string]int32{}
+	maps.Copy(merged, c.offsetSeconds)
+	maps.Copy(merged, changed)
+	c.offsetSeconds = merged
+	return true
+}
+
+func (s *State) deleteEndedRules() {
+	if s.timers.ended.Len() > MaxEndedRuleCount {
+		s.revision++
+	}
+	for s.timers.ended.Len() > MaxEndedRuleCount {
+		oldest, _ := s.timers.ended.Min()
+		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.rule.Id})
+		s.recordRuleAudit("", actionExpireRule, &edit)
+		s.applyRuleEdit(&edit)
+	}
+}
+
+// IsScheduleDue reports whether an entry with this time may start or end a rule.
+// The leader then proposes one, even if it is empty. It also proposes one whenever
+// a UTC offset may have changed. IsScheduleDue is read-only.
+func (s *State) IsScheduleDue(unixMicros int64) bool {
+	next, exists := s.timers.pending.Min()
+	return exists && next.unixMicros <= unixMicros
+}
+
+// GetUnixMicros returns the time by which schedules are judged. It is read-only.
+func (s *State) GetUnixMicros() int64 {
+	return s.clock.unixMicros
+}
+
+// ListTimeZones returns the zones whose offsets the leader keeps current: all that
+// an entry has ever listed. It is read-only.
+func (s *State) ListTimeZones() []string {
+	return slices.Sorted(maps.Keys(s.clock.offsetSeconds))
+}

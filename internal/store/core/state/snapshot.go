@@ -1,0 +1,140 @@
+package state
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
+)
+
+const idempotencyRecordBytes = keyHashBytes + 8 + 8
+
+// The fields of wire.Snapshot, and one of wire.StoredDepot, that Encode writes
+// without the generated code.
+const (
+	depotsField              = 6
+	rulesField               = 7
+	idempotencyField         = 11
+	criticalIdempotencyField = 15
+	depotRecordsField        = 10
+)
+
+// Snapshot is the state at one point of the log. It shares all large structures
+// with the State, which copies them before it next writes to them.
+type Snapshot struct {
+	// header has the fields that are small enough to encode at once.
+	header                                         *wire.Snapshot
+	depots                                         []depot
+	rules                                          packed.Map
+	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
+	routineAudit, criticalAudit                    boundedLog[auditEntry]
+}
+
+// TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
+func (s *State) TakeSnapshot() *Snapshot {
+	snapshot := &Snapshot{
+		header: &wire.Snapshot{
+			FormatVersion:    FormatVersion,
+			Revision:         s.revision,
+			TopologyRevision: s.topologyRevision,
+			UnixMicros:       s.clock.unixMicros,
+			Tokens:           getSortedValues(s.tokens),
+			Controllers:      s.ListControllers(),
+			AuditNumber:      s.audit.latestNumber,
+		},
+		depots:                     make([]depot, len(s.sortedDepots)),
+		rules:                      s.rules.byID.Clone(),
+		idempotencyRecords:         s.idempotency.records.clone(),
+		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
+		routineAudit:               s.audit.routine.clone(),
+		criticalAudit:              s.audit.critical.clone(),
+	}
+	for index, depot := range s.sortedDepots {
+		depot.isRecordsShared = true
+		snapshot.depots[index] = *depot
+	}
+	for _, zone := range slices.Sorted(maps.Keys(s.clock.offsetSeconds)) {
+		snapshot.header.ZoneOffsets = append(snapshot.header.ZoneOffsets,
+			&wire.ZoneOffset{TimeZone: zone, UtcOffsetSeconds: s.clock.offsetSeconds[zone]})
+	}
+	for _, client := range s.clients.listByLastUse() {
+		snapshot.header.Clients = append(snapshot.header.Clients, &wire.StoredClient{
+			Id: client.id, OldestPendingSequence: client.oldestPendingSequence, Results: slices.Clone(client.results),
+		})
+	}
+	return snapshot
+}
+
+// Encode writes a wire.Snapshot, a small part at a time, so that it needs little
+// memory. It may run concurrently with any method of the State.
+func (s *Snapshot) Encode(output io.Writer) error {
+	encoder := snapshotEncoder{output: bufio.NewWriter(output)}
+	encoder.writePart(s.header)
+	for index := range s.depots {
+		encoder.buffer = s.depots[index].appendStoredDepot(encoder.buffer[:0])
+		encoder.writeField(depotsField, encoder.buffer)
+	}
+	for _, rule := range s.rules.Ascend("") {
+		encoder.writeField(rulesField, rule)
+	}
+	encoder.writeIdempotencyRecords(idempotencyField, &s.idempotencyRecords)
+	encoder.writeIdempotencyRecords(criticalIdempotencyField, &s.criticalIdempotencyRecords)
+	for entry := range s.routineAudit.all() {
+		encoder.writePart(&wire.Snapshot{RoutineAuditEntries: []*wire.AuditEntry{entry.encode()}})
+	}
+	for entry := range s.criticalAudit.all() {
+		encoder.writePart(&wire.Snapshot{CriticalAuditEntries: []*wire.AuditEntry{entry.encode()}})
+	}
+	return encoder.output.Flush()
+}
+
+// snapshotEncoder relies on concatenated protobuf messages decoding as their union.
+type snapshotEncoder struct {
+	output *bufio.Writer
+	buffer []byte
+}
+
+// writeBytes leaves an error to Flush, which returns the first one.
+func (e *snapshotEncoder) writeBytes(data []byte) {
+	_, _ = e.output.Write(data)
+}
+
+func (e *snapshotEncoder) writePart(part *wire.Snapshot) {
+	e.buffer = appendMessage(e.buffer[:0], part)
+	e.writeBytes(e.buffer)
+}
+
+func (e *snapshotEncoder) writeField(field protowire.Number, content []byte) {
+	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, len(content)))
+	e.writeBytes(content)
+}
+
+func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, records *boundedLog[idempotencyRecord]) {
+	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, records.getLength()*idempotencyRecordBytes))
+	for record := range records.all() {
+		data := binary.BigEndian.AppendUint64(append(e.output.AvailableBuffer(), record.key[:]...), record.bodyHash)
+		e.writeBytes(binary.BigEndian.AppendUint64(data, record.version))
+	}
+}
+
+// appendStoredDepot appends the fields of a wire.StoredDepot.
+func (d *depot) appendStoredDepot(data []byte) []byte {
+	data = appendMessage(data, &wire.StoredDepot{
+		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
+	})
+	data = append(data, d.layout...)
+	encoded := &wire.ChargerRecord{}
+	for index := range d.records {
+		d.encodeRecord(index, encoded)
+		bindingFields := d.bindings.getFields(d.records[index].binding)
+		data = appendFieldHeader(data, depotRecordsField, encoded.SizeVT()+len(bindingFields))
+		data = append(appendMessage(data, encoded), bindingFields...)
+	}
+	return data
+}

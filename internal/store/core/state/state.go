@@ -1,0 +1,125 @@
+// Package state is the store's replicated state machine: topology, rules,
+// schedules, depot owners, charger records, tokens and the audit trail.
+//
+// The state is a function of the applied entries alone. It does not depend on
+// map order, a clock or the host's time zone database, because each entry carries
+// the leader's time and UTC offsets.
+//
+// A State is not safe for concurrent use, except that the methods which are
+// documented as read-only may run concurrently with each other. The messages
+// that it returns share memory with it and must not be modified.
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// FormatVersion is the version of the entries and snapshots that this package
+// reads and writes.
+const FormatVersion = 1
+
+// State is the replicated state.
+type State struct {
+	revision         uint64
+	topologyRevision uint64
+	clock            clock
+
+	depots map[string]*depot
+	// sortedDepots holds the values of depots in id order.
+	sortedDepots []*depot
+	chargers     chargerTable
+
+	rules       ruleSet
+	timers      ruleTimers
+	controllers map[string]*controller
+	tokens      map[string]*wire.Token
+	clients     clientTable
+	idempotency idempotencyTable
+	// criticalIdempotency repeats the keys of safety and admin tokens.
+	criticalIdempotency idempotencyTable
+	audit               auditTrail
+
+	// effects collects the output of the entry that is being applied.
+	effects *Effects
+	// updatedDepots lists the depots whose latestRuleUpdate that entry has set.
+	updatedDepots []*depot
+}
+
+// New returns the state of a new cluster, which has tokens and nothing else.
+func New(tokens []*wire.Token) *State {
+	state := &State{
+		depots:              map[string]*depot{},
+		chargers:            newChargerTable(),
+		timers:              newRuleTimers(),
+		controllers:         map[string]*controller{},
+		tokens:              map[string]*wire.Token{},
+		clients:             clientTable{clients: map[uint64]*client{}},
+		idempotency:         newIdempotencyTable(RetainedKeyCount),
+		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
+		audit:               newAuditTrail(),
+	}
+	for _, token := range tokens {
+		state.tokens[token.Id] = token
+	}
+	return state
+}
+
+// Apply applies one committed entry and takes ownership of it. It fails, without
+// any change, only for an unknown format version.
+func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
+	if entry.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("log entry has format version %d; this build reads version %d", entry.FormatVersion, FormatVersion)
+	}
+	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
+	s.effects = effects
+	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
+	for index, write := range entry.Writes {
+		effects.Results[index] = s.applyClientWrite(write)
+	}
+	for _, write := range entry.DepotWrites {
+		s.applyDepotWrite(write)
+	}
+	for _, command := range entry.ControllerCommands {
+		s.applyControllerCommand(command)
+	}
+	s.deleteEndedRules()
+	for _, output := range effects.sessions {
+		output.update.Revision = s.revision
+	}
+	s.releaseRuleUpdates()
+	s.effects = nil
+	return effects, nil
+}
+
+// GetRevision returns the revision of the latest change. It is read-only.
+func (s *State) GetRevision() uint64 {
+	return s.revision
+}
+
+// Counts are the sizes of the state, for metrics.
+type Counts struct {
+	DepotCount, ChargerCount, RuleCount, ControllerCount int
+}
+
+// GetCounts is read-only.
+func (s *State) GetCounts() Counts {
+	return Counts{
+		DepotCount:      len(s.depots),
+		ChargerCount:    s.chargers.configuredCount,
+		RuleCount:       s.rules.byID.GetLength(),
+		ControllerCount: len(s.controllers),
+	}
+}
+
+// getSortedValues returns the values of a map in key order.
+func getSortedValues[V any](values map[string]V) []V {
+	sorted := make([]V, 0, len(values))
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		sorted = append(sorted, values[key])
+	}
+	return sorted
+}

@@ -1,0 +1,110 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// MaxTokenCount limits the tokens of a cluster.
+const MaxTokenCount = 5_000
+
+func isAdmin(caller *wire.Token) bool {
+	return caller.Role == token.RoleAdmin
+}
+
+func (s *State) authenticate(tokenID string) (*wire.Token, *wire.Refusal) {
+	caller := s.tokens[tokenID]
+	if caller == nil {
+		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "is unknown or revoked")
+	}
+	return caller, nil
+}
+
+func (s *State) canAccessDepot(caller *wire.Token, depotID string) bool {
+	return caller.CanAccessDepot(depotID, s.getSummary(depotID).getLabels())
+}
+
+// coversScope reports whether the token's limits include every depot that scope
+// selects. A label scope must imply the token's labels, because depots that are
+// added later join it.
+func (s *State) coversScope(caller *wire.Token, scope *wire.Scope) bool {
+	switch {
+	case !caller.IsLimited():
+		return true
+	case scope.Charger != "":
+		isAccessible := func(depot *depot) bool { return depot != nil && s.canAccessDepot(caller, depot.id) }
+		charger := s.chargers.getCharger(scope.Charger)
+		return isAccessible(charger.configuredDepot) && isAccessible(charger.countingDepot)
+	case scope.Depot != "":
+		return s.canAccessDepot(caller, scope.Depot)
+	default:
+		return hasLabels(scope.Labels, caller.Labels)
+	}
+}
+
+// authorizeRule checks that the caller may put, replace or delete rule.
+func (s *State) authorizeRule(caller *wire.Token, rule *wire.Rule) *wire.Refusal {
+	const code = wire.Refusal_CODE_FORBIDDEN
+	if !isAdmin(caller) && caller.Role != rule.Tier {
+		return refuse(code, "tier", rule.Tier, "token %s has the role %s", caller.Id, caller.Role)
+	}
+	if !s.coversScope(caller, rule.Scope) {
+		return refuse(code, "scope", "", "is outside the depots to which token %s is limited", caller.Id)
+	}
+	return nil
+}
+
+// canSeeRule reports whether rule concerns any depot that the caller may access.
+func (s *State) canSeeRule(caller *wire.Token, rule *wire.Rule) bool {
+	return rule.Scope.Fleet || s.coversScope(caller, rule.Scope) ||
+		slices.ContainsFunc(s.appendTargetDepots(nil, s.resolveRule(rule)), func(depot *depot) bool {
+			return s.canAccessDepot(caller, depot.id)
+		})
+}
+
+func (s *State) createToken(write *wire.Write, created *wire.Token) *wire.WriteResult {
+	var refusal *wire.Refusal
+	switch {
+	case s.tokens[created.Id] != nil:
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", created.Id, "a token with this id exists")
+	case len(s.tokens) >= MaxTokenCount:
+		refusal = refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "id", created.Id, "exceeds the limit of %d tokens", MaxTokenCount)
+	}
+	if refusal != nil || write.DryRun {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	s.revision++
+	s.tokens[created.Id] = created
+	s.effects.DirectoryChanged = true
+	s.recordAudit(write.TokenId, actionCreateToken, created.Id)
+	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
+	var refusal *wire.Refusal
+	switch {
+	case s.tokens[id] == nil:
+		refusal = refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such token")
+	case !s.hasOtherAdmin(id):
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", id, "is the last admin token; create another one first")
+	}
+	if refusal != nil || write.DryRun {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	s.revision++
+	delete(s.tokens, id)
+	s.effects.DirectoryChanged = true
+	s.recordAudit(write.TokenId, actionRevokeToken, id)
+	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) hasOtherAdmin(tokenID string) bool {
+	for _, other := range s.tokens {
+		if other.Id != tokenID && isAdmin(other) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,90 @@
+package state
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+func refuse(code wire.Refusal_Code, field string, value any, format string, arguments ...any) *wire.Refusal {
+	return newRefusal(code, invalid.Errorf(field, value, format, arguments...))
+}
+
+func newRefusal(code wire.Refusal_Code, err *invalid.Error) *wire.Refusal {
+	return &wire.Refusal{Code: code, Field: err.Field, Value: err.Value, Message: err.Message}
+}
+
+// applyClientWrite applies a write unless its client has sent it before. It
+// returns nil if the client has abandoned it.
+func (s *State) applyClientWrite(write *wire.ClientWrite) *wire.WriteResult {
+	if write.ClientId == 0 || write.Write.DryRun {
+		return s.applyKeyedWrite(write)
+	}
+	client := s.clients.touchClient(write.ClientId, write.OldestPendingSequence)
+	if write.Sequence < client.oldestPendingSequence {
+		return nil
+	}
+	result := client.findResult(write.Sequence)
+	if result == nil {
+		result = s.applyKeyedWrite(write)
+		client.addResult(write.Sequence, result)
+	}
+	return result
+}
+
+// applyKeyedWrite applies a write unless one with its idempotency key has been
+// applied. A refused write changes nothing, so it does not use up its key.
+func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
+	caller, refusal := s.authenticate(write.Write.TokenId)
+	if refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	if len(write.KeyHash) != keyHashBytes {
+		return s.applyWrite(write.Write, caller)
+	}
+	key := keyHash(write.KeyHash)
+	earlier, exists := s.idempotency.findRecord(key)
+	if !exists {
+		earlier, exists = s.criticalIdempotency.findRecord(key)
+	}
+	if exists {
+		if earlier.bodyHash != write.BodyHash {
+			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.Write.IdempotencyKey,
+				"was used for a different request, which has version %d", earlier.version)}
+		}
+		return &wire.WriteResult{Version: earlier.version}
+	}
+	result := s.applyWrite(write.Write, caller)
+	if result.Refusal == nil {
+		record := idempotencyRecord{key: key, bodyHash: write.BodyHash, version: result.Version}
+		s.idempotency.addRecord(record)
+		if isAdmin(caller) || caller.Role == string(rules.TierSafety) {
+			s.criticalIdempotency.addRecord(record)
+		}
+	}
+	return result
+}
+
+func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteResult {
+	if batch := write.GetRules(); batch != nil {
+		return s.applyRuleBatch(write, caller, batch.Operations)
+	}
+	if !isAdmin(caller) {
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id,
+			"has the role %s; this change needs the role admin", caller.Role)}
+	}
+	switch change := write.Change.(type) {
+	case *wire.Write_Topology:
+		return s.changeTopology(write, change.Topology)
+	case *wire.Write_RetireChargerId:
+		return s.retireCharger(write, change.RetireChargerId)
+	case *wire.Write_IsolateChargerId:
+		return s.isolateCharger(write, change.IsolateChargerId)
+	case *wire.Write_CreateToken:
+		return s.createToken(write, change.CreateToken)
+	case *wire.Write_RevokeTokenId:
+		return s.revokeToken(write, change.RevokeTokenId)
+	default:
+		return &wire.WriteResult{Refusal: newRefusal(wire.Refusal_CODE_INVALID, errNoChange)}
+	}
+}

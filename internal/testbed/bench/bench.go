@@ -1,0 +1,174 @@
+// Package bench runs a workload on a cluster, verifies the recorded history and
+// reports the figures. docs/workloads.md describes the method.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
+)
+
+const (
+	generatorThreadCount = 6
+	// flipStoreThreadCount lets the leader apply batches beside a garbage collection
+	// and a snapshot. It costs 4% more CPU at peak. See journal/flip.md.
+	flipStoreThreadCount = 6
+)
+
+// Config describes the run of one load generator.
+type Config struct {
+	Workload *workload.Workload
+	// HistoryDirectory receives the generator's requests and its summary. For
+	// Evaluate, it must also hold the files of all controllers and simulators.
+	HistoryDirectory string
+	Progress         *log.Logger
+	// ShardIndex, ShardCount and ConnectionCount are as in load.Config.
+	ShardIndex, ShardCount, ConnectionCount int
+	// StartTime, unless it is zero, is when the measured interval starts.
+	StartTime time.Time
+}
+
+// testbed is the cluster under load.
+type testbed struct {
+	target load.Target
+	// getUsage returns the consumption of the cluster's processes on this machine.
+	getUsage func() (usageByRole, error)
+	// injectFault returns when the affected nodes are running again.
+	injectFault func(context.Context, *load.Generator, workload.Fault) error
+}
+
+// RunOnNewCluster starts a cluster, runs the workload on it and stops it. It
+// sets the Fleet, Seed and HistoryDirectory of clusterConfig.
+func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localcluster.Config) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	clusterConfig.OnUnexpectedExit = func(node *localcluster.Node, err error) {
+		cancel(fmt.Errorf("%s exited (%w); its log ends with:\n%s", node.Name, err, node.ReadLogTail(30)))
+	}
+	if clusterConfig.GatewayCount == 0 && config.Workload.Name == workload.Storm {
+		clusterConfig.GatewayCount = getStormGatewayCount(config.Workload.CountChargers())
+	}
+	if clusterConfig.APICount == 0 {
+		clusterConfig.APICount = getDefaultAPICount(config.Workload)
+	}
+	if config.Workload.Name == workload.Flip {
+		clusterConfig.ThreadCounts = map[localcluster.Role]int{localcluster.RoleStore: flipStoreThreadCount}
+	}
+	cluster, err := StartCluster(ctx, config, clusterConfig)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	injector := &faultInjector{cluster: cluster, progress: config.Progress}
+	return runLoad(ctx, config, testbed{
+		target:      GetTarget(cluster),
+		getUsage:    func() (usageByRole, error) { return getClusterUsage(cluster) },
+		injectFault: injector.injectFault,
+	})
+}
+
+// getDefaultAPICount leaves each api node some slack. The batches of a flip are
+// decoded in half the time by two. See journal/write-throughput.md.
+func getDefaultAPICount(w *workload.Workload) int {
+	const requestsPerSecondPerNode, maxCount = 20_000, 4
+	if w.Name == workload.Flip {
+		return 2
+	}
+	return min(1+w.EstimateEventRate()/requestsPerSecondPerNode, maxCount)
+}
+
+// StartCluster starts a local cluster for the workload that records its history.
+func StartCluster(ctx context.Context, config Config, clusterConfig localcluster.Config) (*localcluster.Cluster, error) {
+	clusterConfig.Fleet, clusterConfig.Seed = config.Workload.Fleet, config.Workload.Seed
+	clusterConfig.HistoryDirectory = config.HistoryDirectory
+	config.Progress.Printf("starting a cluster for %d chargers in %d depots", config.Workload.CountChargers(), len(config.Workload.Fleet.Depots))
+	return localcluster.Start(ctx, clusterConfig)
+}
+
+// GetTarget returns the URLs and tokens of a local cluster.
+func GetTarget(cluster *localcluster.Cluster) load.Target {
+	target := load.Target{SimulatorURLs: cluster.SimulatorURLs, Tokens: cluster.Tokens}
+	for _, node := range cluster.GetNodes(localcluster.RoleAPI) {
+		target.APIURLs = append(target.APIURLs, "http://"+node.Address)
+	}
+	return target
+}
+
+// RunOnExistingCluster runs the workload on a cluster that it does not control,
+// so it skips the workload's faults. It measures the consumption of nodes, which
+// must run on this machine.
+func RunOnExistingCluster(ctx context.Context, config Config, target load.Target, nodes []localcluster.ManifestNode) error {
+	if err := config.Workload.WriteTopology(config.HistoryDirectory); err != nil {
+		return err
+	}
+	return runLoad(ctx, config, testbed{
+		target:   target,
+		getUsage: func() (usageByRole, error) { return getProcessUsage(nodes), nil },
+		injectFault: func(_ context.Context, _ *load.Generator, fault workload.Fault) error {
+			config.Progress.Printf("fault %s is due, and is not injected into a running cluster", fault)
+			return nil
+		},
+	})
+}
+
+// WithGenerator calls run with a generator for target that has applied the
+// workload's setup, and then reads the rules back.
+func WithGenerator(ctx context.Context, config Config, target load.Target, run func(*load.Generator) error) (err error) {
+	writer, err := history.Create(config.HistoryDirectory, "load")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	generator, err := load.NewGenerator(load.Config{
+		Target: target, Workload: config.Workload, History: writer, Progress: config.Progress,
+		ShardIndex: config.ShardIndex, ShardCount: max(config.ShardCount, 1), ConnectionCount: config.ConnectionCount,
+	})
+	if err != nil {
+		return err
+	}
+	if err := generator.Prepare(ctx); err != nil {
+		return err
+	}
+	if err := run(generator); err != nil {
+		return err
+	}
+	return generator.ReadBackRules(ctx)
+}
+
+func runLoad(ctx context.Context, config Config, bed testbed) error {
+	// More threads only spin in search of work, on cores that the cluster needs.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(generatorThreadCount, runtime.NumCPU())))
+	return WithGenerator(ctx, config, bed.target, func(generator *load.Generator) error {
+		group, ctx := errgroup.WithContext(ctx)
+		sender, start := generator.Connect(ctx), config.StartTime
+		if start.IsZero() {
+			start = sender.GetEarliestStart()
+		}
+		config.Progress.Printf("running %s; the measurement starts in %.1f s", config.Workload.Name, time.Until(start).Seconds())
+		summary := generatorSummary{Version: summaryVersion, Header: config.Workload.Header}
+		group.Go(func() (err error) {
+			summary.Resources, err = measureResources(ctx, bed.getUsage, start, config.Workload.GetDuration())
+			return err
+		})
+		group.Go(func() error {
+			return sender.Run(ctx, start, func(fault workload.Fault) {
+				group.Go(func() error { return bed.injectFault(ctx, generator, fault) })
+			})
+		})
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		summary.Load = generator.GetStatistics()
+		return summary.writeFile(config.HistoryDirectory)
+	})
+}

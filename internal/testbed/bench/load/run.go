@@ -1,0 +1,195 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
+)
+
+const (
+	// lookaheadCount requests are encoded before they are due.
+	lookaheadCount           = 8192
+	simulatorConnectionCount = 8
+	// startDelay lets the encoder get ahead of the sender.
+	startDelay       = 100 * time.Millisecond
+	progressInterval = 5 * time.Second
+)
+
+// action is a request for a pool, or a fault.
+type action struct {
+	scheduled time.Time
+	pool      *pool
+	request   *Request
+	fault     workload.Fault
+}
+
+// Sender holds the open connections of a run.
+type Sender struct {
+	generator               *Generator
+	safetyPool, routinePool *pool
+	simulatorPools          []*pool
+	// start is the start of the measured interval. Run sets it before the first request.
+	start time.Time
+}
+
+// Connect opens the connections for the timed events. The caller must call Run,
+// which closes them.
+func (g *Generator) Connect(ctx context.Context) *Sender {
+	sender := &Sender{generator: g}
+	if len(g.apiEndpoints) > 0 {
+		sender.safetyPool = openPool(ctx, g.apiEndpoints, (g.config.ConnectionCount+3)/4, g.recordWriteStart, sender.handleWriteReply)
+		sender.routinePool = openPool(ctx, g.apiEndpoints, g.config.ConnectionCount, g.recordWriteStart, sender.handleWriteReply)
+	}
+	for _, simulator := range g.simulators {
+		sender.simulatorPools = append(sender.simulatorPools, openPool(ctx, []endpoint{simulator}, simulatorConnectionCount, nil, g.recorder.recordChargerEvent))
+	}
+	return sender
+}
+
+// GetEarliestStart returns the first time at which the measured interval can
+// start, which leaves time for the warm-up.
+func (s *Sender) GetEarliestStart() time.Time {
+	return time.Now().Add(startDelay + s.generator.config.Workload.GetWarmUp())
+}
+
+// Run sends each event at start plus its offset, and returns when the measured
+// interval is over and every request has its outcome. It calls handleFault,
+// which must not block, for the workload's faults. If ctx ends, so does the
+// measured interval; requests in flight end with the context of Connect.
+func (s *Sender) Run(ctx context.Context, start time.Time, handleFault func(workload.Fault)) error {
+	defer s.close()
+	s.start = start
+	warmUp, duration := s.generator.config.Workload.GetWarmUp(), s.generator.config.Workload.GetDuration()
+	if lateness := time.Since(start.Add(-warmUp)); lateness > 0 {
+		return fmt.Errorf("the warm-up of %v before start time %s should have begun %v ago", warmUp, start.Format(time.RFC3339), lateness)
+	}
+	actions := make(chan action, lookaheadCount)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(actions)
+		return s.encodeEvents(groupContext, actions)
+	})
+	group.Go(func() error { return dispatchActions(groupContext, actions, handleFault) })
+	group.Go(func() error { return s.recordMarkerAt(groupContext, start, history.MarkerMeasureStart) })
+	group.Go(func() error { return s.recordMarkerAt(groupContext, start.Add(duration), history.MarkerMeasureEnd) })
+	group.Go(func() error { return s.reportProgress(groupContext, duration) })
+	return group.Wait()
+}
+
+func (s *Sender) reportProgress(ctx context.Context, duration time.Duration) error {
+	for elapsed := progressInterval; elapsed <= duration; elapsed += progressInterval {
+		if err := wait.Sleep(ctx, time.Until(s.start.Add(elapsed))); err != nil {
+			return err
+		}
+		statistics := s.generator.GetStatistics()
+		s.generator.config.Progress.Printf("after %v: %d changes saved, %d writes failed", elapsed, statistics.SavedChangeCount, statistics.FailedWriteCount)
+	}
+	return nil
+}
+
+func (s *Sender) recordMarkerAt(ctx context.Context, at time.Time, kind string) error {
+	err := wait.Sleep(ctx, time.Until(at))
+	if err != nil {
+		at = time.Now()
+	}
+	if s.generator.isCoordinator() {
+		s.generator.config.History.Record(&historypb.Event{UnixNanos: at.UnixNano(), Marker: &historypb.Marker{Kind: kind}})
+	}
+	return err
+}
+
+// iterateEvents yields delayPatches and then the workload's timed events.
+func (g *Generator) iterateEvents(yield func(workload.Event, error) bool) {
+	for _, patch := range g.delayPatches {
+		if !yield(workload.Event{OffsetMicros: -g.config.Workload.WarmUpMicros, Charger: &patch}, nil) {
+			return
+		}
+	}
+	g.config.Workload.Events(yield)
+}
+
+func (s *Sender) encodeEvents(ctx context.Context, actions chan<- action) error {
+	for event, err := range s.generator.iterateEvents {
+		if err != nil {
+			return err
+		}
+		if next, isOwn := s.newAction(&event); isOwn {
+			select {
+			case actions <- next:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return nil
+}
+
+// newAction returns false for an event that another generator sends.
+func (s *Sender) newAction(event *workload.Event) (action, bool) {
+	generator := s.generator
+	next := action{scheduled: s.start.Add(event.GetOffset()), fault: event.Fault}
+	switch {
+	case event.Fault != "":
+	case event.Charger != nil:
+		simulatorIndex, isOwn := generator.simulatorIndexes[event.Charger.ID]
+		if !isOwn {
+			return action{}, false
+		}
+		next.pool = s.simulatorPools[simulatorIndex]
+		next.request = generator.newChargerRequest([]sim.BatchItem{*event.Charger}, next.scheduled)
+	case !generator.isInShard(getShardKey(event)):
+		return action{}, false
+	default:
+		next.pool, next.request = s.routinePool, generator.newRuleRequest(event, next.scheduled)
+		if next.request.tier == rules.TierSafety {
+			next.pool = s.safetyPool
+		}
+	}
+	return next, true
+}
+
+func (g *Generator) newChargerRequest(patches []sim.BatchItem, scheduled time.Time) *Request {
+	return g.newRequest(http.MethodPost, "/v1/chargers:batch", sim.Batch{Chargers: patches}, scheduled)
+}
+
+func dispatchActions(ctx context.Context, actions <-chan action, handleFault func(workload.Fault)) error {
+	for next := range actions {
+		if err := SleepPrecisely(ctx, next.scheduled); err != nil {
+			return err
+		}
+		if next.fault != "" {
+			handleFault(next.fault)
+		} else {
+			next.pool.submit(next.request)
+		}
+	}
+	return nil
+}
+
+// HasBacklog reports whether writes are waiting for a connection.
+func (s *Sender) HasBacklog() bool {
+	return len(s.safetyPool.queue)+len(s.routinePool.queue) > 0
+}
+
+func (s *Sender) handleWriteReply(request *Request, reply *Reply) {
+	s.generator.recordRequest(request, reply)
+	s.generator.recorder.recordWrite(request, reply, !request.Scheduled.Before(s.start))
+}
+
+func (s *Sender) close() {
+	for _, pool := range append(s.simulatorPools, s.safetyPool, s.routinePool) {
+		if pool != nil {
+			pool.close()
+		}
+	}
+}

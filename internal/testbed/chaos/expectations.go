@@ -1,0 +1,148 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
+)
+
+// What a fault must leave intact, beyond the promises that the verifier checks.
+const (
+	expectRecovery      = "recovers_by_itself"
+	expectNoCrash       = "no_crash"
+	expectCleanExit     = "clean_exit_on_sigterm"
+	expectNoFailedWrite = "no_failed_write"
+	expectNoLeaseExpiry = "no_lease_expiry"
+	expectNoLimitChange = "no_limit_change"
+	expectRefusal       = "writes_refused_within_5s"
+	expectFallback      = "fallbacks_within_30s"
+)
+
+type expectationLog struct {
+	mutex    sync.Mutex
+	counts   map[string]verify.Counts
+	failures []string
+}
+
+// countCheck records a check, which has failed unless err is nil.
+func (l *expectationLog) countCheck(expectation string, fault *FaultRecord, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	counts := l.counts[expectation]
+	counts.CheckedCount++
+	if err != nil {
+		counts.ViolationCount++
+		l.failures = append(l.failures, fmt.Sprintf("fault %d, %s: %s: %v", fault.Number, fault.Kind, expectation, err))
+	}
+	l.counts[expectation] = counts
+}
+
+// chargerChanges counts the unexpected events at chargers during one fault.
+type chargerChanges struct {
+	count   int
+	example string
+}
+
+func (c *chargerChanges) add(event *historypb.Event) {
+	if c.count++; c.count == 1 {
+		at := time.Unix(0, event.UnixNanos).UTC().Format("15:04:05.000")
+		c.example = fmt.Sprintf("%s to %d A at %s", event.ChargerId, event.ChargerState.ActiveAmps, at)
+	}
+}
+
+func (c *chargerChanges) getError(description string) error {
+	if c.count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d %s, for example %s", c.count, description, c.example)
+}
+
+// chargerChecker attributes each lease expiry, and each limit change in an idle
+// depot, to the latest fault that started before it.
+type chargerChecker struct {
+	faults []*FaultRecord
+	// idleAmps holds the active limit of each charger of the idle depots.
+	idleAmps map[string]int32
+	// expiries and limitChanges are indexed like faults.
+	expiries, limitChanges []chargerChanges
+}
+
+func checkChargerHistory(directory string, idleDepots []topology.Depot, faults []*FaultRecord, log *expectationLog) error {
+	checker := &chargerChecker{
+		faults:       faults,
+		idleAmps:     make(map[string]int32),
+		expiries:     make([]chargerChanges, len(faults)),
+		limitChanges: make([]chargerChanges, len(faults)),
+	}
+	for _, depot := range idleDepots {
+		for _, charger := range depot.Chargers {
+			checker.idleAmps[charger.ID] = 0
+		}
+	}
+	paths, err := history.ListFiles(directory)
+	for _, path := range paths {
+		err = errors.Join(err, checker.readFile(path))
+	}
+	for index, fault := range faults {
+		if !fault.kind.isOutage {
+			log.countCheck(expectNoLeaseExpiry, fault, checker.expiries[index].getError("leases of healthy chargers expired"))
+		}
+		if fault.kind.keepsLimits {
+			log.countCheck(expectNoLimitChange, fault, checker.limitChanges[index].getError("limits changed in idle depots"))
+		}
+	}
+	return err
+}
+
+// readFile relies on all of a charger's states being in one file, in order.
+func (c *chargerChecker) readFile(path string) error {
+	reader, err := history.Open(path)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for {
+		data, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		var event historypb.Event
+		if err := errors.Join(err, event.UnmarshalVT(data)); err != nil {
+			return err
+		}
+		if event.ChargerState != nil {
+			c.observeState(&event)
+		}
+	}
+}
+
+func (c *chargerChecker) observeState(event *historypb.Event) {
+	previousAmps, isIdle := c.idleAmps[event.ChargerId]
+	if isIdle {
+		c.idleAmps[event.ChargerId] = event.ChargerState.ActiveAmps
+	}
+	hasIdleLimitChanged := isIdle && previousAmps != event.ChargerState.ActiveAmps
+	if !hasIdleLimitChanged && !event.ChargerState.LeaseExpired {
+		return
+	}
+	index := len(c.faults) - 1
+	for index >= 0 && c.faults[index].Start.UnixNano() > event.UnixNanos {
+		index--
+	}
+	if index < 0 {
+		return
+	}
+	if hasIdleLimitChanged {
+		c.limitChanges[index].add(event)
+	}
+	if event.ChargerState.LeaseExpired && !c.faults[index].faultyChargers[event.ChargerId] {
+		c.expiries[index].add(event)
+	}
+}

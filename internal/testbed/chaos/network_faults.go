@@ -1,0 +1,86 @@
+package chaos
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+)
+
+func listLinks(senders, receivers []*node) []link {
+	var links []link
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			links = append(links, link{sender.SourceAddress, receiver.SourceAddress})
+		}
+	}
+	return links
+}
+
+func (i *injection) blockLinks(links []link) (undo func() error) {
+	unblock := i.network.blockLinks(links)
+	return func() error {
+		i.logStep("heal the network")
+		unblock()
+		return nil
+	}
+}
+
+func (i *injection) separateFor(ctx context.Context, duration time.Duration, server *node, others ...*node) error {
+	i.logStep("separate %s from %s", server.Name, joinNames(others))
+	links := append(listLinks([]*node{server}, others), listLinks(others, []*node{server})...)
+	return undoAfter(ctx, duration, i.blockLinks(links))
+}
+
+func (i *injection) isolateServer(ctx context.Context) error {
+	return i.disruptServer(ctx, i.isolateNodes, i.drawBriefDuration())
+}
+
+func (i *injection) isolateServerPastLease(ctx context.Context) error {
+	return i.disruptServer(ctx, i.isolateNodes, pastLeaseDuration)
+}
+
+// drawPartitionDuration is brief seven times out of eight.
+func (i *injection) drawPartitionDuration() time.Duration {
+	if i.random.IntN(8) == 0 {
+		return pastLeaseDuration
+	}
+	return i.drawBriefDuration()
+}
+
+func (i *injection) blockOneDirection(ctx context.Context) error {
+	server, err := i.drawServer(ctx)
+	if err != nil {
+		return err
+	}
+	senders, receivers := []*node{server}, excludeNodes(i.cluster.GetNodes(serverRoles...), server)
+	if i.drawBool() {
+		senders, receivers = receivers, senders
+		i.logStep("block all data to %s", server.Name)
+	} else {
+		i.logStep("block all data from %s", server.Name)
+	}
+	return undoAfter(ctx, i.drawPartitionDuration(), i.blockLinks(listLinks(senders, receivers)))
+}
+
+// cutOneLink cuts a link that carries traffic: one to the store leader, or one
+// from a gateway to a controller.
+func (i *injection) cutOneLink(ctx context.Context) error {
+	if i.random.IntN(4) == 0 {
+		return i.separateFor(ctx, i.drawPartitionDuration(), i.drawNode(localcluster.RoleGateway), i.drawNode(localcluster.RoleController))
+	}
+	leader, err := i.cluster.FindStoreLeader(ctx)
+	if err != nil {
+		return err
+	}
+	peer := drawElement(excludeNodes(i.cluster.GetNodes(serverRoles...), leader), i.random)
+	return i.separateFor(ctx, i.drawPartitionDuration(), leader, peer)
+}
+
+func (i *injection) cutControllerFromStores(ctx context.Context) error {
+	return i.separateFor(ctx, i.drawPartitionDuration(), i.drawNode(localcluster.RoleController), i.cluster.GetNodes(localcluster.RoleStore)...)
+}
+
+func (i *injection) cutControllerFromGateways(ctx context.Context) error {
+	return i.separateFor(ctx, pastLeaseDuration, i.drawNode(localcluster.RoleController), i.cluster.GetNodes(localcluster.RoleGateway)...)
+}

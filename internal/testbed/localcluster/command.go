@@ -1,0 +1,87 @@
+package localcluster
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+)
+
+// setCommand sets the node's command line and environment. All stores, gateways
+// and simulators must have their addresses.
+func (c *Cluster) setCommand(node *Node) {
+	credentials := c.files.GetCredentialsPath(node.Name)
+	if node.Role == RoleSimulator {
+		credentials = c.files.GetChargerIssuerPath()
+	}
+	command := []string{
+		c.config.Binary, string(node.Role),
+		"--name", node.Name,
+		"--credentials", credentials,
+		"--listen", node.ListenAddress,
+		"--metrics-listen", formatAddress(node.monitorPort),
+	}
+	command = appendFlag(command, "--source-address", node.SourceAddress)
+	node.Command = slices.Concat(command, c.getRoleArguments(node))
+
+	// The last value of a variable wins.
+	threadCount := fmt.Sprintf("GOMAXPROCS=%d", min(cmp.Or(c.config.ThreadCounts[node.Role], threadCounts[node.Role]), runtime.NumCPU()))
+	node.environment = append([]string{threadCount}, os.Environ()...)
+}
+
+func (c *Cluster) getRoleArguments(node *Node) []string {
+	stores := []string{"--stores", c.joinAddresses(RoleStore)}
+	switch node.Role {
+	case RoleStore:
+		var peers []string
+		for _, store := range c.GetNodes(RoleStore) {
+			peers = append(peers, store.Name+"="+store.Address)
+		}
+		return []string{"--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory, "--peers", strings.Join(peers, ",")}
+	case RoleController:
+		return appendFlag(append(stores, "--advertise", node.Address), "--history-dir", c.config.HistoryDirectory)
+	case RoleSimulator:
+		return c.getSimulatorArguments(node)
+	default:
+		return stores
+	}
+}
+
+func (c *Cluster) getSimulatorArguments(node *Node) []string {
+	simulators := c.GetNodes(RoleSimulator)
+	arguments := []string{
+		"--topology", filepath.Join(c.config.Directory, TopologyFileName),
+		"--shard", fmt.Sprintf("%d/%d", slices.Index(simulators, node), len(simulators)),
+		"--gateways", c.joinAddresses(RoleGateway),
+		"--token-file", c.GetTokenPath(token.RoleAdmin),
+		"--data-dir", node.DataDirectory,
+		"--network", c.config.Network,
+		"--seed", strconv.FormatUint(c.config.Seed, 10),
+	}
+	if c.config.Churn {
+		arguments = append(arguments, "--churn")
+	}
+	return appendFlag(arguments, "--history-dir", c.config.HistoryDirectory)
+}
+
+func (c *Cluster) joinAddresses(role Role) string {
+	var addresses []string
+	for _, node := range c.GetNodes(role) {
+		addresses = append(addresses, node.Address)
+	}
+	return strings.Join(addresses, ",")
+}
+
+// appendFlag omits a flag whose value is empty.
+func appendFlag(arguments []string, name, value string) []string {
+	if value == "" {
+		return arguments
+	}
+	return append(arguments, name, value)
+}

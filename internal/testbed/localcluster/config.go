@@ -1,0 +1,170 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/provision"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+)
+
+// Role is the ampgrant subcommand that a node runs.
+type Role string
+
+// The roles of a local cluster.
+const (
+	RoleStore      Role = "store"
+	RoleController Role = "controller"
+	RoleGateway    Role = "gateway"
+	RoleAPI        Role = "api"
+	RoleSimulator  Role = "sim"
+)
+
+// Roles lists all roles in the order in which they start.
+var Roles = []Role{RoleStore, RoleAPI, RoleController, RoleGateway, RoleSimulator}
+
+const (
+	// chargersPerProcess is the load of a gateway or a simulator by default.
+	chargersPerProcess = 10_000
+	// chargersPerDegradedGateway bounds the load after one gateway has failed.
+	chargersPerDegradedGateway = 15_000
+	// maxChargersPerProcess leaves a margin below a limit of 20,000 open files.
+	maxChargersPerProcess = 19_000
+	maxNodesPerRole       = 64
+)
+
+// threadCounts is each role's GOMAXPROCS. With the default, every process on a
+// large machine wakes idle threads that spin in search of work.
+var threadCounts = map[Role]int{RoleStore: 4, RoleController: 4, RoleAPI: 4, RoleGateway: 4, RoleSimulator: 4}
+
+// Config describes a local cluster. Only Directory and Fleet are required.
+type Config struct {
+	// Binary is the path of ampgrant. The default is the running executable.
+	Binary string
+	// Directory holds credentials, data and logs. If it already holds a
+	// cluster, that cluster resumes.
+	Directory string
+	// Fleet is what the simulators run. It is applied over the REST API, unless
+	// the previous run in Directory applied the same one.
+	Fleet *topology.Fleet
+	// BasePort is the first api node's port; simulators start 50 above it. If it
+	// is 0, a new cluster reserves a free range and a resumed one keeps its ports.
+	BasePort int
+
+	// A count of 0 selects the default: 3 stores, 2 controllers, 1 api node, and
+	// enough gateways and simulators for Fleet, with capacity to lose one
+	// gateway. A resumed cluster keeps its stores and simulators.
+	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
+	// ThreadCounts overrides the GOMAXPROCS of a role.
+	ThreadCounts map[Role]int
+
+	// Network, Seed and Churn are the simulators' flags.
+	Network string
+	Seed    uint64
+	Churn   bool
+	// HistoryDirectory, if set, receives the topology and the events of
+	// controllers and simulators.
+	HistoryDirectory string
+
+	// StartProxy, if set, is called once for each store, controller and gateway
+	// before it first starts. It returns the address that the other nodes dial
+	// instead of node.ListenAddress. A store's proxy address becomes part of the
+	// cluster's membership, so a resumed cluster needs the same one.
+	StartProxy func(node *Node) (address string, err error)
+	// OnUnexpectedExit, if set, is called when a node exits without Kill,
+	// Terminate or Stop. It must not call methods that stop the node.
+	OnUnexpectedExit func(node *Node, err error)
+}
+
+// applyDefaults completes and checks the configuration. previous is the layout
+// of the previous run, or the zero value.
+func (c *Config) applyDefaults(previous layout) error {
+	if c.Fleet == nil {
+		return errors.New("no fleet is configured")
+	}
+	c.Network = cmp.Or(c.Network, "none")
+	if _, err := sim.GetNetworkProfile(c.Network); err != nil {
+		return err
+	}
+	chargerCount := countChargers(c.Fleet)
+	c.BasePort = cmp.Or(c.BasePort, previous.BasePort)
+	c.StoreCount = cmp.Or(c.StoreCount, len(previous.StorePorts), 3)
+	c.ControllerCount = cmp.Or(c.ControllerCount, 2)
+	c.APICount = cmp.Or(c.APICount, 1)
+	c.GatewayCount = cmp.Or(c.GatewayCount, getDefaultGatewayCount(chargerCount))
+	c.SimulatorCount = cmp.Or(c.SimulatorCount, previous.SimulatorCount, max(1, divideRoundingUp(chargerCount, chargersPerProcess)))
+	if previousCount := len(previous.StorePorts); previousCount > 0 && previousCount != c.StoreCount {
+		return fmt.Errorf("store count %d differs from the %d stores of the cluster in %q", c.StoreCount, previousCount, c.Directory)
+	}
+	return c.validateCounts(chargerCount)
+}
+
+func (c *Config) validateCounts(chargerCount int) error {
+	if !slices.Contains(provision.StoreCounts, c.StoreCount) {
+		return fmt.Errorf("store count %d is not one of %v", c.StoreCount, provision.StoreCounts)
+	}
+	for _, role := range Roles {
+		count := c.getCount(role)
+		if count < 1 || count > maxNodesPerRole {
+			return fmt.Errorf("%s count %d is not between 1 and %d", role, count, maxNodesPerRole)
+		}
+		if (role == RoleGateway || role == RoleSimulator) && chargerCount > count*maxChargersPerProcess {
+			return fmt.Errorf("%s count %d is too low for %d chargers: one process holds at most %d", role, count, chargerCount, maxChargersPerProcess)
+		}
+	}
+	return nil
+}
+
+// resolvePaths makes all paths absolute, so that a node's command works from
+// any working directory.
+func (c *Config) resolvePaths() error {
+	if c.Directory == "" {
+		return errors.New("no data directory is configured")
+	}
+	var err error
+	if c.Binary == "" {
+		if c.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	for _, path := range []*string{&c.Binary, &c.Directory, &c.HistoryDirectory} {
+		if *path == "" {
+			continue
+		}
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Config) getCount(role Role) int {
+	return map[Role]int{
+		RoleStore:      c.StoreCount,
+		RoleController: c.ControllerCount,
+		RoleGateway:    c.GatewayCount,
+		RoleAPI:        c.APICount,
+		RoleSimulator:  c.SimulatorCount,
+	}[role]
+}
+
+func getDefaultGatewayCount(chargerCount int) int {
+	return max(2, divideRoundingUp(chargerCount, chargersPerProcess), divideRoundingUp(chargerCount, chargersPerDegradedGateway)+1)
+}
+
+func countChargers(fleet *topology.Fleet) int {
+	count := 0
+	for _, depot := range fleet.Depots {
+		count += len(depot.Chargers)
+	}
+	return count
+}
+
+func divideRoundingUp(dividend, divisor int) int {
+	return (dividend + divisor - 1) / divisor
+}

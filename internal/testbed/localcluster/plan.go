@@ -1,0 +1,130 @@
+package localcluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/provision"
+)
+
+// planNodes defines every node with its ports. It starts and writes nothing.
+func (c *Cluster) planNodes(previous layout) error {
+	for _, role := range Roles {
+		for range c.config.getCount(role) {
+			c.defineNode(role)
+		}
+	}
+	// The ports that users and the Raft membership depend on come first.
+	for index, port := range previous.StorePorts {
+		store := c.GetNodes(RoleStore)[index]
+		if err := c.ports.claimPort(port); err != nil {
+			return fmt.Errorf("%s keeps the port of its first run: %w", store.Name, err)
+		}
+		store.port = port
+	}
+	for _, role := range []Role{RoleAPI, RoleSimulator, RoleStore, RoleController, RoleGateway} {
+		for _, node := range c.GetNodes(role) {
+			if err := c.assignListener(node); err != nil {
+				return err
+			}
+		}
+	}
+	for _, node := range c.GetNodes() {
+		if err := c.assignMonitor(node); err != nil {
+			return err
+		}
+	}
+	c.APIURL = "http://" + c.GetNodes(RoleAPI)[0].Address
+	for _, simulator := range c.GetNodes(RoleSimulator) {
+		c.SimulatorURLs = append(c.SimulatorURLs, "http://"+simulator.Address)
+	}
+	return nil
+}
+
+// defineNode appends the next node of a role.
+func (c *Cluster) defineNode(role Role) *Node {
+	name := fmt.Sprintf("%s-%d", role, len(c.GetNodes(role))+1)
+	node := &Node{
+		Name:             name,
+		Role:             role,
+		LogFile:          filepath.Join(c.config.Directory, logsDirectoryName, name+".log"),
+		onUnexpectedExit: c.config.OnUnexpectedExit,
+	}
+	if role == RoleStore || role == RoleSimulator {
+		node.DataDirectory = c.files.GetDataPath(name)
+	}
+	if role == RoleStore {
+		node.RuntimeDirectory = filepath.Join(c.runtimeDirectory, name)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes = append(c.nodes, node)
+	node.SourceAddress = fmt.Sprintf("127.1.%d.%d", len(c.nodes)>>8, len(c.nodes)&0xff)
+	return node
+}
+
+func (c *Cluster) assignListener(node *Node) error {
+	var err error
+	if node.port == 0 {
+		firstPort := c.ports.basePort
+		if node.Role == RoleSimulator {
+			firstPort += simulatorPortOffset
+		}
+		if node.port, err = c.ports.allocate(firstPort); err != nil {
+			return fmt.Errorf("%s: %w", node.Name, err)
+		}
+	}
+	node.ListenAddress = formatAddress(node.port)
+	node.Address = node.ListenAddress
+	if c.config.StartProxy != nil && node.Role != RoleAPI && node.Role != RoleSimulator {
+		if node.Address, err = c.config.StartProxy(node); err != nil {
+			return fmt.Errorf("start proxy of %s: %w", node.Name, err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) assignMonitor(node *Node) error {
+	var err error
+	if node.monitorPort, err = c.ports.allocate(c.ports.basePort); err != nil {
+		return fmt.Errorf("metrics of %s: %w", node.Name, err)
+	}
+	node.MonitorURL = "http://" + formatAddress(node.monitorPort)
+	node.MetricsURL = node.MonitorURL + "/metrics"
+	return nil
+}
+
+// provisionCluster creates the cluster's files on the first run, and records the
+// ports for later runs.
+func (c *Cluster) provisionCluster() error {
+	current := layout{Version: layoutVersion, BasePort: c.ports.basePort, SimulatorCount: c.config.SimulatorCount}
+	var stores []provision.NodeSpec
+	for _, store := range c.GetNodes(RoleStore) {
+		stores = append(stores, provision.NodeSpec{Role: pki.RoleStore, Name: store.Name, Address: store.Address})
+		current.StorePorts = append(current.StorePorts, store.port)
+	}
+	if !c.isResumed {
+		if err := provision.Create(c.files, stores); err != nil {
+			return err
+		}
+	}
+	if err := writeJSON(filepath.Join(c.config.Directory, layoutFileName), current); err != nil {
+		return err
+	}
+	var err error
+	if c.Tokens, err = c.files.ReadTokens(); err != nil {
+		return err
+	}
+	return os.MkdirAll(filepath.Join(c.config.Directory, logsDirectoryName), 0o700)
+}
+
+// prepareNode issues the node's credentials unless it has them, and sets its command.
+func (c *Cluster) prepareNode(node *Node) error {
+	c.setCommand(node)
+	if _, err := os.Stat(c.files.GetCredentialsPath(node.Name)); err == nil || node.Role == RoleSimulator {
+		return nil
+	}
+	return provision.AddNode(c.files, pki.Role(node.Role), node.Name)
+}

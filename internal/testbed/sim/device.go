@@ -1,0 +1,305 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/pkg/frame"
+)
+
+const (
+	// maxTimerDelay stands in for charger.NoDeadline.
+	maxTimerDelay = time.Hour
+	// maxBootReading bounds the random start of a clock, which makes readings of
+	// different chargers and boots incomparable, as they are in the field.
+	maxBootReading = 100 * time.Second
+)
+
+var errRebooted = errors.New("the charger rebooted")
+
+// device is the hardware around one charger.Charger: clock, storage, vehicle and
+// network interface. Methods with the suffix Locked run inside update.
+type device struct {
+	fleet  *fleet
+	reader *reader
+	id     string
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex     sync.Mutex
+	isStopped bool
+	random    *rand.Rand
+	record    *stateRecord
+	logic     *charger.Charger
+	clock     driftingClock
+	// logicDeadline is the reading at which logic is to be advanced.
+	logicDeadline int64
+	applyDelay    time.Duration
+	demand        charger.Demand
+	churn         *churn // nil if the demand changes through the control API only
+
+	// connection is nil while the charger is disconnected.
+	connection     *connection
+	gatewayAddress string
+	offlineUntil   time.Time
+	uplink         link
+	downlink       link
+	decoder        frame.DownlinkDecoder
+	uplinkMessage  chargerpb.Uplink
+	frameBuffer    []byte
+
+	timer *time.Timer
+	// timerDeadline is when timer fires. A running timer is never postponed,
+	// which saves a reset for nearly every message.
+	timerDeadline time.Time
+
+	recorded observableState
+	event    historypb.Event
+	// statusClock is the clock of this boot's latest Status, or 0.
+	statusClock int64
+}
+
+func newDevice(f *fleet, config topology.Charger, r *reader) *device {
+	d := &device{
+		reader:   r,
+		fleet:    f,
+		id:       config.ID,
+		random:   newRandom(f.config.Seed, "device/"+config.ID),
+		record:   f.stateFile.getRecord(config.ID),
+		uplink:   link{profile: f.config.Network},
+		downlink: link{profile: f.config.Network},
+		event:    historypb.Event{ChargerId: config.ID, ChargerState: &historypb.ChargerState{}},
+	}
+	d.ctx, d.cancel = context.WithCancel(f.ctx)
+	if f.config.Churn {
+		d.churn = newChurn(config)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.timer = time.AfterFunc(maxTimerDelay, func() { d.update(func(time.Time) {}) })
+	now := time.Now()
+	d.bootLocked(now)
+	d.processDueEventsLocked(now)
+	return d
+}
+
+func newRandom(seed uint64, streamName string) *rand.Rand {
+	hash := fnv.New64a()
+	hash.Write([]byte(streamName))
+	return rand.New(rand.NewPCG(seed, hash.Sum64()))
+}
+
+// update runs change under the mutex, unless the device is stopped, and then
+// processes whatever is due.
+func (d *device) update(change func(now time.Time)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.updateLocked(change)
+}
+
+func (d *device) updateLocked(change func(now time.Time)) {
+	if d.isStopped {
+		return
+	}
+	now := time.Now()
+	d.expireLeaseLocked(now)
+	change(now)
+	d.processDueEventsLocked(now)
+}
+
+// expireLeaseLocked processes an expiry at the time at which it happened, so
+// that a late timer neither extends a lease in the history nor hides its end.
+func (d *device) expireLeaseLocked(now time.Time) {
+	for reading := d.clock.getReading(now); ; {
+		expiresAt := d.logic.GetLimit().ExpiresAt
+		if expiresAt == 0 || expiresAt > reading {
+			return
+		}
+		lateness := max(now.Sub(d.clock.getTime(expiresAt)), 0)
+		d.performActionsLocked(now.Add(-lateness), d.logic.Advance(expiresAt))
+	}
+}
+
+func (d *device) processDueEventsLocked(now time.Time) {
+	if d.isStopped {
+		return
+	}
+	reading := d.clock.getReading(now)
+	for payload := d.downlink.receive(now); payload != nil; payload = d.downlink.receive(now) {
+		message, err := d.decoder.Decode(payload)
+		if err != nil {
+			panic(fmt.Sprintf("charger %q: payload %x was valid when it was queued: %v", d.id, payload, err))
+		}
+		d.deliverLocked(now, message)
+	}
+	if d.connection != nil && !now.Before(d.connection.silenceDeadline) {
+		d.disconnectLocked(now, errSilence)
+	}
+	if d.churn != nil && !now.Before(d.churn.deadline) {
+		d.setDemandLocked(now, d.churn.step(now, d.logic.GetLimit().ActiveAmps, d.random))
+	}
+	if reading >= d.logicDeadline {
+		d.performActionsLocked(now, d.logic.Advance(reading))
+	}
+	for encoded := d.uplink.receive(now); encoded != nil; encoded = d.uplink.receive(now) {
+		d.writeFrameLocked(now, encoded)
+	}
+	d.scheduleTimerLocked(now, reading)
+}
+
+// deliverLocked hands a Grant or a Fence to the logic.
+func (d *device) deliverLocked(now time.Time, message *chargerpb.Downlink) {
+	if reading := d.clock.getReading(now); message.Grant != nil {
+		d.fleet.metrics.grants.Inc()
+		d.performActionsLocked(now, d.logic.HandleGrant(reading, message.Grant))
+	} else {
+		d.performActionsLocked(now, d.logic.HandleFence(reading, message.Fence))
+	}
+}
+
+func (d *device) writeFrameLocked(now time.Time, encoded []byte) {
+	if _, err := d.connection.tls.Write(encoded); err != nil {
+		d.disconnectLocked(now, err)
+	}
+}
+
+func (d *device) scheduleTimerLocked(now time.Time, reading int64) {
+	deadline := d.clock.getTime(min(d.logicDeadline, reading+maxTimerDelay.Microseconds()))
+	deadline = d.uplink.limitDeadline(d.downlink.limitDeadline(deadline))
+	if d.churn != nil && d.churn.deadline.Before(deadline) {
+		deadline = d.churn.deadline
+	}
+	if d.connection != nil && d.connection.silenceDeadline.Before(deadline) {
+		deadline = d.connection.silenceDeadline
+	}
+	if deadline.Before(d.timerDeadline) || !d.timerDeadline.After(now) {
+		d.timerDeadline = deadline
+		d.timer.Reset(time.Until(deadline))
+	}
+}
+
+// performActionsLocked persists, records and sends, in that order.
+func (d *device) performActionsLocked(now time.Time, actions charger.Actions) {
+	d.logicDeadline = actions.Deadline
+	if actions.Persist != nil {
+		d.record.Persistent = *actions.Persist
+		if err := d.fleet.stateFile.writeRecord(d.record); err != nil {
+			d.fleet.reportFailure(fmt.Errorf("store state of charger %q: %w", d.id, err))
+			d.stopLocked()
+		}
+	}
+	d.recordStateLocked(now)
+	if actions.Status != nil && !d.isStopped {
+		d.fleet.metrics.statuses.Inc()
+		d.uplinkMessage.Status, d.statusClock = actions.Status, actions.Status.Clock
+		d.frameBuffer, _ = frame.Append(d.frameBuffer[:0], &d.uplinkMessage) // A Status always fits.
+		if d.uplink.isImmediate() {
+			d.writeFrameLocked(now, d.frameBuffer)
+		} else {
+			d.uplink.send(now, d.frameBuffer, d.random)
+		}
+	}
+}
+
+func (d *device) setDemandLocked(now time.Time, demand charger.Demand) {
+	d.demand = demand
+	d.performActionsLocked(now, d.logic.HandleDemand(d.clock.getReading(now), demand))
+}
+
+// bootLocked loses all volatile state. The vehicle stays plugged in.
+func (d *device) bootLocked(now time.Time) {
+	d.closeConnectionLocked(errRebooted)
+	d.downlink.inFlight = nil
+	d.clock.baseTime = now
+	d.clock.baseReading = drawDuration(d.random, time.Microsecond, maxBootReading).Microseconds()
+	d.logic, d.statusClock = charger.Boot(d.record.Persistent), 0
+	d.logic.SetApplyDelay(d.applyDelay)
+	d.setDemandLocked(now, d.demand)
+}
+
+// reboot restarts the charger, which then stays offline for downtime.
+func (d *device) reboot(downtime time.Duration) {
+	d.update(func(now time.Time) {
+		d.offlineUntil = now.Add(downtime)
+		d.bootLocked(now)
+	})
+}
+
+// replace installs a new device with another key. Its boot ids continue those of
+// its predecessor, which keeps the history of the charger id unambiguous.
+func (d *device) replace() {
+	d.update(func(now time.Time) {
+		d.record.generation++
+		d.record.FallbackAmps = 0
+		d.bootLocked(now)
+	})
+}
+
+// decommission stops the charger at 0 A, which is also where it would boot.
+func (d *device) decommission() {
+	d.update(func(now time.Time) {
+		d.record.FallbackAmps, d.demand = 0, charger.Demand{}
+		d.bootLocked(now)
+		d.stopLocked()
+	})
+}
+
+func (d *device) stop() {
+	d.update(func(time.Time) { d.stopLocked() })
+}
+
+func (d *device) stopLocked() {
+	d.isStopped = true
+	d.timer.Stop()
+	d.cancel()
+	d.closeConnectionLocked(context.Canceled)
+}
+
+// attach starts using a connection that was opened during boot bootID, and
+// reports whether that is still the current boot.
+func (d *device) attach(c *connection, gatewayAddress string, bootID uint64) (isAttached bool) {
+	d.update(func(now time.Time) {
+		if isAttached = bootID == d.record.BootID; !isAttached {
+			return
+		}
+		c.silenceDeadline = now.Add(charger.SilenceTimeout)
+		d.connection, d.gatewayAddress = c, gatewayAddress
+		d.fleet.metrics.connectedChargers.Inc()
+		d.performActionsLocked(now, d.logic.HandleConnect(d.clock.getReading(now)))
+		if d.connection == nil {
+			return // The first Status could not be written.
+		}
+		if err := d.reader.watchSocket(c.socket.GetDescriptor(), d); err != nil {
+			d.disconnectLocked(now, err)
+		}
+	})
+	// The handshake may have buffered frames, which the poller would not report.
+	d.readFrames(&readBuffers{})
+	return isAttached
+}
+
+// disconnectLocked loses the messages on the uplink. Those on the downlink have
+// left the gateway, and still arrive.
+func (d *device) disconnectLocked(now time.Time, cause error) {
+	d.closeConnectionLocked(cause)
+	d.performActionsLocked(now, d.logic.HandleDisconnect(d.clock.getReading(now)))
+}
+
+func (d *device) closeConnectionLocked(cause error) {
+	if c := d.connection; c != nil {
+		d.reader.forgetSocket(c.socket.GetDescriptor())
+		c.socket.Close()
+		c.closeCause <- cause
+		d.connection, d.gatewayAddress, d.uplink.inFlight = nil, "", nil
+		d.fleet.metrics.connectedChargers.Dec()
+	}
+}

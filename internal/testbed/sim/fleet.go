@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+)
+
+// MaxChargerCount keeps a process under a limit of 20,000 open files.
+const MaxChargerCount = 19_000
+
+const maxReaderCount = 8
+
+// fleet holds the devices of a process and what they share.
+type fleet struct {
+	config    Config
+	stateFile *stateFile
+	history   *history.Writer
+	gateways  []*gateway
+	readers   []*reader
+	metrics   metrics
+	// failures receives the first error that must stop the process.
+	failures chan error
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// workers are the connectors and the readers.
+	workers sync.WaitGroup
+
+	// mutex is taken before a device's.
+	mutex   sync.RWMutex
+	devices map[string]*device
+}
+
+type metrics struct {
+	connectedChargers prometheus.Gauge
+	grants            prometheus.Counter
+	statuses          prometheus.Counter
+	leaseExpiries     prometheus.Counter
+	handshakes        *prometheus.CounterVec
+}
+
+func newMetrics(registry prometheus.Registerer) metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("ampgrant_sim_", registry))
+	return metrics{
+		connectedChargers: factory.NewGauge(prometheus.GaugeOpts{Name: "connected_chargers", Help: "Chargers with an open connection."}),
+		grants:            factory.NewCounter(prometheus.CounterOpts{Name: "grants_total", Help: "Grants that reached a charger."}),
+		statuses:          factory.NewCounter(prometheus.CounterOpts{Name: "statuses_total", Help: "Status messages that chargers sent."}),
+		leaseExpiries:     factory.NewCounter(prometheus.CounterOpts{Name: "lease_expiries_total", Help: "Leases that ran out."}),
+		handshakes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "handshakes_total", Help: "Connection attempts by result: full, resumed or failed.",
+		}, []string{"result"}),
+	}
+}
+
+func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer) *fleet {
+	f := &fleet{
+		config:    config,
+		stateFile: stateFile,
+		history:   historyWriter,
+		metrics:   newMetrics(config.Node.Registry),
+		failures:  make(chan error, 1),
+		devices:   map[string]*device{},
+	}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	for _, address := range config.GatewayAddresses {
+		f.gateways = append(f.gateways, newGateway(address))
+	}
+	return f
+}
+
+// startReaders starts an event loop for each processor. It precedes addDevice.
+func (f *fleet) startReaders() error {
+	for range min(runtime.GOMAXPROCS(0), maxReaderCount) {
+		r, err := newReader()
+		if err != nil {
+			return err
+		}
+		f.readers = append(f.readers, r)
+		f.workers.Go(func() {
+			if err := r.run(f.ctx); err != nil {
+				f.reportFailure(err)
+			}
+		})
+	}
+	return nil
+}
+
+// addDevice boots a charger, unless it is running, and returns it.
+func (f *fleet) addDevice(config topology.Charger) (*device, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err := f.ctx.Err(); err != nil {
+		return nil, err
+	}
+	if d := f.devices[config.ID]; d != nil {
+		return d, nil
+	}
+	if len(f.devices) == MaxChargerCount {
+		return nil, fmt.Errorf("charger %q exceeds the limit of %d chargers per simulator; use more shards", config.ID, MaxChargerCount)
+	}
+	d := newDevice(f, config, f.readers[len(f.devices)%len(f.readers)])
+	connector := newConnector(d, len(f.devices))
+	f.devices[config.ID] = d
+	f.workers.Go(connector.run)
+	return d, nil
+}
+
+// removeDevice decommissions a charger and reports whether it was running.
+func (f *fleet) removeDevice(id string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	d := f.devices[id]
+	if d != nil {
+		delete(f.devices, id)
+		d.decommission()
+	}
+	return d != nil
+}
+
+// getDevice returns nil for an unknown id.
+func (f *fleet) getDevice(id string) *device {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.devices[id]
+}
+
+// listDevices returns the devices in id order.
+func (f *fleet) listDevices() []*device {
+	f.mutex.RLock()
+	devices := slices.Collect(maps.Values(f.devices))
+	f.mutex.RUnlock()
+	slices.SortFunc(devices, func(a, b *device) int { return strings.Compare(a.id, b.id) })
+	return devices
+}
+
+func (f *fleet) reportFailure(err error) {
+	select {
+	case f.failures <- err:
+	default:
+	}
+}
+
+// stop returns when no device uses the network, the state file or the history.
+func (f *fleet) stop() {
+	f.mutex.Lock()
+	f.cancel()
+	f.mutex.Unlock()
+	for _, d := range f.listDevices() {
+		d.stop()
+	}
+	f.workers.Wait()
+	for _, r := range f.readers {
+		r.poller.Close()
+	}
+}

@@ -1,0 +1,133 @@
+// Package sim runs thousands of simulated chargers in one process. Each has its
+// own TLS connection, clock, device key and persistent state, and runs the logic
+// of package charger. An HTTP API plugs in vehicles and injects faults.
+//
+// A few event loops read all connections. A charger costs one runtime timer and
+// one goroutine, which sleeps while it is connected. The goroutine that causes a
+// Status also writes it.
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+)
+
+const controlTimeout = 10 * time.Second
+
+// Config describes one simulator process.
+type Config struct {
+	Node     *node.Node
+	Issuer   *pki.ChargerIssuer
+	Chargers []topology.Charger
+	// GatewayAddresses must not be empty.
+	GatewayAddresses []string
+	// ListenAddress is the loopback address of the control API.
+	ListenAddress string
+	// AdminToken is the bearer token of the control API.
+	AdminToken    string
+	DataDirectory string
+	// HistoryDirectory is empty to record no history.
+	HistoryDirectory string
+	Network          NetworkProfile
+	Seed             uint64
+	// Churn makes vehicles arrive, charge and leave.
+	Churn bool
+}
+
+// Run simulates the chargers until ctx ends or their state cannot be stored.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	listener, err := listenOnLoopback(config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	return serve(ctx, config, listener)
+}
+
+func serve(ctx context.Context, config Config, listener net.Listener) (err error) {
+	defer listener.Close()
+	stateFile, err := openStateFile(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stateFile.close()) }()
+	var historyWriter *history.Writer
+	if config.HistoryDirectory != "" {
+		if historyWriter, err = history.Create(config.HistoryDirectory, "sim"); err != nil {
+			return err
+		}
+	}
+	defer func() { err = errors.Join(err, historyWriter.Close()) }()
+
+	fleet := newFleet(config, stateFile, historyWriter)
+	defer fleet.stop()
+	if err := fleet.startReaders(); err != nil {
+		return err
+	}
+	for _, charger := range config.Chargers {
+		if _, err := fleet.addDevice(charger); err != nil {
+			return err
+		}
+	}
+	config.Node.SetReadinessCheck(func() error { return nil })
+	config.Node.Logger.Info("simulator started", "charger_count", len(config.Chargers), "address", listener.Addr().String())
+	return serveControlAPI(ctx, listener, fleet)
+}
+
+func (c *Config) validate() error {
+	if c.AdminToken == "" {
+		return errors.New("admin token is empty")
+	}
+	if len(c.GatewayAddresses) == 0 {
+		return errors.New("list of gateway addresses is empty")
+	}
+	for _, address := range c.GatewayAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("gateway %w", err)
+		}
+	}
+	return nil
+}
+
+func listenOnLoopback(address string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", address, err)
+	}
+	if !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("listen address %q is not a loopback address, and the control API is plain HTTP", address)
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+func serveControlAPI(ctx context.Context, listener net.Listener, fleet *fleet) error {
+	server := &http.Server{Handler: newControlHandler(fleet), ReadHeaderTimeout: controlTimeout, WriteTimeout: controlTimeout}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve control API: %w", err)
+		}
+		return nil
+	})
+	group.Go(func() (err error) {
+		select {
+		case <-ctx.Done():
+		case err = <-fleet.failures:
+		}
+		return errors.Join(err, server.Close())
+	})
+	return group.Wait()
+}

@@ -1,0 +1,87 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
+)
+
+// Event is one input. Exactly one of the fields from Put on is set.
+type Event struct {
+	// OffsetMicros counts from the start of the measured interval. It is
+	// negative during the warm-up.
+	OffsetMicros int64 `json:"at_us"`
+	// Depot decides which of several generator processes sends a batch.
+	Depot string `json:"depot,omitempty"`
+
+	Put     *RulePut       `json:"put,omitempty"`
+	Delete  *RuleDelete    `json:"delete,omitempty"`
+	Batch   *RuleBatch     `json:"batch,omitempty"`
+	Charger *sim.BatchItem `json:"charger,omitempty"`
+	Fault   Fault          `json:"fault,omitempty"`
+}
+
+// RulePut creates or replaces a rule.
+type RulePut struct {
+	ID string `json:"id"`
+	rules.Rule
+}
+
+// RuleDelete deletes a rule. The tier selects the token and the client's lane.
+type RuleDelete struct {
+	ID   string     `json:"id"`
+	Tier rules.Tier `json:"tier"`
+}
+
+// RuleBatch is the body of POST /v1/rules:batch.
+type RuleBatch struct {
+	Put    []RulePut `json:"put,omitempty"`
+	Delete []string  `json:"delete,omitempty"`
+}
+
+// Fault is a failure of processes, which are restarted or resumed afterwards.
+type Fault string
+
+// The faults of the Storm and Failover workloads.
+const (
+	// FaultStorm kills one controller and gateways that hold a third of the chargers.
+	FaultStorm            Fault = "storm"
+	FaultKillStoreLeader  Fault = "kill_store_leader"
+	FaultKillController   Fault = "kill_controller"
+	FaultPauseStoreLeader Fault = "pause_store_leader"
+	FaultPauseController  Fault = "pause_controller"
+)
+
+var failoverFaults = []Fault{FaultKillStoreLeader, FaultKillController, FaultPauseStoreLeader, FaultPauseController}
+
+// GetOffset returns OffsetMicros as a duration.
+func (e *Event) GetOffset() time.Duration {
+	return time.Duration(e.OffsetMicros) * time.Microsecond
+}
+
+func (e *Event) validate() error {
+	actionCount := 0
+	for _, isSet := range []bool{e.Put != nil, e.Delete != nil, e.Batch != nil, e.Charger != nil, e.Fault != ""} {
+		if isSet {
+			actionCount++
+		}
+	}
+	switch {
+	case actionCount != 1:
+		return fmt.Errorf("an event has %d of put, delete, batch, charger and fault, expected 1", actionCount)
+	case e.Put != nil:
+		return errors.Join(topology.ValidateID("put.id", e.Put.ID), e.Put.Validate())
+	case e.Delete != nil:
+		return topology.ValidateID("delete.id", e.Delete.ID)
+	case e.Charger != nil:
+		return topology.ValidateID("charger.id", e.Charger.ID)
+	case e.Fault != "" && e.Fault != FaultStorm && !slices.Contains(failoverFaults, e.Fault):
+		return fmt.Errorf("fault %q is neither %q nor one of %v", e.Fault, FaultStorm, failoverFaults)
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+// Package workload generates the fleets and event streams that benchmarks and
+// fault tests run, and writes and reads them as traces. docs/workloads.md
+// defines the workloads and the trace format.
+package workload
+
+import (
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// The workloads.
+const (
+	Peak     = "peak"
+	Flip     = "flip"
+	Storm    = "storm"
+	Hub      = "hub"
+	Failover = "failover"
+)
+
+// Names lists the workloads.
+var Names = []string{Peak, Flip, Storm, Hub, Failover}
+
+const (
+	maxScale            = 100
+	maxChangesPerSecond = 1e6
+)
+
+// Config selects a workload. Equal values generate equal fleets and events.
+type Config struct {
+	Name string
+	Seed uint64
+	// Scale multiplies the depot count and the fleet-wide rates.
+	Scale float64
+	// ChangesPerSecond, if not 0, replaces the scaled rate of rule changes. In
+	// Flip it is the rate of safety cuts.
+	ChangesPerSecond float64
+	// WarmUp is the length of the load that precedes the measured Duration.
+	WarmUp   time.Duration
+	Duration time.Duration
+	// ShortLivedRules saves each charger cap under a new id and deletes it a
+	// few seconds later, which exposes leaks in a long run.
+	ShortLivedRules bool
+	// IdleDepotCount appends depots that get no timed event, so that any change
+	// of their limits is the system's own. It does not apply to Flip.
+	IdleDepotCount int
+}
+
+// Header describes a workload. It is the first line of a trace's event file.
+type Header struct {
+	FormatVersion  int    `json:"format_version"`
+	Name           string `json:"workload"`
+	Seed           uint64 `json:"seed"`
+	DurationMicros int64  `json:"duration_us"`
+	WarmUpMicros   int64  `json:"warm_up_us,omitempty"`
+	HottestDepot   string `json:"hottest_depot,omitempty"`
+	HubDepot       string `json:"hub_depot,omitempty"`
+}
+
+// GetDuration returns the length of the measured interval.
+func (h Header) GetDuration() time.Duration {
+	return time.Duration(h.DurationMicros) * time.Microsecond
+}
+
+// GetWarmUp returns the length of the load before the measured interval.
+func (h Header) GetWarmUp() time.Duration {
+	return time.Duration(h.WarmUpMicros) * time.Microsecond
+}
+
+// Workload is a fleet and what happens to it.
+type Workload struct {
+	Header
+	Fleet *topology.Fleet
+	// Setup puts chargers and rules in their initial state. Its offsets are 0.
+	Setup []Event
+	// Events yields the timed events in order, in memory that does not grow
+	// with the duration. Every iteration starts from the first event.
+	Events iter.Seq2[Event, error]
+}
+
+// EstimateEventRate returns the number of events in the workload's first second.
+func (w *Workload) EstimateEventRate() int {
+	eventCount := 0
+	for event, err := range w.Events {
+		if err != nil || event.GetOffset() >= time.Second-w.GetWarmUp() {
+			break
+		}
+		eventCount++
+	}
+	return eventCount
+}
+
+// CountChargers returns the number of chargers in the fleet.
+func (w *Workload) CountChargers() int {
+	count := 0
+	for _, depot := range w.Fleet.Depots {
+		count += len(depot.Chargers)
+	}
+	return count
+}
+
+// Generate returns the workload that config selects.
+func Generate(config Config) (*Workload, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	fleet := generateFleet(config)
+	model := newFleetModel(config, fleet)
+	workload := &Workload{
+		Header: Header{
+			FormatVersion:  formatVersion,
+			Name:           config.Name,
+			Seed:           config.Seed,
+			DurationMicros: config.Duration.Microseconds(),
+			WarmUpMicros:   config.WarmUp.Microseconds(),
+			HottestDepot:   fleet.Depots[0].ID,
+		},
+		Fleet: fleet,
+		Setup: model.listInitialStates(config.newRandom(energyStream)),
+		Events: func(yield func(Event, error) bool) {
+			mergeSources(newSources(config, newFleetModel(config, fleet)), config.Duration, yield)
+		},
+	}
+	if model.hub != nil {
+		workload.HubDepot = model.hub.ID
+	}
+	if config.Name == Flip {
+		workload.Setup = append(workload.Setup, listFlipSetup(fleet)...)
+	}
+	return workload, nil
+}
+
+func (c Config) validate() error {
+	switch {
+	case !slices.Contains(Names, c.Name):
+		return fmt.Errorf("workload %q is not one of %v", c.Name, Names)
+	case !(c.Scale > 0 && c.Scale <= maxScale):
+		return fmt.Errorf("scale %v must be above 0 and at most %d", c.Scale, maxScale)
+	case !(c.ChangesPerSecond >= 0 && c.ChangesPerSecond <= maxChangesPerSecond):
+		return fmt.Errorf("rate %v must be between 0 and %d changes/s", c.ChangesPerSecond, int(maxChangesPerSecond))
+	case c.Duration <= 0:
+		return fmt.Errorf("duration %v must be above 0", c.Duration)
+	case c.IdleDepotCount < 0 || c.IdleDepotCount > 0 && c.Name == Flip:
+		return fmt.Errorf("idle depot count %d is not valid for workload %q", c.IdleDepotCount, c.Name)
+	case c.WarmUp < 0:
+		return fmt.Errorf("warm-up %v must not be negative", c.WarmUp)
+	}
+	return nil
+}
+
+func (c Config) getChangeRate(rateAtScaleOne float64) float64 {
+	if c.ChangesPerSecond > 0 {
+		return c.ChangesPerSecond
+	}
+	return rateAtScaleOne * c.Scale
+}
+
+// Each concern has its own random stream, so that a different rate of rule
+// changes leaves the fleet and the plug events as they are.
+const (
+	fleetStream = iota
+	occupancyStream
+	energyStream
+	ruleStream
+	plugStream
+	hubStream
+)
+
+func (c Config) newRandom(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(c.Seed, stream))
+}
+
+func newSources(config Config, model *fleetModel) []source {
+	if config.Name == Flip {
+		return []source{newFlipSource(model.fleet), newCutSource(config, model)}
+	}
+	sources := []source{newRuleSource(config, model), newPlugSource(config, model)}
+	switch config.Name {
+	case Hub:
+		sources = append(sources, newHubSource(config, model))
+	case Storm:
+		sources = append(sources, newStormSource(config))
+	case Failover:
+		sources = append(sources, newFailoverSource())
+	}
+	return sources
+}
