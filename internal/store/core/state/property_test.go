@@ -229,7 +229,7 @@ func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (id
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	_, err := state.New(nil).Apply(&wire.Entry{FormatVersion: state.FormatVersion + 1})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	_, err = state.Restore(&wire.Snapshot{})
 	require.ErrorContains(t, err, "format version 0")
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -11,10 +10,11 @@ import (
 // Restore returns the state that Snapshot.Encode encoded, and takes ownership of
 // snapshot. The caller has verified its checksum.
 func Restore(snapshot *wire.Snapshot) (*State, error) {
-	if snapshot.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("snapshot has format version %d; this build reads version %d", snapshot.FormatVersion, FormatVersion)
+	if err := checkVersion("snapshot", snapshot.FormatVersion); err != nil {
+		return nil, err
 	}
 	s := New(snapshot.Tokens)
+	s.clusterVersion = snapshot.FormatVersion
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
 	s.clock.unixMicros = snapshot.UnixMicros
 	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)

@@ -40,7 +40,7 @@ type Snapshot struct {
 func (s *State) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{
 		header: &wire.Snapshot{
-			FormatVersion:    FormatVersion,
+			FormatVersion:    s.clusterVersion,
 			Revision:         s.revision,
 			TopologyRevision: s.topologyRevision,
 			UnixMicros:       s.clock.unixMicros,

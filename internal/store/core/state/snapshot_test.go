@@ -38,3 +38,14 @@ func TestReleasedSnapshotOpensWhole(t *testing.T) {
 	h.requireSaved(retry)
 	assert.Equal(t, revision, restored.GetRevision(), "the retry of a stored write is not applied again")
 }
+
+func TestFirstEntryOfAHigherVersionRaisesTheClusterVersion(t *testing.T) {
+	restored, err := state.Restore(readReleasedSnapshot(t))
+	require.NoError(t, err)
+	for _, step := range []struct{ entryVersion, expected uint32 }{{1, 1}, {2, 2}, {1, 2}} {
+		_, err = restored.Apply(&wire.Entry{FormatVersion: step.entryVersion})
+		require.NoError(t, err)
+		assert.Equal(t, step.expected, restored.GetClusterVersion())
+		assert.Equal(t, step.expected, decodeSnapshot(t, restored.TakeSnapshot()).FormatVersion)
+	}
+}

@@ -11,19 +11,15 @@
 package state
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// FormatVersion is the version of the entries and snapshots that this package
-// reads and writes.
-const FormatVersion = 1
-
 // State is the replicated state.
 type State struct {
+	clusterVersion   uint32
 	revision         uint64
 	topologyRevision uint64
 	clock            clock
@@ -52,6 +48,7 @@ type State struct {
 // New returns the state of a new cluster, which has tokens and nothing else.
 func New(tokens []*wire.Token) *State {
 	state := &State{
+		clusterVersion:      FormatVersion,
 		depots:              map[string]*depot{},
 		chargers:            newChargerTable(),
 		timers:              newRuleTimers(),
@@ -71,11 +68,12 @@ func New(tokens []*wire.Token) *State {
 // Apply applies one committed entry and takes ownership of it. It fails, without
 // any change, only for an unknown format version.
 func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
-	if entry.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("log entry has format version %d; this build reads version %d", entry.FormatVersion, FormatVersion)
+	if err := checkVersion("log entry", entry.FormatVersion); err != nil {
+		return nil, err
 	}
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
 	s.effects = effects
+	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)
