@@ -15,6 +15,10 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 		c.releaseUnlisted(update.Depots)
 	}
 	for _, change := range update.Depots {
+		// A rule that becomes scheduled is no longer active. Deletions apply first.
+		for _, rule := range change.ScheduledRules {
+			change.DeletedRuleIds = append(change.DeletedRuleIds, rule.Id)
+		}
 		d := c.getDepot(change.DepotId)
 		switch {
 		case change.Revoked:

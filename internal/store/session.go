@@ -176,14 +176,15 @@ func (s *session) confirmRequests() error {
 		if err := s.term.confirmLeadership(s.ctx); err != nil {
 			return err
 		}
-		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number})
+		unixMicros := max(time.Now().UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
+		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros})
 	}
 }
 
 func (s *session) queueUpdate(update *wire.SessionUpdate) {
 	weight := 1
 	for _, depot := range update.Depots {
-		weight += 1 + len(depot.PutRules) + len(depot.DeletedRuleIds) + len(depot.Assignment.GetRecords())
+		weight += 1 + len(depot.PutRules) + len(depot.ScheduledRules) + len(depot.DeletedRuleIds) + len(depot.Assignment.GetRecords())
 	}
 	s.outbox.pushItems(weight, update)
 }
@@ -194,7 +195,9 @@ func (s *session) sendUpdates(updates []*wire.SessionUpdate) error {
 	for index, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		merged.Revision, merged.Complete = s.sentRevision, update.Complete
-		merged.ConfirmationNumber = max(merged.ConfirmationNumber, update.ConfirmationNumber)
+		if update.ConfirmationNumber > merged.ConfirmationNumber {
+			merged.ConfirmationNumber, merged.UnixMicros = update.ConfirmationNumber, update.UnixMicros
+		}
 		merged.Depots = append(merged.Depots, update.Depots...)
 		if update.Complete || index == len(updates)-1 {
 			if err := s.stream.Send(merged); err != nil {

@@ -184,8 +184,11 @@ type SessionUpdate struct {
 	// has completed, and all changes up to its index precede it in the stream or
 	// are in this update.
 	ConfirmationNumber uint64 `protobuf:"varint,4,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set with confirmation_number: the clock by which the leader starts and ends
+	// rules, read after that confirmation's request arrived.
+	UnixMicros    int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionUpdate) Reset() {
@@ -246,6 +249,13 @@ func (x *SessionUpdate) GetConfirmationNumber() uint64 {
 	return 0
 }
 
+func (x *SessionUpdate) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
 type DepotUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -258,16 +268,22 @@ type DepotUpdate struct {
 	// Set if and only if the epoch is new to the controller. Every change of a
 	// depot's topology starts a new epoch.
 	Assignment *Assignment `protobuf:"bytes,5,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// put_rules is the complete set. Always true beside an assignment.
+	// put_rules and scheduled_rules are the complete sets. Always true beside an
+	// assignment.
 	ReplaceRules bool `protobuf:"varint,6,opt,name=replace_rules,json=replaceRules,proto3" json:"replace_rules,omitempty"`
 	// Only rules that apply to the depot and are active now: the store resolves
 	// labels and schedules.
-	PutRules       []*Rule  `protobuf:"bytes,7,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
+	PutRules []*Rule `protobuf:"bytes,7,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
+	// Removed from the active or the scheduled rules.
 	DeletedRuleIds []string `protobuf:"bytes,8,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
 	// If not 0, the DepotWrite with this number was committed.
 	CommittedWriteNumber uint64 `protobuf:"varint,9,opt,name=committed_write_number,json=committedWriteNumber,proto3" json:"committed_write_number,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Rules that apply to the depot, are not active now and may still become
+	// active. An id is either active or scheduled, so this list and put_rules each
+	// remove their ids from the other set.
+	ScheduledRules []*Rule `protobuf:"bytes,10,rep,name=scheduled_rules,json=scheduledRules,proto3" json:"scheduled_rules,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DepotUpdate) Reset() {
@@ -361,6 +377,13 @@ func (x *DepotUpdate) GetCommittedWriteNumber() uint64 {
 		return x.CommittedWriteNumber
 	}
 	return 0
+}
+
+func (x *DepotUpdate) GetScheduledRules() []*Rule {
+	if x != nil {
+		return x.ScheduledRules
+	}
+	return nil
 }
 
 // Assignment is what a new epoch starts from.
@@ -692,12 +715,14 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xaf\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd0\x01\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.DepotUpdateR\x06depots\x12/\n" +
-	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\"\xec\x02\n" +
+	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12\x1f\n" +
+	"\vunix_micros\x18\x05 \x01(\x03R\n" +
+	"unixMicros\"\xad\x03\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -709,7 +734,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rreplace_rules\x18\x06 \x01(\bR\freplaceRules\x123\n" +
 	"\tput_rules\x18\a \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
-	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\"\xb5\x01\n" +
+	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
+	"\x0fscheduled_rules\x18\n" +
+	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xb5\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -773,16 +800,17 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
 	4,  // 3: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
 	8,  // 4: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	9,  // 5: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 6: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 7: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	10, // 8: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	6,  // 9: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 5: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	9,  // 6: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 7: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 8: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	10, // 9: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	6,  // 10: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }

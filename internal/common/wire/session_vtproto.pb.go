@@ -73,6 +73,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.Revision = m.Revision
 	r.Complete = m.Complete
 	r.ConfirmationNumber = m.ConfirmationNumber
+	r.UnixMicros = m.UnixMicros
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotUpdate, len(rhs))
 		for k, v := range rhs {
@@ -114,6 +115,13 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DeletedRuleIds = tmpContainer
+	}
+	if rhs := m.ScheduledRules; rhs != nil {
+		tmpContainer := make([]*Rule, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ScheduledRules = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -345,6 +353,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	if this.ConfirmationNumber != that.ConfirmationNumber {
 		return false
 	}
+	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -407,6 +418,23 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 	}
 	if this.CommittedWriteNumber != that.CommittedWriteNumber {
 		return false
+	}
+	if len(this.ScheduledRules) != len(that.ScheduledRules) {
+		return false
+	}
+	for i, vx := range this.ScheduledRules {
+		vy := that.ScheduledRules[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Rule{}
+			}
+			if q == nil {
+				q = &Rule{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -750,6 +778,11 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ConfirmationNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmationNumber))
 		i--
@@ -814,6 +847,18 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ScheduledRules) > 0 {
+		for iNdEx := len(m.ScheduledRules) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ScheduledRules[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if m.CommittedWriteNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedWriteNumber))
@@ -1237,6 +1282,9 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.ConfirmationNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmationNumber))
 	}
+	if m.UnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1281,6 +1329,12 @@ func (m *DepotUpdate) SizeVT() (n int) {
 	}
 	if m.CommittedWriteNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedWriteNumber))
+	}
+	if len(m.ScheduledRules) > 0 {
+		for _, e := range m.ScheduledRules {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1836,6 +1890,25 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
+			}
+			m.UnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2118,6 +2191,40 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScheduledRules", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScheduledRules = append(m.ScheduledRules, &Rule{})
+			if err := m.ScheduledRules[len(m.ScheduledRules)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -61,6 +59,17 @@ func (s *State) recordRuleChange(depot *depot) *wire.DepotUpdate {
 	return depot.latestRuleUpdate
 }
 
+func addRuleToUpdate(update *wire.DepotUpdate, rule *wire.Rule, phase rulePhase) {
+	switch phase {
+	case phaseActive:
+		update.PutRules = append(update.PutRules, rule)
+	case phaseScheduled:
+		update.ScheduledRules = append(update.ScheduledRules, rule)
+	case phaseAbsent:
+		update.DeletedRuleIds = append(update.DeletedRuleIds, rule.Id)
+	}
+}
+
 // releaseRuleUpdates keeps the depots from holding the decoded rules of a batch.
 func (s *State) releaseRuleUpdates() {
 	for _, depot := range s.updatedDepots {
@@ -99,7 +108,11 @@ func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.Dep
 		update.Assignment = layout.buildAssignment()
 	}
 	update.ReplaceRules = true
-	update.PutRules = slices.DeleteFunc(s.listDepotRules(layout), func(rule *wire.Rule) bool { return !s.clock.isRuleActive(rule, depot) })
+	for _, rule := range s.listDepotRules(layout) {
+		if phase := s.clock.getRulePhase(rule, depot); phase != phaseAbsent {
+			addRuleToUpdate(update, rule, phase)
+		}
+	}
 	return update
 }
 

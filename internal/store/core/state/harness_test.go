@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -42,7 +43,7 @@ type controllerView struct {
 type depotView struct {
 	epoch, revision, writeNumber uint64
 	assignment                   *wire.Assignment
-	rules                        map[string]*wire.Rule
+	rules, scheduledRules        map[string]*wire.Rule
 }
 
 // newHarness creates a token for each role, with the role as its id.
@@ -165,15 +166,22 @@ func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	require.GreaterOrEqual(t, change.Revision, max(d.revision, d.epoch))
 	d.revision, d.writeNumber = change.Revision, max(d.writeNumber, change.CommittedWriteNumber)
 	if change.ReplaceRules {
-		d.rules = map[string]*wire.Rule{}
+		d.rules, d.scheduledRules = map[string]*wire.Rule{}, map[string]*wire.Rule{}
 	}
 	for _, rule := range change.PutRules {
 		require.LessOrEqual(t, rule.Version, change.Revision)
 		d.rules[rule.Id] = rule
+		delete(d.scheduledRules, rule.Id)
+	}
+	for _, rule := range change.ScheduledRules {
+		require.LessOrEqual(t, rule.Version, change.Revision)
+		d.scheduledRules[rule.Id] = rule
+		delete(d.rules, rule.Id)
 	}
 	for _, id := range change.DeletedRuleIds {
-		require.Contains(t, d.rules, id)
+		require.NotNil(t, cmp.Or(d.rules[id], d.scheduledRules[id]), "deleted rule %s is unknown", id)
 		delete(d.rules, id)
+		delete(d.scheduledRules, id)
 	}
 }
 

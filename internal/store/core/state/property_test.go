@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -198,7 +199,9 @@ func (m *model) checkInvariants(t *rapid.T) {
 				require.Len(t, view.depots, len(complete.Depots))
 				actual := view.depots[depot.DepotId]
 				require.Equal(t, []uint64{depot.Epoch, depot.Revision}, []uint64{actual.epoch, actual.revision})
-				require.Equal(t, m.listExpectedRuleIDs(t, depot.Assignment), actual.listRuleIDs())
+				activeIDs, scheduledIDs := m.listExpectedRuleIDs(t, depot.Assignment)
+				require.Equal(t, activeIDs, actual.listRuleIDs())
+				require.Equal(t, scheduledIDs, slices.Sorted(maps.Keys(actual.scheduledRules)))
 			}
 		}
 	}
@@ -208,7 +211,7 @@ func (m *model) checkInvariants(t *rapid.T) {
 }
 
 // listExpectedRuleIDs resolves scopes and schedules independently of the state.
-func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (ids []string) {
+func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (activeIDs, scheduledIDs []string) {
 	depot := assignment.Depot
 	location, err := time.LoadLocation(depot.TimeZone)
 	require.NoError(t, err)
@@ -220,11 +223,15 @@ func (m *model) listExpectedRuleIDs(t *rapid.T, assignment *wire.Assignment) (id
 		if daily := rule.Daily; daily != nil {
 			isActive = (daily.Start <= localTime) != (daily.End <= localTime) != (daily.End < daily.Start)
 		}
-		if isInScope && isActive && len(depot.Circuits) > 0 {
-			ids = append(ids, rule.Id)
+		switch {
+		case !isInScope || len(depot.Circuits) == 0:
+		case isActive:
+			activeIDs = append(activeIDs, rule.Id)
+		case rule.Daily != nil || m.now.UnixMicro() < *rule.StartUnixMicros:
+			scheduledIDs = append(scheduledIDs, rule.Id)
 		}
 	}
-	return ids
+	return activeIDs, scheduledIDs
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {

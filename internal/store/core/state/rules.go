@@ -158,18 +158,16 @@ func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
 	return nil
 }
 
-// applyRuleEdit also records the change for each depot in which either rule is active.
+// applyRuleEdit also records the change for each depot in which either rule is active or scheduled.
 func (s *State) applyRuleEdit(edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule, edit.newRule
 	var oldBuffer, newBuffer [1]*depot
-	newDepots := s.appendActiveDepots(newBuffer[:0], newRule)
-	for _, depot := range subtractDepots(s.appendActiveDepots(oldBuffer[:0], oldRule), newDepots) {
-		update := s.recordRuleChange(depot)
-		update.DeletedRuleIds = append(update.DeletedRuleIds, oldRule.rule.Id)
+	newDepots := s.appendInformedDepots(newBuffer[:0], newRule)
+	for _, depot := range subtractDepots(s.appendInformedDepots(oldBuffer[:0], oldRule), newDepots) {
+		addRuleToUpdate(s.recordRuleChange(depot), oldRule.rule, phaseAbsent)
 	}
 	for _, depot := range newDepots {
-		update := s.recordRuleChange(depot)
-		update.PutRules = append(update.PutRules, newRule.rule)
+		addRuleToUpdate(s.recordRuleChange(depot), newRule.rule, s.clock.getRulePhase(newRule.rule, depot))
 	}
 	if edit.isUpdate {
 		s.rules.updateRule(newRule.rule.Id, edit.encoded)

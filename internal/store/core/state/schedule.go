@@ -59,6 +59,28 @@ func (c *clock) isRuleActive(rule *wire.Rule, depot *depot) bool {
 	return decodeWindow(rule).Contains(minuteOfDay)
 }
 
+// rulePhase is what a depot's owner must know of a rule.
+type rulePhase uint8
+
+const (
+	// phaseAbsent is a rule that has ended, or does not apply to the depot.
+	phaseAbsent rulePhase = iota
+	phaseScheduled
+	phaseActive
+)
+
+// getRulePhase needs a rule that applies to the depot.
+func (c *clock) getRulePhase(rule *wire.Rule, depot *depot) rulePhase {
+	switch {
+	case c.isRuleActive(rule, depot):
+		return phaseActive
+	case c.hasRuleEnded(rule):
+		return phaseAbsent
+	default:
+		return phaseScheduled
+	}
+}
+
 // getNextWindowBoundary assumes that the depot's UTC offset does not change.
 func (c *clock) getNextWindowBoundary(rule *wire.Rule, depot *depot) int64 {
 	minuteOfDay, elapsedMicros := c.getLocalTime(depot)
@@ -176,16 +198,12 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	activationRevision := s.revision + 1
 	for _, rule := range s.timers.listDueRules(dueMicros) {
 		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
-			isActive := s.clock.isRuleActive(rule, depot)
-			if isActive == previous.isRuleActive(rule, depot) {
+			phase := s.clock.getRulePhase(rule, depot)
+			if phase == previous.getRulePhase(rule, depot) {
 				continue
 			}
 			s.revision = activationRevision
-			if update := s.recordRuleChange(depot); isActive {
-				update.PutRules = append(update.PutRules, rule)
-			} else {
-				update.DeletedRuleIds = append(update.DeletedRuleIds, rule.Id)
-			}
+			addRuleToUpdate(s.recordRuleChange(depot), rule, phase)
 		}
 		s.scheduleRule(rule)
 	}

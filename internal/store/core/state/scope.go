@@ -83,6 +83,14 @@ func (s *State) appendActiveDepots(depots []*depot, resolved resolvedRule) []*de
 	})
 }
 
+// appendInformedDepots is appendTargetDepots for a rule that is active or scheduled.
+func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*depot {
+	if resolved.rule == nil || s.clock.hasRuleEnded(resolved.rule) {
+		return depots
+	}
+	return s.appendTargetDepots(depots, resolved)
+}
+
 // listDepotRules is the inverse of appendTargetDepots, in rule id order.
 func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
 	if layout.config == nil {
