@@ -18,6 +18,14 @@ type (
 	Circuit = topology.Circuit
 	// Charger is a charge point.
 	Charger = topology.Charger
+	// Protocol is what a charger speaks.
+	Protocol = topology.Protocol
+)
+
+// The values of Charger.Protocol.
+const (
+	ProtocolNative = topology.ProtocolNative
+	ProtocolOCPP   = topology.ProtocolOCPP
 )
 
 func getDepotPath(id string) string {

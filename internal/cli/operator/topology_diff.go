@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -50,12 +51,13 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 	for _, depot := range fleet.Depots {
 		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
 			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
+			{"voltage", depot.GetVoltage()},
 		}}
 		parents := map[string]string{}
 		for _, circuit := range depot.Circuits {
 			parents[circuit.ID] = circuit.Parent
 			elements[elementKey{kindCircuit, depot.ID, circuit.ID}] = element{depot: depot.ID, settings: []attribute{
-				{"parent", cmp.Or(circuit.Parent, "(none)")}, {"rating_amps", circuit.RatingAmps},
+				{"parent", cmp.Or(circuit.Parent, "(none)")}, {"rating_amps", circuit.RatingAmps}, {"max_base_load_amps", circuit.MaxBaseLoadAmps},
 			}}
 		}
 		for _, charger := range depot.Chargers {
@@ -64,9 +66,13 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 				path = ancestor + "/" + path
 			}
 			elements[elementKey{kind: kindCharger, id: charger.ID}] = element{
-				depot:    depot.ID,
-				wiring:   []attribute{{"circuit", depot.ID + "/" + path}, {"phases", fmt.Sprint(charger.GetPhaseMask().List())}},
-				settings: []attribute{{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps}},
+				depot:  depot.ID,
+				wiring: []attribute{{"circuit", depot.ID + "/" + path}, {"phases", fmt.Sprint(charger.GetPhaseMask().List())}},
+				settings: []attribute{
+					{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps},
+					{"settle_seconds", charger.GetSettleSeconds()}, {"min_pause_seconds", charger.GetMinPauseSeconds()},
+					{"protocol", charger.GetProtocol()},
+				},
 			}
 		}
 	}
@@ -114,10 +120,18 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 	return changes
 }
 
+// unremarkableValues are defaults that the description of an added or removed element omits.
+var unremarkableValues = map[string]any{
+	"voltage": int32(topology.DefaultVoltage), "max_base_load_amps": int32(0),
+	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
+}
+
 func formatAttributes(e element) string {
 	var texts []string
 	for _, attribute := range slices.Concat(e.wiring, e.settings) {
-		texts = append(texts, fmt.Sprintf("%s %v", attribute.name, attribute.value))
+		if attribute.value != unremarkableValues[attribute.name] {
+			texts = append(texts, fmt.Sprintf("%s %v", attribute.name, attribute.value))
+		}
 	}
 	return strings.Join(texts, ", ")
 }

@@ -8,58 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
-
-// EncodeDepot converts a valid depot and fills in the chargers' defaults.
-func EncodeDepot(depot *topology.Depot) *Depot {
-	encoded := &Depot{
-		Id:             depot.ID,
-		TimeZone:       depot.TimeZone,
-		Labels:         depot.Labels,
-		ReserveStandby: depot.ReserveStandby,
-	}
-	for _, circuit := range depot.Circuits {
-		encoded.Circuits = append(encoded.Circuits,
-			&Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps})
-	}
-	for _, charger := range depot.Chargers {
-		encoded.Chargers = append(encoded.Chargers, &Charger{
-			Id:           charger.ID,
-			Circuit:      charger.Circuit,
-			MaxAmps:      charger.MaxAmps,
-			MinAmps:      charger.GetMinAmps(),
-			FallbackAmps: charger.FallbackAmps,
-			PhaseMask:    uint32(charger.GetPhaseMask()),
-		})
-	}
-	return encoded
-}
-
-// Decode converts the depot and leaves out values that equal their default.
-func (d *Depot) Decode() topology.Depot {
-	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby}
-	for _, circuit := range d.Circuits {
-		depot.Circuits = append(depot.Circuits,
-			topology.Circuit{ID: circuit.Id, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps})
-	}
-	for _, charger := range d.Chargers {
-		depot.Chargers = append(depot.Chargers, charger.Decode())
-	}
-	return depot
-}
-
-// Decode converts the charger and leaves out values that equal their default.
-func (c *Charger) Decode() topology.Charger {
-	charger := topology.Charger{ID: c.Id, Circuit: c.Circuit, MaxAmps: c.MaxAmps, FallbackAmps: c.FallbackAmps}
-	if c.MinAmps != topology.DefaultMinAmps {
-		charger.MinAmps = new(c.MinAmps)
-	}
-	if mask := topology.PhaseMask(c.PhaseMask); mask != topology.AllPhases {
-		charger.Phases = mask.List()
-	}
-	return charger
-}
 
 // EncodeRule converts a rule. The result shares the rule's effects and labels.
 func EncodeRule(id string, rule *rules.Rule) *Rule {

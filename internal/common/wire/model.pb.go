@@ -32,8 +32,10 @@ type Depot struct {
 	ReserveStandby bool                   `protobuf:"varint,4,opt,name=reserve_standby,json=reserveStandby,proto3" json:"reserve_standby,omitempty"`
 	Circuits       []*Circuit             `protobuf:"bytes,5,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	Chargers       []*Charger             `protobuf:"bytes,6,rep,name=chargers,proto3" json:"chargers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 for the default, so that a depot stored without the field is unchanged.
+	Voltage       int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Depot) Reset() {
@@ -108,13 +110,21 @@ func (x *Depot) GetChargers() []*Charger {
 	return nil
 }
 
+func (x *Depot) GetVoltage() int32 {
+	if x != nil {
+		return x.Voltage
+	}
+	return 0
+}
+
 type Circuit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Parent        string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	RatingAmps    int32                  `protobuf:"varint,3,opt,name=rating_amps,json=ratingAmps,proto3" json:"rating_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Parent          string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	RatingAmps      int32                  `protobuf:"varint,3,opt,name=rating_amps,json=ratingAmps,proto3" json:"rating_amps,omitempty"`
+	MaxBaseLoadAmps int32                  `protobuf:"varint,4,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Circuit) Reset() {
@@ -168,6 +178,13 @@ func (x *Circuit) GetRatingAmps() int32 {
 	return 0
 }
 
+func (x *Circuit) GetMaxBaseLoadAmps() int32 {
+	if x != nil {
+		return x.MaxBaseLoadAmps
+	}
+	return 0
+}
+
 type Charger struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -176,9 +193,13 @@ type Charger struct {
 	MinAmps      int32                  `protobuf:"varint,4,opt,name=min_amps,json=minAmps,proto3" json:"min_amps,omitempty"`
 	FallbackAmps int32                  `protobuf:"varint,5,opt,name=fallback_amps,json=fallbackAmps,proto3" json:"fallback_amps,omitempty"`
 	// Bit 0 is phase 1.
-	PhaseMask     uint32 `protobuf:"varint,6,opt,name=phase_mask,json=phaseMask,proto3" json:"phase_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PhaseMask uint32 `protobuf:"varint,6,opt,name=phase_mask,json=phaseMask,proto3" json:"phase_mask,omitempty"`
+	// Empty for the native protocol.
+	Protocol        string `protobuf:"bytes,7,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	SettleSeconds   int32  `protobuf:"varint,8,opt,name=settle_seconds,json=settleSeconds,proto3" json:"settle_seconds,omitempty"`
+	MinPauseSeconds int32  `protobuf:"varint,9,opt,name=min_pause_seconds,json=minPauseSeconds,proto3" json:"min_pause_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Charger) Reset() {
@@ -249,6 +270,27 @@ func (x *Charger) GetFallbackAmps() int32 {
 func (x *Charger) GetPhaseMask() uint32 {
 	if x != nil {
 		return x.PhaseMask
+	}
+	return 0
+}
+
+func (x *Charger) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *Charger) GetSettleSeconds() int32 {
+	if x != nil {
+		return x.SettleSeconds
+	}
+	return 0
+}
+
+func (x *Charger) GetMinPauseSeconds() int32 {
+	if x != nil {
+		return x.MinPauseSeconds
 	}
 	return 0
 }
@@ -518,22 +560,24 @@ var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\"\xc3\x02\n" +
+	"\x1campgrant/wire/v1/model.proto\x12\x10ampgrant.wire.v1\"\xdd\x02\n" +
 	"\x05Depot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12;\n" +
 	"\x06labels\x18\x03 \x03(\v2#.ampgrant.wire.v1.Depot.LabelsEntryR\x06labels\x12'\n" +
 	"\x0freserve_standby\x18\x04 \x01(\bR\x0ereserveStandby\x125\n" +
 	"\bcircuits\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.CircuitR\bcircuits\x125\n" +
-	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x1a9\n" +
+	"\bchargers\x18\x06 \x03(\v2\x19.ampgrant.wire.v1.ChargerR\bchargers\x12\x18\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +
 	"\aCircuit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
 	"\vrating_amps\x18\x03 \x01(\x05R\n" +
-	"ratingAmps\"\xad\x01\n" +
+	"ratingAmps\x12+\n" +
+	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\x9c\x02\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -541,7 +585,10 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\bmin_amps\x18\x04 \x01(\x05R\aminAmps\x12#\n" +
 	"\rfallback_amps\x18\x05 \x01(\x05R\ffallbackAmps\x12\x1d\n" +
 	"\n" +
-	"phase_mask\x18\x06 \x01(\rR\tphaseMask\"\xb8\x04\n" +
+	"phase_mask\x18\x06 \x01(\rR\tphaseMask\x12\x1a\n" +
+	"\bprotocol\x18\a \x01(\tR\bprotocol\x12%\n" +
+	"\x0esettle_seconds\x18\b \x01(\x05R\rsettleSeconds\x12*\n" +
+	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\"\xb8\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -27,6 +27,7 @@ func (m *Depot) CloneVT() *Depot {
 	r.Id = m.Id
 	r.TimeZone = m.TimeZone
 	r.ReserveStandby = m.ReserveStandby
+	r.Voltage = m.Voltage
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -67,6 +68,7 @@ func (m *Circuit) CloneVT() *Circuit {
 	r.Id = m.Id
 	r.Parent = m.Parent
 	r.RatingAmps = m.RatingAmps
+	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -89,6 +91,9 @@ func (m *Charger) CloneVT() *Charger {
 	r.MinAmps = m.MinAmps
 	r.FallbackAmps = m.FallbackAmps
 	r.PhaseMask = m.PhaseMask
+	r.Protocol = m.Protocol
+	r.SettleSeconds = m.SettleSeconds
+	r.MinPauseSeconds = m.MinPauseSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -255,6 +260,9 @@ func (this *Depot) EqualVT(that *Depot) bool {
 			}
 		}
 	}
+	if this.Voltage != that.Voltage {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -278,6 +286,9 @@ func (this *Circuit) EqualVT(that *Circuit) bool {
 		return false
 	}
 	if this.RatingAmps != that.RatingAmps {
+		return false
+	}
+	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -312,6 +323,15 @@ func (this *Charger) EqualVT(that *Charger) bool {
 		return false
 	}
 	if this.PhaseMask != that.PhaseMask {
+		return false
+	}
+	if this.Protocol != that.Protocol {
+		return false
+	}
+	if this.SettleSeconds != that.SettleSeconds {
+		return false
+	}
+	if this.MinPauseSeconds != that.MinPauseSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -468,6 +488,11 @@ func (m *Depot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Voltage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Chargers) > 0 {
 		for iNdEx := len(m.Chargers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Chargers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -568,6 +593,11 @@ func (m *Circuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RatingAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RatingAmps))
 		i--
@@ -619,6 +649,23 @@ func (m *Charger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinPauseSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPauseSeconds))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SettleSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettleSeconds))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Protocol) > 0 {
+		i -= len(m.Protocol)
+		copy(dAtA[i:], m.Protocol)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Protocol)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.PhaseMask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PhaseMask))
@@ -931,6 +978,9 @@ func (m *Depot) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Voltage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -951,6 +1001,9 @@ func (m *Circuit) SizeVT() (n int) {
 	}
 	if m.RatingAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RatingAmps))
+	}
+	if m.MaxBaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -981,6 +1034,16 @@ func (m *Charger) SizeVT() (n int) {
 	}
 	if m.PhaseMask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PhaseMask))
+	}
+	l = len(m.Protocol)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SettleSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettleSeconds))
+	}
+	if m.MinPauseSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPauseSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1395,6 +1458,25 @@ func (m *Depot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voltage", wireType)
+			}
+			m.Voltage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Voltage |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1525,6 +1607,25 @@ func (m *Circuit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RatingAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBaseLoadAmps", wireType)
+			}
+			m.MaxBaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBaseLoadAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1716,6 +1817,76 @@ func (m *Charger) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PhaseMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Protocol = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettleSeconds", wireType)
+			}
+			m.SettleSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettleSeconds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPauseSeconds", wireType)
+			}
+			m.MinPauseSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPauseSeconds |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

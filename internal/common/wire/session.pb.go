@@ -395,7 +395,11 @@ type Assignment struct {
 	Draining []*DrainingCharger `protobuf:"bytes,2,rep,name=draining,proto3" json:"draining,omitempty"`
 	// One for each charger of depot.chargers, then one for each of draining, in
 	// the same order.
-	Records       []*ChargerRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*ChargerRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// The store was restored or overridden, so the ratings and rules may be out of
+	// date: no charger's limit or fallback may rise. An admin's confirmation starts
+	// a new epoch without this flag.
+	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +453,13 @@ func (x *Assignment) GetRecords() []*ChargerRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Assignment) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -736,12 +747,13 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
-	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xb5\x01\n" +
+	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xdc\x01\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
 	"\bdraining\x18\x02 \x03(\v2!.ampgrant.wire.v1.DrainingChargerR\bdraining\x129\n" +
-	"\arecords\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\"g\n" +
+	"\arecords\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12%\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"g\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +

@@ -1,9 +1,35 @@
 // Package topology describes depots: trees of circuits with chargers attached.
 package topology
 
+import "cmp"
+
 // DefaultMinAmps is the lowest limit at which a charger charges, unless its
 // configuration says otherwise.
 const DefaultMinAmps = 6
+
+// DefaultVoltage is a depot's voltage between phase and neutral, unless its
+// configuration says otherwise.
+const DefaultVoltage = 230
+
+// Protocol is what a charger speaks.
+type Protocol string
+
+// The protocols. The version of OCPP is negotiated on each connection.
+const (
+	ProtocolNative Protocol = "native"
+	ProtocolOCPP   Protocol = "ocpp"
+)
+
+// The defaults for ProtocolOCPP. Those for ProtocolNative are 0, because native
+// firmware reports a limit only once it is in force.
+const (
+	// DefaultOCPPSettleSeconds covers a charger that takes 10 s to signal an accepted
+	// limit and a vehicle that takes 5 s to follow the signal.
+	DefaultOCPPSettleSeconds = 15
+	// DefaultOCPPMinPauseSeconds protects vehicles that end the session after a few
+	// stops and starts in quick succession.
+	DefaultOCPPMinPauseSeconds = 60
+)
 
 // PhaseCount is the number of phases of every circuit.
 const PhaseCount = 3
@@ -21,9 +47,16 @@ type Depot struct {
 	Labels   map[string]string `json:"labels,omitempty"`
 	// ReserveStandby gives idle chargers their fallback before vehicles get
 	// more than their minimum.
-	ReserveStandby bool      `json:"reserve_standby,omitempty"`
-	Circuits       []Circuit `json:"circuits"`
-	Chargers       []Charger `json:"chargers,omitempty"`
+	ReserveStandby bool `json:"reserve_standby,omitempty"`
+	// Voltage is between phase and neutral. It is nil for DefaultVoltage.
+	Voltage  *int32    `json:"voltage,omitempty"`
+	Circuits []Circuit `json:"circuits"`
+	Chargers []Charger `json:"chargers,omitempty"`
+}
+
+// GetVoltage returns Voltage or its default.
+func (d *Depot) GetVoltage() int32 {
+	return getOrDefault(d.Voltage, DefaultVoltage)
 }
 
 // Circuit is a fuse, a panel or a transformer. Its rating applies to each phase.
@@ -32,6 +65,8 @@ type Circuit struct {
 	// Parent is empty for the root.
 	Parent     string `json:"parent,omitempty"`
 	RatingAmps int32  `json:"rating_amps"`
+	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
+	MaxBaseLoadAmps int32 `json:"max_base_load_amps,omitempty"`
 }
 
 // Charger is a charge point. Its ID is unique in the fleet.
@@ -45,14 +80,47 @@ type Charger struct {
 	FallbackAmps int32 `json:"fallback_amps,omitempty"`
 	// Phases lists the phases, 1 to 3, that the charger draws from. Nil means all.
 	Phases []int `json:"phases,omitempty"`
+	// Protocol is empty for ProtocolNative.
+	Protocol Protocol `json:"protocol,omitempty"`
+	// SettleSeconds is the time from an accepted decrease until the vehicle has
+	// followed it. It is nil for the protocol's default.
+	SettleSeconds *int32 `json:"settle_seconds,omitempty"`
+	// MinPauseSeconds is the least time for which a paused vehicle stays paused. It
+	// is nil for the protocol's default.
+	MinPauseSeconds *int32 `json:"min_pause_seconds,omitempty"`
 }
 
 // GetMinAmps returns MinAmps or its default.
 func (c *Charger) GetMinAmps() int32 {
-	if c.MinAmps == nil {
-		return DefaultMinAmps
+	return getOrDefault(c.MinAmps, DefaultMinAmps)
+}
+
+// GetProtocol returns Protocol or its default.
+func (c *Charger) GetProtocol() Protocol {
+	return cmp.Or(c.Protocol, ProtocolNative)
+}
+
+// GetSettleSeconds returns SettleSeconds or its default.
+func (c *Charger) GetSettleSeconds() int32 {
+	if c.Protocol == ProtocolOCPP {
+		return getOrDefault(c.SettleSeconds, DefaultOCPPSettleSeconds)
 	}
-	return *c.MinAmps
+	return getOrDefault(c.SettleSeconds, 0)
+}
+
+// GetMinPauseSeconds returns MinPauseSeconds or its default.
+func (c *Charger) GetMinPauseSeconds() int32 {
+	if c.Protocol == ProtocolOCPP {
+		return getOrDefault(c.MinPauseSeconds, DefaultOCPPMinPauseSeconds)
+	}
+	return getOrDefault(c.MinPauseSeconds, 0)
+}
+
+func getOrDefault(value *int32, defaultValue int32) int32 {
+	if value == nil {
+		return defaultValue
+	}
+	return *value
 }
 
 // GetPhaseMask returns Phases or its default. Phases must be valid.

@@ -15,6 +15,12 @@ const (
 	MaxDepotCount       = 20_000
 	MaxCircuitsPerDepot = 10_000
 	MaxChargersPerDepot = 10_000
+	MaxSettleSeconds    = 120
+	MaxMinPauseSeconds  = 3_600
+	// MinVoltage is high enough to catch a value in kilovolts, which would multiply
+	// every cap in watts.
+	MinVoltage = 100
+	MaxVoltage = 1_000
 )
 
 // noParent is the parent index of the root circuit.
@@ -50,7 +56,8 @@ func (d *Depot) Validate() error {
 
 // validate adds the depot's chargers to depotByCharger.
 func (d *Depot) validate(depotByCharger map[string]string) error {
-	err := cmp.Or(ValidateID("id", d.ID), validateTimeZoneSyntax(d.TimeZone), ValidateLabels("labels", d.Labels), d.validateSize())
+	err := cmp.Or(ValidateID("id", d.ID), validateTimeZoneSyntax(d.TimeZone), ValidateLabels("labels", d.Labels),
+		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage), d.validateSize())
 	if err != nil {
 		return err
 	}
@@ -86,7 +93,8 @@ func (d *Depot) validateSize() error {
 func (d *Depot) indexCircuits() (map[string]int, error) {
 	indexes := make(map[string]int, len(d.Circuits))
 	for index, circuit := range d.Circuits {
-		err := cmp.Or(ValidateID("id", circuit.ID), invalid.CheckRange("rating_amps", circuit.RatingAmps, 0, MaxCircuitAmps))
+		err := cmp.Or(ValidateID("id", circuit.ID), invalid.CheckRange("rating_amps", circuit.RatingAmps, 0, MaxCircuitAmps),
+			invalid.CheckRange("max_base_load_amps", circuit.MaxBaseLoadAmps, 0, circuit.RatingAmps))
 		if _, exists := indexes[circuit.ID]; exists {
 			err = invalid.Errorf("id", circuit.ID, "duplicate circuit id")
 		}
@@ -177,11 +185,15 @@ func (c *Charger) validate() error {
 		ValidateID("id", c.ID),
 		invalid.CheckRange("max_amps", c.MaxAmps, 0, MaxChargerAmps),
 		invalid.CheckRange("min_amps", minAmps, 0, MaxChargerAmps),
+		invalid.CheckRange("settle_seconds", c.GetSettleSeconds(), 0, MaxSettleSeconds),
+		invalid.CheckRange("min_pause_seconds", c.GetMinPauseSeconds(), 0, MaxMinPauseSeconds),
 		c.validatePhases(),
 	)
 	switch {
 	case err != nil:
 		return err
+	case c.GetProtocol() != ProtocolNative && c.Protocol != ProtocolOCPP:
+		return invalid.Errorf("protocol", c.Protocol, "must be %s or %s", ProtocolNative, ProtocolOCPP)
 	case c.MaxAmps < minAmps:
 		return invalid.Errorf("max_amps", c.MaxAmps, "is below min_amps (%d)", minAmps)
 	case c.FallbackAmps != 0 && (c.FallbackAmps < minAmps || c.FallbackAmps > c.MaxAmps):
@@ -202,7 +214,8 @@ func (c *Charger) validatePhases() error {
 	return nil
 }
 
-// validateFallbackSums checks that every circuit carries its chargers' fallbacks.
+// validateFallbackSums checks that every circuit carries its chargers' fallbacks
+// beside its base load.
 func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []int) error {
 	sums := make([][PhaseCount]int32, len(d.Circuits))
 	for index := range d.Chargers {
@@ -221,6 +234,11 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 			if sum > circuit.RatingAmps {
 				return invalid.PrefixElement("circuits", index, invalid.Errorf("rating_amps", circuit.RatingAmps,
 					"is below the sum of fallback_amps under circuit %s, which is %d A on phase %d", circuit.ID, sum, bit+1))
+			}
+			if sum+circuit.MaxBaseLoadAmps > circuit.RatingAmps {
+				return invalid.PrefixElement("circuits", index, invalid.Errorf("max_base_load_amps", circuit.MaxBaseLoadAmps,
+					"leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d",
+					circuit.RatingAmps-circuit.MaxBaseLoadAmps, circuit.ID, sum, bit+1))
 			}
 		}
 	}

@@ -5,6 +5,7 @@ package layout
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -22,6 +23,8 @@ type Layout struct {
 	Chargers       []Charger
 	Root           int
 	ReserveStandby bool
+	// Voltage is between phase and neutral.
+	Voltage int32
 
 	countersPerCircuit int
 	circuitIndexes     map[string]int
@@ -33,6 +36,8 @@ type Circuit struct {
 	ID         string
 	ParentID   string
 	RatingAmps int32
+	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
+	MaxBaseLoadAmps int32
 	// Chargers lists every charger that counts on the circuit, at any depth.
 	Chargers []int
 }
@@ -44,6 +49,11 @@ type Charger struct {
 	MaxAmps      int32
 	MinAmps      int32
 	FallbackAmps int32
+	Protocol     topology.Protocol
+	// Settle is the time from an accepted decrease until the vehicle has followed it.
+	Settle time.Duration
+	// MinPause is the least time for which a paused vehicle stays paused.
+	MinPause time.Duration
 	// Draining chargers get a target of 0 and count where they were (S13).
 	Draining bool
 	// RecordIndex is the charger's index in wire.Assignment.Records.
@@ -59,13 +69,16 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	l := &Layout{
 		Root:               NoCircuit,
 		ReserveStandby:     depot.ReserveStandby,
+		Voltage:            depot.ResolveVoltage(),
 		countersPerCircuit: countCountersPerCircuit(depot, draining),
 		circuitIndexes:     make(map[string]int, len(depot.Circuits)),
 		chargerIndexes:     make(map[string]int, len(depot.Chargers)+len(draining)),
 		Chargers:           make([]Charger, 0, len(depot.Chargers)+len(draining)),
 	}
 	for index, circuit := range depot.Circuits {
-		l.Circuits = append(l.Circuits, Circuit{ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: circuit.RatingAmps})
+		l.Circuits = append(l.Circuits, Circuit{
+			ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps,
+		})
 		l.circuitIndexes[circuit.Id] = index
 		if circuit.Parent == "" {
 			l.Root = index
@@ -141,6 +154,9 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 		MaxAmps:      config.MaxAmps,
 		MinAmps:      config.MinAmps,
 		FallbackAmps: config.FallbackAmps,
+		Protocol:     config.ResolveProtocol(),
+		Settle:       time.Duration(config.SettleSeconds) * time.Second,
+		MinPause:     time.Duration(config.MinPauseSeconds) * time.Second,
 		Draining:     draining,
 		RecordIndex:  len(l.Chargers),
 		Path:         path,

@@ -111,6 +111,7 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 			TimeZone:       l.config.GetTimeZone(),
 			Labels:         l.config.GetLabels(),
 			ReserveStandby: l.config.GetReserveStandby(),
+			Voltage:        l.config.GetVoltage(),
 			Circuits:       l.config.GetCircuits(),
 		},
 		Records: l.depot.encodeRecords(),

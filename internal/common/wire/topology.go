@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"cmp"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// EncodeDepot converts a valid depot. Depots that mean the same get equal encodings,
+// whichever defaults they spell out.
+func EncodeDepot(depot *topology.Depot) *Depot {
+	encoded := &Depot{
+		Id:             depot.ID,
+		TimeZone:       depot.TimeZone,
+		Labels:         depot.Labels,
+		ReserveStandby: depot.ReserveStandby,
+	}
+	if voltage := depot.GetVoltage(); voltage != topology.DefaultVoltage {
+		encoded.Voltage = voltage
+	}
+	for _, circuit := range depot.Circuits {
+		encoded.Circuits = append(encoded.Circuits,
+			&Circuit{Id: circuit.ID, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps})
+	}
+	for index := range depot.Chargers {
+		encoded.Chargers = append(encoded.Chargers, encodeCharger(&depot.Chargers[index]))
+	}
+	return encoded
+}
+
+func encodeCharger(charger *topology.Charger) *Charger {
+	encoded := &Charger{
+		Id:              charger.ID,
+		Circuit:         charger.Circuit,
+		MaxAmps:         charger.MaxAmps,
+		MinAmps:         charger.GetMinAmps(),
+		FallbackAmps:    charger.FallbackAmps,
+		PhaseMask:       uint32(charger.GetPhaseMask()),
+		SettleSeconds:   charger.GetSettleSeconds(),
+		MinPauseSeconds: charger.GetMinPauseSeconds(),
+	}
+	if charger.Protocol != topology.ProtocolNative {
+		encoded.Protocol = string(charger.Protocol)
+	}
+	return encoded
+}
+
+// ResolveVoltage returns Voltage or its default. It accepts nil.
+func (d *Depot) ResolveVoltage() int32 {
+	return cmp.Or(d.GetVoltage(), topology.DefaultVoltage)
+}
+
+// ResolveProtocol returns Protocol or its default.
+func (c *Charger) ResolveProtocol() topology.Protocol {
+	return cmp.Or(topology.Protocol(c.Protocol), topology.ProtocolNative)
+}
+
+// Decode converts the depot and leaves out values that equal their default.
+func (d *Depot) Decode() topology.Depot {
+	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby}
+	if d.Voltage != 0 {
+		depot.Voltage = new(d.Voltage)
+	}
+	for _, circuit := range d.Circuits {
+		depot.Circuits = append(depot.Circuits,
+			topology.Circuit{ID: circuit.Id, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps})
+	}
+	for _, charger := range d.Chargers {
+		depot.Chargers = append(depot.Chargers, charger.Decode())
+	}
+	return depot
+}
+
+// Decode converts the charger and leaves out values that equal their default.
+func (c *Charger) Decode() topology.Charger {
+	charger := topology.Charger{
+		ID: c.Id, Circuit: c.Circuit, MaxAmps: c.MaxAmps, FallbackAmps: c.FallbackAmps, Protocol: topology.Protocol(c.Protocol),
+	}
+	if c.MinAmps != topology.DefaultMinAmps {
+		charger.MinAmps = new(c.MinAmps)
+	}
+	if mask := topology.PhaseMask(c.PhaseMask); mask != topology.AllPhases {
+		charger.Phases = mask.List()
+	}
+	if c.SettleSeconds != charger.GetSettleSeconds() {
+		charger.SettleSeconds = new(c.SettleSeconds)
+	}
+	if c.MinPauseSeconds != charger.GetMinPauseSeconds() {
+		charger.MinPauseSeconds = new(c.MinPauseSeconds)
+	}
+	return charger
+}
