@@ -44,8 +44,10 @@ type Snapshot struct {
 	AuditNumber          uint64        `protobuf:"varint,14,opt,name=audit_number,json=auditNumber,proto3" json:"audit_number,omitempty"`
 	// Like idempotency_records, for safety and admin tokens only.
 	CriticalIdempotencyRecords []byte `protobuf:"bytes,15,opt,name=critical_idempotency_records,json=criticalIdempotencyRecords,proto3" json:"critical_idempotency_records,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// In byte order.
+	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -179,6 +181,13 @@ func (x *Snapshot) GetAuditNumber() uint64 {
 func (x *Snapshot) GetCriticalIdempotencyRecords() []byte {
 	if x != nil {
 		return x.CriticalIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRevokedKeyIds() [][]byte {
+	if x != nil {
+		return x.RevokedKeyIds
 	}
 	return nil
 }
@@ -419,7 +428,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xad\x06\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd5\x06\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -437,7 +446,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x15routine_audit_entries\x18\f \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x13routineAuditEntries\x12R\n" +
 	"\x16critical_audit_entries\x18\r \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x14criticalAuditEntries\x12!\n" +
 	"\faudit_number\x18\x0e \x01(\x04R\vauditNumber\x12@\n" +
-	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\"\x8c\x03\n" +
+	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x12&\n" +
+	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\"\x8c\x03\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +

@@ -95,6 +95,15 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpBytes, rhs)
 		r.CriticalIdempotencyRecords = tmpBytes
 	}
+	if rhs := m.RevokedKeyIds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RevokedKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -358,6 +367,15 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if string(this.CriticalIdempotencyRecords) != string(that.CriticalIdempotencyRecords) {
 		return false
 	}
+	if len(this.RevokedKeyIds) != len(that.RevokedKeyIds) {
+		return false
+	}
+	for i, vx := range this.RevokedKeyIds {
+		vy := that.RevokedKeyIds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -544,6 +562,17 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevokedKeyIds) > 0 {
+		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedKeyIds[iNdEx])
+			copy(dAtA[i:], m.RevokedKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.CriticalIdempotencyRecords) > 0 {
 		i -= len(m.CriticalIdempotencyRecords)
@@ -987,6 +1016,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	l = len(m.CriticalIdempotencyRecords)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RevokedKeyIds) > 0 {
+		for _, b := range m.RevokedKeyIds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1550,6 +1585,38 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			if m.CriticalIdempotencyRecords == nil {
 				m.CriticalIdempotencyRecords = []byte{}
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedKeyIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
+			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

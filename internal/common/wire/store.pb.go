@@ -104,6 +104,8 @@ type Write struct {
 	//	*Write_IsolateChargerId
 	//	*Write_CreateToken
 	//	*Write_RevokeTokenId
+	//	*Write_RevokeKeyId
+	//	*Write_ReinstateKeyId
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Uses the safety lane although the write puts no safety rule, for example
 	// because it deletes one.
@@ -224,6 +226,24 @@ func (x *Write) GetRevokeTokenId() string {
 	return ""
 }
 
+func (x *Write) GetRevokeKeyId() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Write_RevokeKeyId); ok {
+			return x.RevokeKeyId
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetReinstateKeyId() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Write_ReinstateKeyId); ok {
+			return x.ReinstateKeyId
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetSafetyLane() bool {
 	if x != nil {
 		return x.SafetyLane
@@ -261,6 +281,15 @@ type Write_RevokeTokenId struct {
 	RevokeTokenId string `protobuf:"bytes,9,opt,name=revoke_token_id,json=revokeTokenId,proto3,oneof"`
 }
 
+type Write_RevokeKeyId struct {
+	// The next two are the SHA-256 of a node's or a device's public key.
+	RevokeKeyId []byte `protobuf:"bytes,20,opt,name=revoke_key_id,json=revokeKeyId,proto3,oneof"`
+}
+
+type Write_ReinstateKeyId struct {
+	ReinstateKeyId []byte `protobuf:"bytes,21,opt,name=reinstate_key_id,json=reinstateKeyId,proto3,oneof"`
+}
+
 func (*Write_Rules) isWrite_Change() {}
 
 func (*Write_Topology) isWrite_Change() {}
@@ -272,6 +301,10 @@ func (*Write_IsolateChargerId) isWrite_Change() {}
 func (*Write_CreateToken) isWrite_Change() {}
 
 func (*Write_RevokeTokenId) isWrite_Change() {}
+
+func (*Write_RevokeKeyId) isWrite_Change() {}
+
+func (*Write_ReinstateKeyId) isWrite_Change() {}
 
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -451,6 +484,8 @@ type Token struct {
 	DepotIds          []string          `protobuf:"bytes,4,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
 	Labels            map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	CreatedUnixMicros int64             `protobuf:"varint,6,opt,name=created_unix_micros,json=createdUnixMicros,proto3" json:"created_unix_micros,omitempty"`
+	// 0 for a token that does not expire.
+	ExpiresUnixMicros int64 `protobuf:"varint,7,opt,name=expires_unix_micros,json=expiresUnixMicros,proto3" json:"expires_unix_micros,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -523,6 +558,13 @@ func (x *Token) GetLabels() map[string]string {
 func (x *Token) GetCreatedUnixMicros() int64 {
 	if x != nil {
 		return x.CreatedUnixMicros
+	}
+	return 0
+}
+
+func (x *Token) GetExpiresUnixMicros() int64 {
+	if x != nil {
+		return x.ExpiresUnixMicros
 	}
 	return 0
 }
@@ -679,6 +721,7 @@ type Read struct {
 	//	*Read_Topology
 	//	*Read_Audit
 	//	*Read_ChargerId
+	//	*Read_Devices
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,6 +816,15 @@ func (x *Read) GetChargerId() string {
 	return ""
 }
 
+func (x *Read) GetDevices() *DeviceFilter {
+	if x != nil {
+		if x, ok := x.Query.(*Read_Devices); ok {
+			return x.Devices
+		}
+	}
+	return nil
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -798,6 +850,10 @@ type Read_ChargerId struct {
 	ChargerId string `protobuf:"bytes,6,opt,name=charger_id,json=chargerId,proto3,oneof"`
 }
 
+type Read_Devices struct {
+	Devices *DeviceFilter `protobuf:"bytes,20,opt,name=devices,proto3,oneof"`
+}
+
 func (*Read_RuleId) isRead_Query() {}
 
 func (*Read_Rules) isRead_Query() {}
@@ -807,6 +863,8 @@ func (*Read_Topology) isRead_Query() {}
 func (*Read_Audit) isRead_Query() {}
 
 func (*Read_ChargerId) isRead_Query() {}
+
+func (*Read_Devices) isRead_Query() {}
 
 type RuleFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -939,6 +997,136 @@ func (x *TopologyFilter) GetDepotIds() []string {
 	return nil
 }
 
+type DeviceFilter struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DepotId   string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	ChargerId string                 `protobuf:"bytes,2,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	// A page holds whole depots in id order, starting after this one.
+	AfterDepotId  string `protobuf:"bytes,3,opt,name=after_depot_id,json=afterDepotId,proto3" json:"after_depot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceFilter) Reset() {
+	*x = DeviceFilter{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceFilter) ProtoMessage() {}
+
+func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceFilter.ProtoReflect.Descriptor instead.
+func (*DeviceFilter) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeviceFilter) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *DeviceFilter) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *DeviceFilter) GetAfterDepotId() string {
+	if x != nil {
+		return x.AfterDepotId
+	}
+	return ""
+}
+
+type DeviceBinding struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ChargerId string                 `protobuf:"bytes,1,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	DepotId   string                 `protobuf:"bytes,2,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	// Empty if no device is bound.
+	DeviceId         []byte   `protobuf:"bytes,3,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	RetiredDeviceIds [][]byte `protobuf:"bytes,4,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeviceBinding) Reset() {
+	*x = DeviceBinding{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceBinding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceBinding) ProtoMessage() {}
+
+func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceBinding.ProtoReflect.Descriptor instead.
+func (*DeviceBinding) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeviceBinding) GetChargerId() string {
+	if x != nil {
+		return x.ChargerId
+	}
+	return ""
+}
+
+func (x *DeviceBinding) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *DeviceBinding) GetDeviceId() []byte {
+	if x != nil {
+		return x.DeviceId
+	}
+	return nil
+}
+
+func (x *DeviceBinding) GetRetiredDeviceIds() [][]byte {
+	if x != nil {
+		return x.RetiredDeviceIds
+	}
+	return nil
+}
+
 type AuditFilter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RuleId  string                 `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
@@ -953,7 +1141,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1153,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1166,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditFilter) GetRuleId() string {
@@ -1023,14 +1211,15 @@ type ReadResult struct {
 	// The limit cut the result short.
 	Truncated bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// For a charger_id query: the depot that counts the charger now.
-	ChargerDepotId string `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	ChargerDepotId string           `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	Devices        []*DeviceBinding `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1231,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1244,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResult) GetRefusal() *Refusal {
@@ -1128,6 +1317,13 @@ func (x *ReadResult) GetChargerDepotId() string {
 	return ""
 }
 
+func (x *ReadResult) GetDevices() []*DeviceBinding {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
 type AuditEntry struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1146,7 +1342,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1354,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1367,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditEntry) GetNumber() uint64 {
@@ -1230,14 +1426,16 @@ type Directory struct {
 	Controllers []*ControllerEntry     `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	Depots      []*DepotEntry          `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
 	// Sent to api nodes only.
-	Tokens        []*Token `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// In byte order.
+	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1447,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1460,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -1293,6 +1491,13 @@ func (x *Directory) GetTokens() []*Token {
 	return nil
 }
 
+func (x *Directory) GetRevokedKeyIds() [][]byte {
+	if x != nil {
+		return x.RevokedKeyIds
+	}
+	return nil
+}
+
 type ControllerEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1305,7 +1510,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1522,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1535,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -1374,7 +1579,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1591,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1604,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -1434,7 +1639,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xca\x03\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\x9c\x04\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -1444,7 +1649,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11retire_charger_id\x18\x06 \x01(\tH\x00R\x0fretireChargerId\x12.\n" +
 	"\x12isolate_charger_id\x18\a \x01(\tH\x00R\x10isolateChargerId\x12<\n" +
 	"\fcreate_token\x18\b \x01(\v2\x17.ampgrant.wire.v1.TokenH\x00R\vcreateToken\x12(\n" +
-	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12\x1f\n" +
+	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12$\n" +
+	"\rrevoke_key_id\x18\x14 \x01(\fH\x00R\vrevokeKeyId\x12*\n" +
+	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x12\x1f\n" +
 	"\vsafety_lane\x18\n" +
 	" \x01(\bR\n" +
 	"safetyLaneB\b\n" +
@@ -1465,14 +1672,15 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11deleted_depot_ids\x18\x02 \x03(\tR\x0fdeletedDepotIds\x12$\n" +
 	"\vif_revision\x18\x03 \x01(\x04H\x00R\n" +
 	"ifRevision\x88\x01\x01B\x0e\n" +
-	"\f_if_revision\"\x95\x02\n" +
+	"\f_if_revision\"\xc5\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12#\n" +
 	"\rsecret_sha256\x18\x03 \x01(\fR\fsecretSha256\x12\x1b\n" +
 	"\tdepot_ids\x18\x04 \x03(\tR\bdepotIds\x12;\n" +
 	"\x06labels\x18\x05 \x03(\v2#.ampgrant.wire.v1.Token.LabelsEntryR\x06labels\x12.\n" +
-	"\x13created_unix_micros\x18\x06 \x01(\x03R\x11createdUnixMicros\x1a9\n" +
+	"\x13created_unix_micros\x18\x06 \x01(\x03R\x11createdUnixMicros\x12.\n" +
+	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
@@ -1494,7 +1702,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x93\x02\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xcf\x02\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x19\n" +
 	"\arule_id\x18\x02 \x01(\tH\x00R\x06ruleId\x124\n" +
@@ -1502,7 +1710,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\btopology\x18\x04 \x01(\v2 .ampgrant.wire.v1.TopologyFilterH\x00R\btopology\x125\n" +
 	"\x05audit\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.AuditFilterH\x00R\x05audit\x12\x1f\n" +
 	"\n" +
-	"charger_id\x18\x06 \x01(\tH\x00R\tchargerIdB\a\n" +
+	"charger_id\x18\x06 \x01(\tH\x00R\tchargerId\x12:\n" +
+	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevicesB\a\n" +
 	"\x05query\"\xa8\x01\n" +
 	"\n" +
 	"RuleFilter\x12\x12\n" +
@@ -1514,12 +1723,23 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\bafter_id\x18\x05 \x01(\tR\aafterId\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\"-\n" +
 	"\x0eTopologyFilter\x12\x1b\n" +
-	"\tdepot_ids\x18\x01 \x03(\tR\bdepotIds\"|\n" +
+	"\tdepot_ids\x18\x01 \x03(\tR\bdepotIds\"n\n" +
+	"\fDeviceFilter\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x02 \x01(\tR\tchargerId\x12$\n" +
+	"\x0eafter_depot_id\x18\x03 \x01(\tR\fafterDepotId\"\x94\x01\n" +
+	"\rDeviceBinding\x12\x1d\n" +
+	"\n" +
+	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x19\n" +
+	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x1b\n" +
+	"\tdevice_id\x18\x03 \x01(\fR\bdeviceId\x12,\n" +
+	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\"|\n" +
 	"\vAuditFilter\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +
 	"\rbefore_number\x18\x03 \x01(\x04R\fbeforeNumber\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xd0\x03\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x8b\x04\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -1532,7 +1752,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\raudit_entries\x18\b \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x12\x1c\n" +
 	"\ttruncated\x18\t \x01(\bR\ttruncated\x12(\n" +
 	"\x10charger_depot_id\x18\n" +
-	" \x01(\tR\x0echargerDepotId\"\xdd\x01\n" +
+	" \x01(\tR\x0echargerDepotId\x129\n" +
+	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\"\xdd\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -1543,12 +1764,13 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x1d\n" +
 	"\n" +
 	"subject_id\x18\x06 \x01(\tR\tsubjectId\x12*\n" +
-	"\x04rule\x18\a \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\"\xd3\x01\n" +
+	"\x04rule\x18\a \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\"\xfb\x01\n" +
 	"\tDirectory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12C\n" +
 	"\vcontrollers\x18\x02 \x03(\v2!.ampgrant.wire.v1.ControllerEntryR\vcontrollers\x124\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotEntryR\x06depots\x12/\n" +
-	"\x06tokens\x18\x04 \x03(\v2\x17.ampgrant.wire.v1.TokenR\x06tokens\"}\n" +
+	"\x06tokens\x18\x04 \x03(\v2\x17.ampgrant.wire.v1.TokenR\x06tokens\x12&\n" +
+	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\"}\n" +
 	"\x0fControllerEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1577,7 +1799,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: ampgrant.wire.v1.Refusal.Code
 	(*Write)(nil),           // 1: ampgrant.wire.v1.Write
@@ -1590,46 +1812,50 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*Read)(nil),            // 8: ampgrant.wire.v1.Read
 	(*RuleFilter)(nil),      // 9: ampgrant.wire.v1.RuleFilter
 	(*TopologyFilter)(nil),  // 10: ampgrant.wire.v1.TopologyFilter
-	(*AuditFilter)(nil),     // 11: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),      // 12: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),      // 13: ampgrant.wire.v1.AuditEntry
-	(*Directory)(nil),       // 14: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil), // 15: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),      // 16: ampgrant.wire.v1.DepotEntry
-	nil,                     // 17: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                     // 18: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Rule)(nil),            // 19: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 20: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),    // 21: ampgrant.wire.v1.DepotPreview
+	(*DeviceFilter)(nil),    // 11: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),   // 12: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),     // 13: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),      // 14: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),      // 15: ampgrant.wire.v1.AuditEntry
+	(*Directory)(nil),       // 16: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil), // 17: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),      // 18: ampgrant.wire.v1.DepotEntry
+	nil,                     // 19: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                     // 20: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Rule)(nil),            // 21: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 22: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),    // 23: ampgrant.wire.v1.DepotPreview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	4,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	5,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
 	3,  // 3: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	19, // 4: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	20, // 5: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	17, // 6: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	21, // 4: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	22, // 5: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	19, // 6: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
 	7,  // 7: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	21, // 8: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
+	23, // 8: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
 	0,  // 9: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
 	9,  // 10: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
 	10, // 11: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	11, // 12: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	7,  // 13: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	19, // 14: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	20, // 15: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	13, // 16: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	19, // 17: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	15, // 18: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	16, // 19: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	5,  // 20: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	18, // 21: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 12: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	11, // 13: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	7,  // 14: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	21, // 15: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	22, // 16: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	15, // 17: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	12, // 18: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	21, // 19: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	17, // 20: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	18, // 21: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	5,  // 22: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	20, // 23: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -1646,6 +1872,8 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_IsolateChargerId)(nil),
 		(*Write_CreateToken)(nil),
 		(*Write_RevokeTokenId)(nil),
+		(*Write_RevokeKeyId)(nil),
+		(*Write_ReinstateKeyId)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[3].OneofWrappers = []any{}
@@ -1655,6 +1883,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_Topology)(nil),
 		(*Read_Audit)(nil),
 		(*Read_ChargerId)(nil),
+		(*Read_Devices)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1662,7 +1891,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
