@@ -14,11 +14,33 @@ type ClusterStatus struct {
 	// APINode is the name of the node that answered.
 	APINode string `json:"api_node"`
 	// HasQuorum means that the api node has heard from a store leader in the last 2 s.
-	HasQuorum         bool               `json:"has_quorum"`
-	Stores            []StoreStatus      `json:"stores"`
-	Controllers       []ControllerStatus `json:"controllers"`
-	DepotCount        int                `json:"depot_count"`
-	UnownedDepotCount int                `json:"unowned_depot_count"`
+	HasQuorum bool `json:"has_quorum"`
+	// Healthy means that Problems is empty.
+	Healthy bool `json:"healthy"`
+	// Problems has one sentence for a lost quorum, for each node that is down or not
+	// ready, for each role without a node, and for depots without a live controller.
+	Problems []string `json:"problems"`
+	// ClusterVersion is 0 if no store answers.
+	ClusterVersion uint32             `json:"cluster_version"`
+	Stores         []StoreStatus      `json:"stores"`
+	Controllers    []ControllerStatus `json:"controllers"`
+	Gateways       []NodeStatus       `json:"gateways"`
+	APIs           []NodeStatus       `json:"apis"`
+	DepotCount     int                `json:"depot_count"`
+	// UnownedDepotCount counts the depots without a reachable controller.
+	UnownedDepotCount int `json:"unowned_depot_count"`
+}
+
+// NodeStatus is the state of a gateway or an api node. A node is listed from its
+// first contact with the store until ForgetNode.
+type NodeStatus struct {
+	Name string `json:"name"`
+	// Reachable means that a store has had the node's heartbeat in the last 2 s.
+	Reachable bool `json:"reachable"`
+	// UnavailableReason says why a reachable node is not ready.
+	UnavailableReason string `json:"unavailable_reason,omitempty"`
+	// Version is the highest cluster version that the node supports.
+	Version uint32 `json:"version,omitempty"`
 }
 
 // StoreMember identifies a store node.
@@ -36,18 +58,26 @@ type StoreStatus struct {
 	Reachable bool `json:"reachable"`
 	// UnavailableReason says why a reachable member serves no clients.
 	UnavailableReason string `json:"unavailable_reason,omitempty"`
+	Version           uint32 `json:"version,omitempty"`
+	// LastTerm and LastIndex identify the end of the member's log. The best log has
+	// the highest term, and then the highest index.
+	LastTerm  uint64 `json:"last_term,omitempty"`
+	LastIndex uint64 `json:"last_index,omitempty"`
 }
 
-// ControllerStatus is the state of a controller.
+// ControllerStatus is the state of a controller. It is listed like a NodeStatus,
+// without an address while it is not registered.
 type ControllerStatus struct {
-	Name       string `json:"name"`
-	Address    string `json:"address"`
-	Reachable  bool   `json:"reachable"`
-	Draining   bool   `json:"draining"`
-	DepotCount int    `json:"depot_count"`
+	Name              string `json:"name"`
+	Address           string `json:"address"`
+	Reachable         bool   `json:"reachable"`
+	Draining          bool   `json:"draining"`
+	DepotCount        int    `json:"depot_count"`
+	UnavailableReason string `json:"unavailable_reason,omitempty"`
+	Version           uint32 `json:"version,omitempty"`
 }
 
-// GetCluster returns the state of the stores and controllers. It works without a quorum.
+// GetCluster returns the state of all nodes. It works without a quorum.
 func (c *Client) GetCluster(ctx context.Context) (*ClusterStatus, error) {
 	return fetchJSON[ClusterStatus](ctx, c, newGetRequest("/v1/cluster", nil))
 }

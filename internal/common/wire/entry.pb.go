@@ -82,8 +82,9 @@ func (ControllerCommand_Action) EnumDescriptor() ([]byte, []int) {
 
 // Entry is one proposal. Its fields are applied in order.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster version at which the leader proposed the entry.
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The leader's wall clock.
 	UnixMicros int64 `protobuf:"varint,2,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// The offsets at unix_micros. A zone that is not listed keeps its offset.
@@ -91,8 +92,16 @@ type Entry struct {
 	Writes             []*ClientWrite       `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	DepotWrites        []*DepotWrite        `protobuf:"bytes,5,rep,name=depot_writes,json=depotWrites,proto3" json:"depot_writes,omitempty"`
 	ControllerCommands []*ControllerCommand `protobuf:"bytes,6,rep,name=controller_commands,json=controllerCommands,proto3" json:"controller_commands,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Adds or replaces the expected nodes with these names.
+	PutNodes           []*ExpectedNode `protobuf:"bytes,20,rep,name=put_nodes,json=putNodes,proto3" json:"put_nodes,omitempty"`
+	ForgottenNodeNames []string        `protobuf:"bytes,21,rep,name=forgotten_node_names,json=forgottenNodeNames,proto3" json:"forgotten_node_names,omitempty"`
+	// Replaces the measured work of all depots, and rebalances them.
+	DepotWork *DepotWork `protobuf:"bytes,22,opt,name=depot_work,json=depotWork,proto3" json:"depot_work,omitempty"`
+	// Each member computes the checksum of its state after this entry.
+	RequestsChecksum bool      `protobuf:"varint,23,opt,name=requests_checksum,json=requestsChecksum,proto3" json:"requests_checksum,omitempty"`
+	Fragment         *Fragment `protobuf:"bytes,24,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -163,6 +172,41 @@ func (x *Entry) GetDepotWrites() []*DepotWrite {
 func (x *Entry) GetControllerCommands() []*ControllerCommand {
 	if x != nil {
 		return x.ControllerCommands
+	}
+	return nil
+}
+
+func (x *Entry) GetPutNodes() []*ExpectedNode {
+	if x != nil {
+		return x.PutNodes
+	}
+	return nil
+}
+
+func (x *Entry) GetForgottenNodeNames() []string {
+	if x != nil {
+		return x.ForgottenNodeNames
+	}
+	return nil
+}
+
+func (x *Entry) GetDepotWork() *DepotWork {
+	if x != nil {
+		return x.DepotWork
+	}
+	return nil
+}
+
+func (x *Entry) GetRequestsChecksum() bool {
+	if x != nil {
+		return x.RequestsChecksum
+	}
+	return false
+}
+
+func (x *Entry) GetFragment() *Fragment {
+	if x != nil {
+		return x.Fragment
 	}
 	return nil
 }
@@ -377,11 +421,190 @@ func (x *ControllerCommand) GetAddress() string {
 	return ""
 }
 
+// ExpectedNode is a controller, gateway or api node that has joined the cluster.
+type ExpectedNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role  string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// The highest cluster version that the node supported when it last ran.
+	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectedNode) Reset() {
+	*x = ExpectedNode{}
+	mi := &file_ampgrant_wire_v1_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectedNode) ProtoMessage() {}
+
+func (x *ExpectedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectedNode.ProtoReflect.Descriptor instead.
+func (*ExpectedNode) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExpectedNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExpectedNode) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ExpectedNode) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type DepotWork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The charger records that each depot changed in one measurement interval, by depot id.
+	ChangeCounts  map[string]uint32 `protobuf:"bytes,1,rep,name=change_counts,json=changeCounts,proto3" json:"change_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepotWork) Reset() {
+	*x = DepotWork{}
+	mi := &file_ampgrant_wire_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepotWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepotWork) ProtoMessage() {}
+
+func (x *DepotWork) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepotWork.ProtoReflect.Descriptor instead.
+func (*DepotWork) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DepotWork) GetChangeCounts() map[string]uint32 {
+	if x != nil {
+		return x.ChangeCounts
+	}
+	return nil
+}
+
+// Fragment is a part of an encoded Entry that is too large to enter the log at
+// once. The writes of that entry are applied with its last fragment.
+type Fragment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each lane has at most one incomplete entry.
+	Lane uint32 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	// 0 discards the lane's incomplete entry, which an earlier leader has left.
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IsLast        bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_ampgrant_wire_v1_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Fragment) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Fragment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Fragment) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *Fragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xde\x02\n" +
+	"\x1campgrant/wire/v1/entry.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xee\x04\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vunix_micros\x18\x02 \x01(\x03R\n" +
@@ -389,7 +612,13 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\fzone_offsets\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.ZoneOffsetR\vzoneOffsets\x125\n" +
 	"\x06writes\x18\x04 \x03(\v2\x1d.ampgrant.wire.v1.ClientWriteR\x06writes\x12?\n" +
 	"\fdepot_writes\x18\x05 \x03(\v2\x1c.ampgrant.wire.v1.DepotWriteR\vdepotWrites\x12T\n" +
-	"\x13controller_commands\x18\x06 \x03(\v2#.ampgrant.wire.v1.ControllerCommandR\x12controllerCommands\"W\n" +
+	"\x13controller_commands\x18\x06 \x03(\v2#.ampgrant.wire.v1.ControllerCommandR\x12controllerCommands\x12;\n" +
+	"\tput_nodes\x18\x14 \x03(\v2\x1e.ampgrant.wire.v1.ExpectedNodeR\bputNodes\x120\n" +
+	"\x14forgotten_node_names\x18\x15 \x03(\tR\x12forgottenNodeNames\x12:\n" +
+	"\n" +
+	"depot_work\x18\x16 \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x12+\n" +
+	"\x11requests_checksum\x18\x17 \x01(\bR\x10requestsChecksum\x126\n" +
+	"\bfragment\x18\x18 \x01(\v2\x1a.ampgrant.wire.v1.FragmentR\bfragment\"W\n" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
@@ -411,7 +640,21 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x02\x12\x11\n" +
 	"\rACTION_EXPIRE\x10\x03\x12\x11\n" +
-	"\rACTION_RESUME\x10\x04B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\rACTION_RESUME\x10\x04\"P\n" +
+	"\fExpectedNode\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\"\xa0\x01\n" +
+	"\tDepotWork\x12R\n" +
+	"\rchange_counts\x18\x01 \x03(\v2-.ampgrant.wire.v1.DepotWork.ChangeCountsEntryR\fchangeCounts\x1a?\n" +
+	"\x11ChangeCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
+	"\bFragment\x12\x12\n" +
+	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04dataB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_entry_proto_rawDescOnce sync.Once
@@ -426,28 +669,36 @@ func file_ampgrant_wire_v1_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ampgrant_wire_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	(ControllerCommand_Action)(0), // 0: ampgrant.wire.v1.ControllerCommand.Action
 	(*Entry)(nil),                 // 1: ampgrant.wire.v1.Entry
 	(*ZoneOffset)(nil),            // 2: ampgrant.wire.v1.ZoneOffset
 	(*ClientWrite)(nil),           // 3: ampgrant.wire.v1.ClientWrite
 	(*ControllerCommand)(nil),     // 4: ampgrant.wire.v1.ControllerCommand
-	(*DepotWrite)(nil),            // 5: ampgrant.wire.v1.DepotWrite
-	(*Write)(nil),                 // 6: ampgrant.wire.v1.Write
+	(*ExpectedNode)(nil),          // 5: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),             // 6: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),              // 7: ampgrant.wire.v1.Fragment
+	nil,                           // 8: ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	(*DepotWrite)(nil),            // 9: ampgrant.wire.v1.DepotWrite
+	(*Write)(nil),                 // 10: ampgrant.wire.v1.Write
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
-	2, // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
-	3, // 1: ampgrant.wire.v1.Entry.writes:type_name -> ampgrant.wire.v1.ClientWrite
-	5, // 2: ampgrant.wire.v1.Entry.depot_writes:type_name -> ampgrant.wire.v1.DepotWrite
-	4, // 3: ampgrant.wire.v1.Entry.controller_commands:type_name -> ampgrant.wire.v1.ControllerCommand
-	6, // 4: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	0, // 5: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	3,  // 1: ampgrant.wire.v1.Entry.writes:type_name -> ampgrant.wire.v1.ClientWrite
+	9,  // 2: ampgrant.wire.v1.Entry.depot_writes:type_name -> ampgrant.wire.v1.DepotWrite
+	4,  // 3: ampgrant.wire.v1.Entry.controller_commands:type_name -> ampgrant.wire.v1.ControllerCommand
+	5,  // 4: ampgrant.wire.v1.Entry.put_nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	6,  // 5: ampgrant.wire.v1.Entry.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	7,  // 6: ampgrant.wire.v1.Entry.fragment:type_name -> ampgrant.wire.v1.Fragment
+	10, // 7: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
+	0,  // 8: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 9: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }
@@ -463,7 +714,7 @@ func file_ampgrant_wire_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_entry_proto_rawDesc), len(file_ampgrant_wire_v1_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,11 @@ type Snapshot struct {
 	AuditNumber          uint64        `protobuf:"varint,14,opt,name=audit_number,json=auditNumber,proto3" json:"audit_number,omitempty"`
 	// Like idempotency_records, for safety and admin tokens only.
 	CriticalIdempotencyRecords []byte `protobuf:"bytes,15,opt,name=critical_idempotency_records,json=criticalIdempotencyRecords,proto3" json:"critical_idempotency_records,omitempty"`
+	// In name order.
+	Nodes     []*ExpectedNode `protobuf:"bytes,40,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	DepotWork *DepotWork      `protobuf:"bytes,41,opt,name=depot_work,json=depotWork,proto3" json:"depot_work,omitempty"`
+	// The fragments of incomplete entries, in order. A backup has none.
+	Fragments []*Fragment `protobuf:"bytes,42,rep,name=fragments,proto3" json:"fragments,omitempty"`
 	// In byte order.
 	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -181,6 +186,27 @@ func (x *Snapshot) GetAuditNumber() uint64 {
 func (x *Snapshot) GetCriticalIdempotencyRecords() []byte {
 	if x != nil {
 		return x.CriticalIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetNodes() []*ExpectedNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetDepotWork() *DepotWork {
+	if x != nil {
+		return x.DepotWork
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFragments() []*Fragment {
+	if x != nil {
+		return x.Fragments
 	}
 	return nil
 }
@@ -428,7 +454,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xd5\x06\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\x81\b\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -446,7 +472,11 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x15routine_audit_entries\x18\f \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x13routineAuditEntries\x12R\n" +
 	"\x16critical_audit_entries\x18\r \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x14criticalAuditEntries\x12!\n" +
 	"\faudit_number\x18\x0e \x01(\x04R\vauditNumber\x12@\n" +
-	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x12&\n" +
+	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x124\n" +
+	"\x05nodes\x18( \x03(\v2\x1e.ampgrant.wire.v1.ExpectedNodeR\x05nodes\x12:\n" +
+	"\n" +
+	"depot_work\x18) \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x128\n" +
+	"\tfragments\x18* \x03(\v2\x1a.ampgrant.wire.v1.FragmentR\tfragments\x12&\n" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\"\x8c\x03\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
@@ -491,10 +521,13 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Token)(nil),           // 6: ampgrant.wire.v1.Token
 	(*ControllerEntry)(nil), // 7: ampgrant.wire.v1.ControllerEntry
 	(*AuditEntry)(nil),      // 8: ampgrant.wire.v1.AuditEntry
-	(*Depot)(nil),           // 9: ampgrant.wire.v1.Depot
-	(*DrainingCharger)(nil), // 10: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),   // 11: ampgrant.wire.v1.ChargerRecord
-	(*WriteResult)(nil),     // 12: ampgrant.wire.v1.WriteResult
+	(*ExpectedNode)(nil),    // 9: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),       // 10: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),        // 11: ampgrant.wire.v1.Fragment
+	(*Depot)(nil),           // 12: ampgrant.wire.v1.Depot
+	(*DrainingCharger)(nil), // 13: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),   // 14: ampgrant.wire.v1.ChargerRecord
+	(*WriteResult)(nil),     // 15: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -505,16 +538,19 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	2,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
 	8,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	8,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 8: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	10, // 9: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	11, // 10: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	3,  // 11: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	12, // 12: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 8: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	10, // 9: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	11, // 10: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	12, // 11: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	13, // 12: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	14, // 13: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	3,  // 14: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	15, // 15: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }

@@ -68,8 +68,11 @@ type MemberStatus struct {
 	Members    []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// Why this member serves no clients, or empty if it does.
 	UnavailableReason string `protobuf:"bytes,4,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Sent to api nodes only: the nodes that are expected or that report to this member.
+	Nodes          []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	ClusterVersion uint32        `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -130,6 +133,303 @@ func (x *MemberStatus) GetUnavailableReason() string {
 	return ""
 }
 
+func (x *MemberStatus) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+// NodeReport is the heartbeat that each other node sends to every member.
+type NodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest cluster version that the node supports.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The result of the node's readiness check, or empty if it is ready.
+	UnavailableReason string `protobuf:"bytes,2,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeReport) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NodeReport) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
+}
+
+type ReportNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportNodeResponse) Reset() {
+	*x = ReportNodeResponse{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportNodeResponse) ProtoMessage() {}
+
+func (x *ReportNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportNodeResponse.ProtoReflect.Descriptor instead.
+func (*ReportNodeResponse) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{3}
+}
+
+type NodeStatus struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role              string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Version           uint32                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Reachable         bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	UnavailableReason string                 `protobuf:"bytes,5,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReachable() bool {
+	if x != nil {
+		return x.Reachable
+	}
+	return false
+}
+
+func (x *NodeStatus) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
+}
+
+type ForgetNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetNodeRequest) Reset() {
+	*x = ForgetNodeRequest{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetNodeRequest) ProtoMessage() {}
+
+func (x *ForgetNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetNodeRequest.ProtoReflect.Descriptor instead.
+func (*ForgetNodeRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ForgetNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ForgetNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetNodeResponse) Reset() {
+	*x = ForgetNodeResponse{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetNodeResponse) ProtoMessage() {}
+
+func (x *ForgetNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetNodeResponse.ProtoReflect.Descriptor instead.
+func (*ForgetNodeResponse) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{6}
+}
+
+type LocalDirectoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalDirectoryRequest) Reset() {
+	*x = LocalDirectoryRequest{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalDirectoryRequest) ProtoMessage() {}
+
+func (x *LocalDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*LocalDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{7}
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -143,14 +443,19 @@ type Member struct {
 	// "leader", "follower", "candidate", "learner", "recovering" or "unreachable".
 	State string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	// How far the member's log is behind the longest known one.
-	LagEntries    uint64 `protobuf:"varint,8,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	LagEntries uint64 `protobuf:"varint,8,opt,name=lag_entries,json=lagEntries,proto3" json:"lag_entries,omitempty"`
+	// The highest cluster version that the member supports, or 0 if it is unknown.
+	Version uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	// The last entry of the member's log at its last report, or 0.
+	LastTerm      uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,11,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +467,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +480,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetName() string {
@@ -234,6 +539,27 @@ func (x *Member) GetLagEntries() uint64 {
 	return 0
 }
 
+func (x *Member) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Member) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Member) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type WatchDirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -242,7 +568,7 @@ type WatchDirectoryRequest struct {
 
 func (x *WatchDirectoryRequest) Reset() {
 	*x = WatchDirectoryRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +580,7 @@ func (x *WatchDirectoryRequest) String() string {
 func (*WatchDirectoryRequest) ProtoMessage() {}
 
 func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +593,7 @@ func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{9}
 }
 
 // DirectoryUpdate is sent on every change and at least every 500 ms.
@@ -281,7 +607,7 @@ type DirectoryUpdate struct {
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +619,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +632,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DirectoryUpdate) GetDirectory() *Directory {
@@ -331,7 +657,7 @@ type WriteRequests struct {
 
 func (x *WriteRequests) Reset() {
 	*x = WriteRequests{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +669,7 @@ func (x *WriteRequests) String() string {
 func (*WriteRequests) ProtoMessage() {}
 
 func (x *WriteRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +682,7 @@ func (x *WriteRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequests.ProtoReflect.Descriptor instead.
 func (*WriteRequests) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteRequests) GetClientId() uint64 {
@@ -390,7 +716,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +728,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +741,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteRequest) GetSequence() uint64 {
@@ -441,7 +767,7 @@ type WriteReplies struct {
 
 func (x *WriteReplies) Reset() {
 	*x = WriteReplies{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +779,7 @@ func (x *WriteReplies) String() string {
 func (*WriteReplies) ProtoMessage() {}
 
 func (x *WriteReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +792,7 @@ func (x *WriteReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
 func (*WriteReplies) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteReplies) GetReplies() []*WriteReply {
@@ -487,7 +813,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +825,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +838,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteReply) GetSequence() uint64 {
@@ -537,7 +863,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +875,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +888,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{15}
 }
 
 type ListMembersResponse struct {
@@ -574,7 +900,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +912,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +925,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -619,7 +945,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +957,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +970,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -669,7 +995,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +1007,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +1020,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{18}
 }
 
 type RemoveMemberRequest struct {
@@ -706,7 +1032,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +1044,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +1057,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -749,7 +1075,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +1087,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +1100,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{20}
 }
 
 type BackupRequest struct {
@@ -785,7 +1111,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1123,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1136,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{21}
 }
 
 // The concatenated chunks are a backup file.
@@ -823,7 +1149,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1161,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1174,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -863,13 +1189,31 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\xa6\x01\n" +
+	"\x12WatchMemberRequest\"\x83\x02\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
 	"leaderTerm\x122\n" +
 	"\amembers\x18\x03 \x03(\v2\x18.ampgrant.wire.v1.MemberR\amembers\x12-\n" +
-	"\x12unavailable_reason\x18\x04 \x01(\tR\x11unavailableReason\"\xe8\x01\n" +
+	"\x12unavailable_reason\x18\x04 \x01(\tR\x11unavailableReason\x122\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x1c.ampgrant.wire.v1.NodeStatusR\x05nodes\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"U\n" +
+	"\n" +
+	"NodeReport\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
+	"\x12unavailable_reason\x18\x02 \x01(\tR\x11unavailableReason\"\x14\n" +
+	"\x12ReportNodeResponse\"\x9b\x01\n" +
+	"\n" +
+	"NodeStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1c\n" +
+	"\treachable\x18\x04 \x01(\bR\treachable\x12-\n" +
+	"\x12unavailable_reason\x18\x05 \x01(\tR\x11unavailableReason\"'\n" +
+	"\x11ForgetNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12ForgetNodeResponse\"\x17\n" +
+	"\x15LocalDirectoryRequest\"\xbe\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -879,7 +1223,12 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x12unavailable_reason\x18\x06 \x01(\tR\x11unavailableReason\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12\x1f\n" +
 	"\vlag_entries\x18\b \x01(\x04R\n" +
-	"lagEntries\"\x17\n" +
+	"lagEntries\x12\x18\n" +
+	"\aversion\x18\t \x01(\rR\aversion\x12\x1b\n" +
+	"\tlast_term\x18\n" +
+	" \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\v \x01(\x04R\tlastIndex\"\x17\n" +
 	"\x15WatchDirectoryRequest\"L\n" +
 	"\x0fDirectoryUpdate\x129\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\"\xa0\x01\n" +
@@ -922,42 +1271,49 @@ func file_ampgrant_wire_v1_store_service_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
 	(*MemberStatus)(nil),          // 1: ampgrant.wire.v1.MemberStatus
-	(*Member)(nil),                // 2: ampgrant.wire.v1.Member
-	(*WatchDirectoryRequest)(nil), // 3: ampgrant.wire.v1.WatchDirectoryRequest
-	(*DirectoryUpdate)(nil),       // 4: ampgrant.wire.v1.DirectoryUpdate
-	(*WriteRequests)(nil),         // 5: ampgrant.wire.v1.WriteRequests
-	(*WriteRequest)(nil),          // 6: ampgrant.wire.v1.WriteRequest
-	(*WriteReplies)(nil),          // 7: ampgrant.wire.v1.WriteReplies
-	(*WriteReply)(nil),            // 8: ampgrant.wire.v1.WriteReply
-	(*ListMembersRequest)(nil),    // 9: ampgrant.wire.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),   // 10: ampgrant.wire.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),      // 11: ampgrant.wire.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),     // 12: ampgrant.wire.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),   // 13: ampgrant.wire.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),  // 14: ampgrant.wire.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),         // 15: ampgrant.wire.v1.BackupRequest
-	(*BackupChunk)(nil),           // 16: ampgrant.wire.v1.BackupChunk
-	(*Directory)(nil),             // 17: ampgrant.wire.v1.Directory
-	(*Write)(nil),                 // 18: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 19: ampgrant.wire.v1.WriteResult
+	(*NodeReport)(nil),            // 2: ampgrant.wire.v1.NodeReport
+	(*ReportNodeResponse)(nil),    // 3: ampgrant.wire.v1.ReportNodeResponse
+	(*NodeStatus)(nil),            // 4: ampgrant.wire.v1.NodeStatus
+	(*ForgetNodeRequest)(nil),     // 5: ampgrant.wire.v1.ForgetNodeRequest
+	(*ForgetNodeResponse)(nil),    // 6: ampgrant.wire.v1.ForgetNodeResponse
+	(*LocalDirectoryRequest)(nil), // 7: ampgrant.wire.v1.LocalDirectoryRequest
+	(*Member)(nil),                // 8: ampgrant.wire.v1.Member
+	(*WatchDirectoryRequest)(nil), // 9: ampgrant.wire.v1.WatchDirectoryRequest
+	(*DirectoryUpdate)(nil),       // 10: ampgrant.wire.v1.DirectoryUpdate
+	(*WriteRequests)(nil),         // 11: ampgrant.wire.v1.WriteRequests
+	(*WriteRequest)(nil),          // 12: ampgrant.wire.v1.WriteRequest
+	(*WriteReplies)(nil),          // 13: ampgrant.wire.v1.WriteReplies
+	(*WriteReply)(nil),            // 14: ampgrant.wire.v1.WriteReply
+	(*ListMembersRequest)(nil),    // 15: ampgrant.wire.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),   // 16: ampgrant.wire.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),      // 17: ampgrant.wire.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),     // 18: ampgrant.wire.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),   // 19: ampgrant.wire.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),  // 20: ampgrant.wire.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),         // 21: ampgrant.wire.v1.BackupRequest
+	(*BackupChunk)(nil),           // 22: ampgrant.wire.v1.BackupChunk
+	(*Directory)(nil),             // 23: ampgrant.wire.v1.Directory
+	(*Write)(nil),                 // 24: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 25: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
-	2,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
-	17, // 1: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	6,  // 2: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	18, // 3: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	8,  // 4: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	19, // 5: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	2,  // 6: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
+	4,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
+	23, // 2: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	12, // 3: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	24, // 4: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	14, // 5: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	25, // 6: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	8,  // 7: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }
@@ -972,7 +1328,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_service_proto_rawDesc), len(file_ampgrant_wire_v1_store_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

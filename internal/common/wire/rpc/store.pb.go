@@ -25,59 +25,76 @@ var File_ampgrant_rpc_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_rpc_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\xf9\x05\n" +
+	"\x1bampgrant/rpc/v1/store.proto\x12\x0fampgrant.rpc.v1\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a$ampgrant/wire/v1/store_service.proto2\x81\b\n" +
 	"\x05Store\x12U\n" +
-	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12^\n" +
+	"\vWatchMember\x12$.ampgrant.wire.v1.WatchMemberRequest\x1a\x1e.ampgrant.wire.v1.MemberStatus0\x01\x12R\n" +
+	"\n" +
+	"ReportNode\x12\x1c.ampgrant.wire.v1.NodeReport\x1a$.ampgrant.wire.v1.ReportNodeResponse(\x01\x12Y\n" +
+	"\x11GetLocalDirectory\x12'.ampgrant.wire.v1.LocalDirectoryRequest\x1a\x1b.ampgrant.wire.v1.Directory\x12^\n" +
 	"\x0eWatchDirectory\x12'.ampgrant.wire.v1.WatchDirectoryRequest\x1a!.ampgrant.wire.v1.DirectoryUpdate0\x01\x12P\n" +
 	"\aSession\x12 .ampgrant.wire.v1.SessionRequest\x1a\x1f.ampgrant.wire.v1.SessionUpdate(\x010\x01\x12L\n" +
 	"\x05Write\x12\x1f.ampgrant.wire.v1.WriteRequests\x1a\x1e.ampgrant.wire.v1.WriteReplies(\x010\x01\x12<\n" +
 	"\x04Read\x12\x16.ampgrant.wire.v1.Read\x1a\x1c.ampgrant.wire.v1.ReadResult\x12Z\n" +
 	"\vListMembers\x12$.ampgrant.wire.v1.ListMembersRequest\x1a%.ampgrant.wire.v1.ListMembersResponse\x12T\n" +
 	"\tAddMember\x12\".ampgrant.wire.v1.AddMemberRequest\x1a#.ampgrant.wire.v1.AddMemberResponse\x12]\n" +
-	"\fRemoveMember\x12%.ampgrant.wire.v1.RemoveMemberRequest\x1a&.ampgrant.wire.v1.RemoveMemberResponse\x12J\n" +
+	"\fRemoveMember\x12%.ampgrant.wire.v1.RemoveMemberRequest\x1a&.ampgrant.wire.v1.RemoveMemberResponse\x12W\n" +
+	"\n" +
+	"ForgetNode\x12#.ampgrant.wire.v1.ForgetNodeRequest\x1a$.ampgrant.wire.v1.ForgetNodeResponse\x12J\n" +
 	"\x06Backup\x12\x1f.ampgrant.wire.v1.BackupRequest\x1a\x1d.ampgrant.wire.v1.BackupChunk0\x01B<Z:github.com/veltra-depots/ampgrant/internal/common/wire/rpcb\x06proto3"
 
 var file_ampgrant_rpc_v1_store_proto_goTypes = []any{
 	(*wire.WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
-	(*wire.WatchDirectoryRequest)(nil), // 1: ampgrant.wire.v1.WatchDirectoryRequest
-	(*wire.SessionRequest)(nil),        // 2: ampgrant.wire.v1.SessionRequest
-	(*wire.WriteRequests)(nil),         // 3: ampgrant.wire.v1.WriteRequests
-	(*wire.Read)(nil),                  // 4: ampgrant.wire.v1.Read
-	(*wire.ListMembersRequest)(nil),    // 5: ampgrant.wire.v1.ListMembersRequest
-	(*wire.AddMemberRequest)(nil),      // 6: ampgrant.wire.v1.AddMemberRequest
-	(*wire.RemoveMemberRequest)(nil),   // 7: ampgrant.wire.v1.RemoveMemberRequest
-	(*wire.BackupRequest)(nil),         // 8: ampgrant.wire.v1.BackupRequest
-	(*wire.MemberStatus)(nil),          // 9: ampgrant.wire.v1.MemberStatus
-	(*wire.DirectoryUpdate)(nil),       // 10: ampgrant.wire.v1.DirectoryUpdate
-	(*wire.SessionUpdate)(nil),         // 11: ampgrant.wire.v1.SessionUpdate
-	(*wire.WriteReplies)(nil),          // 12: ampgrant.wire.v1.WriteReplies
-	(*wire.ReadResult)(nil),            // 13: ampgrant.wire.v1.ReadResult
-	(*wire.ListMembersResponse)(nil),   // 14: ampgrant.wire.v1.ListMembersResponse
-	(*wire.AddMemberResponse)(nil),     // 15: ampgrant.wire.v1.AddMemberResponse
-	(*wire.RemoveMemberResponse)(nil),  // 16: ampgrant.wire.v1.RemoveMemberResponse
-	(*wire.BackupChunk)(nil),           // 17: ampgrant.wire.v1.BackupChunk
+	(*wire.NodeReport)(nil),            // 1: ampgrant.wire.v1.NodeReport
+	(*wire.LocalDirectoryRequest)(nil), // 2: ampgrant.wire.v1.LocalDirectoryRequest
+	(*wire.WatchDirectoryRequest)(nil), // 3: ampgrant.wire.v1.WatchDirectoryRequest
+	(*wire.SessionRequest)(nil),        // 4: ampgrant.wire.v1.SessionRequest
+	(*wire.WriteRequests)(nil),         // 5: ampgrant.wire.v1.WriteRequests
+	(*wire.Read)(nil),                  // 6: ampgrant.wire.v1.Read
+	(*wire.ListMembersRequest)(nil),    // 7: ampgrant.wire.v1.ListMembersRequest
+	(*wire.AddMemberRequest)(nil),      // 8: ampgrant.wire.v1.AddMemberRequest
+	(*wire.RemoveMemberRequest)(nil),   // 9: ampgrant.wire.v1.RemoveMemberRequest
+	(*wire.ForgetNodeRequest)(nil),     // 10: ampgrant.wire.v1.ForgetNodeRequest
+	(*wire.BackupRequest)(nil),         // 11: ampgrant.wire.v1.BackupRequest
+	(*wire.MemberStatus)(nil),          // 12: ampgrant.wire.v1.MemberStatus
+	(*wire.ReportNodeResponse)(nil),    // 13: ampgrant.wire.v1.ReportNodeResponse
+	(*wire.Directory)(nil),             // 14: ampgrant.wire.v1.Directory
+	(*wire.DirectoryUpdate)(nil),       // 15: ampgrant.wire.v1.DirectoryUpdate
+	(*wire.SessionUpdate)(nil),         // 16: ampgrant.wire.v1.SessionUpdate
+	(*wire.WriteReplies)(nil),          // 17: ampgrant.wire.v1.WriteReplies
+	(*wire.ReadResult)(nil),            // 18: ampgrant.wire.v1.ReadResult
+	(*wire.ListMembersResponse)(nil),   // 19: ampgrant.wire.v1.ListMembersResponse
+	(*wire.AddMemberResponse)(nil),     // 20: ampgrant.wire.v1.AddMemberResponse
+	(*wire.RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
+	(*wire.ForgetNodeResponse)(nil),    // 22: ampgrant.wire.v1.ForgetNodeResponse
+	(*wire.BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
 }
 var file_ampgrant_rpc_v1_store_proto_depIdxs = []int32{
 	0,  // 0: ampgrant.rpc.v1.Store.WatchMember:input_type -> ampgrant.wire.v1.WatchMemberRequest
-	1,  // 1: ampgrant.rpc.v1.Store.WatchDirectory:input_type -> ampgrant.wire.v1.WatchDirectoryRequest
-	2,  // 2: ampgrant.rpc.v1.Store.Session:input_type -> ampgrant.wire.v1.SessionRequest
-	3,  // 3: ampgrant.rpc.v1.Store.Write:input_type -> ampgrant.wire.v1.WriteRequests
-	4,  // 4: ampgrant.rpc.v1.Store.Read:input_type -> ampgrant.wire.v1.Read
-	5,  // 5: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
-	6,  // 6: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
-	7,  // 7: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
-	8,  // 8: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
-	9,  // 9: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
-	10, // 10: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
-	11, // 11: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
-	12, // 12: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
-	13, // 13: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
-	14, // 14: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
-	15, // 15: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
-	16, // 16: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
-	17, // 17: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
-	9,  // [9:18] is the sub-list for method output_type
-	0,  // [0:9] is the sub-list for method input_type
+	1,  // 1: ampgrant.rpc.v1.Store.ReportNode:input_type -> ampgrant.wire.v1.NodeReport
+	2,  // 2: ampgrant.rpc.v1.Store.GetLocalDirectory:input_type -> ampgrant.wire.v1.LocalDirectoryRequest
+	3,  // 3: ampgrant.rpc.v1.Store.WatchDirectory:input_type -> ampgrant.wire.v1.WatchDirectoryRequest
+	4,  // 4: ampgrant.rpc.v1.Store.Session:input_type -> ampgrant.wire.v1.SessionRequest
+	5,  // 5: ampgrant.rpc.v1.Store.Write:input_type -> ampgrant.wire.v1.WriteRequests
+	6,  // 6: ampgrant.rpc.v1.Store.Read:input_type -> ampgrant.wire.v1.Read
+	7,  // 7: ampgrant.rpc.v1.Store.ListMembers:input_type -> ampgrant.wire.v1.ListMembersRequest
+	8,  // 8: ampgrant.rpc.v1.Store.AddMember:input_type -> ampgrant.wire.v1.AddMemberRequest
+	9,  // 9: ampgrant.rpc.v1.Store.RemoveMember:input_type -> ampgrant.wire.v1.RemoveMemberRequest
+	10, // 10: ampgrant.rpc.v1.Store.ForgetNode:input_type -> ampgrant.wire.v1.ForgetNodeRequest
+	11, // 11: ampgrant.rpc.v1.Store.Backup:input_type -> ampgrant.wire.v1.BackupRequest
+	12, // 12: ampgrant.rpc.v1.Store.WatchMember:output_type -> ampgrant.wire.v1.MemberStatus
+	13, // 13: ampgrant.rpc.v1.Store.ReportNode:output_type -> ampgrant.wire.v1.ReportNodeResponse
+	14, // 14: ampgrant.rpc.v1.Store.GetLocalDirectory:output_type -> ampgrant.wire.v1.Directory
+	15, // 15: ampgrant.rpc.v1.Store.WatchDirectory:output_type -> ampgrant.wire.v1.DirectoryUpdate
+	16, // 16: ampgrant.rpc.v1.Store.Session:output_type -> ampgrant.wire.v1.SessionUpdate
+	17, // 17: ampgrant.rpc.v1.Store.Write:output_type -> ampgrant.wire.v1.WriteReplies
+	18, // 18: ampgrant.rpc.v1.Store.Read:output_type -> ampgrant.wire.v1.ReadResult
+	19, // 19: ampgrant.rpc.v1.Store.ListMembers:output_type -> ampgrant.wire.v1.ListMembersResponse
+	20, // 20: ampgrant.rpc.v1.Store.AddMember:output_type -> ampgrant.wire.v1.AddMemberResponse
+	21, // 21: ampgrant.rpc.v1.Store.RemoveMember:output_type -> ampgrant.wire.v1.RemoveMemberResponse
+	22, // 22: ampgrant.rpc.v1.Store.ForgetNode:output_type -> ampgrant.wire.v1.ForgetNodeResponse
+	23, // 23: ampgrant.rpc.v1.Store.Backup:output_type -> ampgrant.wire.v1.BackupChunk
+	12, // [12:24] is the sub-list for method output_type
+	0,  // [0:12] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

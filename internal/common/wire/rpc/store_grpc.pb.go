@@ -20,27 +20,33 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_WatchMember_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchMember"
-	Store_WatchDirectory_FullMethodName = "/ampgrant.rpc.v1.Store/WatchDirectory"
-	Store_Session_FullMethodName        = "/ampgrant.rpc.v1.Store/Session"
-	Store_Write_FullMethodName          = "/ampgrant.rpc.v1.Store/Write"
-	Store_Read_FullMethodName           = "/ampgrant.rpc.v1.Store/Read"
-	Store_ListMembers_FullMethodName    = "/ampgrant.rpc.v1.Store/ListMembers"
-	Store_AddMember_FullMethodName      = "/ampgrant.rpc.v1.Store/AddMember"
-	Store_RemoveMember_FullMethodName   = "/ampgrant.rpc.v1.Store/RemoveMember"
-	Store_Backup_FullMethodName         = "/ampgrant.rpc.v1.Store/Backup"
+	Store_WatchMember_FullMethodName       = "/ampgrant.rpc.v1.Store/WatchMember"
+	Store_ReportNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ReportNode"
+	Store_GetLocalDirectory_FullMethodName = "/ampgrant.rpc.v1.Store/GetLocalDirectory"
+	Store_WatchDirectory_FullMethodName    = "/ampgrant.rpc.v1.Store/WatchDirectory"
+	Store_Session_FullMethodName           = "/ampgrant.rpc.v1.Store/Session"
+	Store_Write_FullMethodName             = "/ampgrant.rpc.v1.Store/Write"
+	Store_Read_FullMethodName              = "/ampgrant.rpc.v1.Store/Read"
+	Store_ListMembers_FullMethodName       = "/ampgrant.rpc.v1.Store/ListMembers"
+	Store_AddMember_FullMethodName         = "/ampgrant.rpc.v1.Store/AddMember"
+	Store_RemoveMember_FullMethodName      = "/ampgrant.rpc.v1.Store/RemoveMember"
+	Store_ForgetNode_FullMethodName        = "/ampgrant.rpc.v1.Store/ForgetNode"
+	Store_Backup_FullMethodName            = "/ampgrant.rpc.v1.Store/Backup"
 )
 
 // StoreClient is the client API for Store service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Store serves the other roles. Every member answers WatchMember. The other
-// methods fail with UNAVAILABLE unless the member is the leader, and their
+// Store serves the other roles. Every member answers the first three methods. The
+// others fail with UNAVAILABLE unless the member is the leader, and their
 // streams end when its term does.
 type StoreClient interface {
 	// For all roles.
 	WatchMember(ctx context.Context, in *wire.WatchMemberRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.MemberStatus], error)
+	ReportNode(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse], error)
+	// For api nodes: the directory according to this member's log, which may be out of date.
+	GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error)
 	// For api nodes and gateways.
 	WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error)
 	// For controllers.
@@ -51,6 +57,7 @@ type StoreClient interface {
 	ListMembers(ctx context.Context, in *wire.ListMembersRequest, opts ...grpc.CallOption) (*wire.ListMembersResponse, error)
 	AddMember(ctx context.Context, in *wire.AddMemberRequest, opts ...grpc.CallOption) (*wire.AddMemberResponse, error)
 	RemoveMember(ctx context.Context, in *wire.RemoveMemberRequest, opts ...grpc.CallOption) (*wire.RemoveMemberResponse, error)
+	ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error)
 	Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error)
 }
 
@@ -81,9 +88,32 @@ func (c *storeClient) WatchMember(ctx context.Context, in *wire.WatchMemberReque
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_WatchMemberClient = grpc.ServerStreamingClient[wire.MemberStatus]
 
+func (c *storeClient) ReportNode(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_ReportNode_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[wire.NodeReport, wire.ReportNodeResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_ReportNodeClient = grpc.ClientStreamingClient[wire.NodeReport, wire.ReportNodeResponse]
+
+func (c *storeClient) GetLocalDirectory(ctx context.Context, in *wire.LocalDirectoryRequest, opts ...grpc.CallOption) (*wire.Directory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.Directory)
+	err := c.cc.Invoke(ctx, Store_GetLocalDirectory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) WatchDirectory(ctx context.Context, in *wire.WatchDirectoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.DirectoryUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_WatchDirectory_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_WatchDirectory_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +132,7 @@ type Store_WatchDirectoryClient = grpc.ServerStreamingClient[wire.DirectoryUpdat
 
 func (c *storeClient) Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.SessionRequest, wire.SessionUpdate], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Session_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Session_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +145,7 @@ type Store_SessionClient = grpc.BidiStreamingClient[wire.SessionRequest, wire.Se
 
 func (c *storeClient) Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[wire.WriteRequests, wire.WriteReplies], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Write_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Write_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -166,9 +196,19 @@ func (c *storeClient) RemoveMember(ctx context.Context, in *wire.RemoveMemberReq
 	return out, nil
 }
 
+func (c *storeClient) ForgetNode(ctx context.Context, in *wire.ForgetNodeRequest, opts ...grpc.CallOption) (*wire.ForgetNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ForgetNodeResponse)
+	err := c.cc.Invoke(ctx, Store_ForgetNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Backup(ctx context.Context, in *wire.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.BackupChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Backup_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Backup_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -189,12 +229,15 @@ type Store_BackupClient = grpc.ServerStreamingClient[wire.BackupChunk]
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
 //
-// Store serves the other roles. Every member answers WatchMember. The other
-// methods fail with UNAVAILABLE unless the member is the leader, and their
+// Store serves the other roles. Every member answers the first three methods. The
+// others fail with UNAVAILABLE unless the member is the leader, and their
 // streams end when its term does.
 type StoreServer interface {
 	// For all roles.
 	WatchMember(*wire.WatchMemberRequest, grpc.ServerStreamingServer[wire.MemberStatus]) error
+	ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error
+	// For api nodes: the directory according to this member's log, which may be out of date.
+	GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error)
 	// For api nodes and gateways.
 	WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error
 	// For controllers.
@@ -205,6 +248,7 @@ type StoreServer interface {
 	ListMembers(context.Context, *wire.ListMembersRequest) (*wire.ListMembersResponse, error)
 	AddMember(context.Context, *wire.AddMemberRequest) (*wire.AddMemberResponse, error)
 	RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error)
+	ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error)
 	Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error
 	mustEmbedUnimplementedStoreServer()
 }
@@ -218,6 +262,12 @@ type UnimplementedStoreServer struct{}
 
 func (UnimplementedStoreServer) WatchMember(*wire.WatchMemberRequest, grpc.ServerStreamingServer[wire.MemberStatus]) error {
 	return status.Error(codes.Unimplemented, "method WatchMember not implemented")
+}
+func (UnimplementedStoreServer) ReportNode(grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReportNode not implemented")
+}
+func (UnimplementedStoreServer) GetLocalDirectory(context.Context, *wire.LocalDirectoryRequest) (*wire.Directory, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLocalDirectory not implemented")
 }
 func (UnimplementedStoreServer) WatchDirectory(*wire.WatchDirectoryRequest, grpc.ServerStreamingServer[wire.DirectoryUpdate]) error {
 	return status.Error(codes.Unimplemented, "method WatchDirectory not implemented")
@@ -239,6 +289,9 @@ func (UnimplementedStoreServer) AddMember(context.Context, *wire.AddMemberReques
 }
 func (UnimplementedStoreServer) RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMember not implemented")
+}
+func (UnimplementedStoreServer) ForgetNode(context.Context, *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForgetNode not implemented")
 }
 func (UnimplementedStoreServer) Backup(*wire.BackupRequest, grpc.ServerStreamingServer[wire.BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -274,6 +327,31 @@ func _Store_WatchMember_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_WatchMemberServer = grpc.ServerStreamingServer[wire.MemberStatus]
+
+func _Store_ReportNode_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(StoreServer).ReportNode(&grpc.GenericServerStream[wire.NodeReport, wire.ReportNodeResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_ReportNodeServer = grpc.ClientStreamingServer[wire.NodeReport, wire.ReportNodeResponse]
+
+func _Store_GetLocalDirectory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.LocalDirectoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).GetLocalDirectory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_GetLocalDirectory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).GetLocalDirectory(ctx, req.(*wire.LocalDirectoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Store_WatchDirectory_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(wire.WatchDirectoryRequest)
@@ -372,6 +450,24 @@ func _Store_RemoveMember_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_ForgetNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ForgetNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ForgetNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ForgetNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ForgetNode(ctx, req.(*wire.ForgetNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(wire.BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -391,6 +487,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*StoreServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "GetLocalDirectory",
+			Handler:    _Store_GetLocalDirectory_Handler,
+		},
+		{
 			MethodName: "Read",
 			Handler:    _Store_Read_Handler,
 		},
@@ -406,12 +506,21 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "RemoveMember",
 			Handler:    _Store_RemoveMember_Handler,
 		},
+		{
+			MethodName: "ForgetNode",
+			Handler:    _Store_ForgetNode_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "WatchMember",
 			Handler:       _Store_WatchMember_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReportNode",
+			Handler:       _Store_ReportNode_Handler,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "WatchDirectory",

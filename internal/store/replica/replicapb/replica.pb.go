@@ -519,7 +519,11 @@ type Beacon struct {
 	EchoedChallenge    uint64 `protobuf:"varint,9,opt,name=echoed_challenge,json=echoedChallenge,proto3" json:"echoed_challenge,omitempty"`
 	WriteLatencyMicros int64  `protobuf:"varint,10,opt,name=write_latency_micros,json=writeLatencyMicros,proto3" json:"write_latency_micros,omitempty"`
 	// The node is shutting down and must not become leader.
-	IsDraining    bool `protobuf:"varint,11,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsDraining bool `protobuf:"varint,11,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The highest cluster version that the node supports.
+	Version uint32 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
+	// The latest one that the node has computed, if any.
+	StateChecksum *StateChecksum `protobuf:"bytes,13,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +635,73 @@ func (x *Beacon) GetIsDraining() bool {
 	return false
 }
 
+func (x *Beacon) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Beacon) GetStateChecksum() *StateChecksum {
+	if x != nil {
+		return x.StateChecksum
+	}
+	return nil
+}
+
+// StateChecksum covers the state machine after one proposal.
+type StateChecksum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProposalId    uint64                 `protobuf:"varint,1,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateChecksum) Reset() {
+	*x = StateChecksum{}
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateChecksum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateChecksum) ProtoMessage() {}
+
+func (x *StateChecksum) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
+func (*StateChecksum) Descriptor() ([]byte, []int) {
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StateChecksum) GetProposalId() uint64 {
+	if x != nil {
+		return x.ProposalId
+	}
+	return 0
+}
+
+func (x *StateChecksum) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Envelope is a batch from one node to another.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -638,14 +709,16 @@ type Envelope struct {
 	ClusterId string  `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Beacon    *Beacon `protobuf:"bytes,2,opt,name=beacon,proto3" json:"beacon,omitempty"`
 	// Encoded raftpb.Message values.
-	Messages      [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	Messages [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The last of messages continues in the first message of the next envelope.
+	IsContinued   bool `protobuf:"varint,4,opt,name=is_continued,json=isContinued,proto3" json:"is_continued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +730,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +743,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetClusterId() string {
@@ -694,6 +767,13 @@ func (x *Envelope) GetMessages() [][]byte {
 	return nil
 }
 
+func (x *Envelope) GetIsContinued() bool {
+	if x != nil {
+		return x.IsContinued
+	}
+	return false
+}
+
 // SnapshotChunk is a part of a snapshot file.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -706,7 +786,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +798,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +811,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -756,7 +836,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +848,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +861,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 var File_ampgrant_replica_v1_replica_proto protoreflect.FileDescriptor
@@ -820,7 +900,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xe6\x04\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xcb\x05\n" +
 	"\x06Beacon\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x127\n" +
 	"\x05state\x18\x02 \x01(\x0e2!.ampgrant.replica.v1.Beacon.StateR\x05state\x12\x17\n" +
@@ -834,7 +914,9 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x14write_latency_micros\x18\n" +
 	" \x01(\x03R\x12writeLatencyMicros\x12\x1f\n" +
 	"\vis_draining\x18\v \x01(\bR\n" +
-	"isDraining\"\x95\x01\n" +
+	"isDraining\x12\x18\n" +
+	"\aversion\x18\f \x01(\rR\aversion\x12I\n" +
+	"\x0estate_checksum\x18\r \x01(\v2\".ampgrant.replica.v1.StateChecksumR\rstateChecksum\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +
@@ -842,12 +924,17 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x0eSTATE_FOLLOWER\x10\x03\x12\x13\n" +
 	"\x0fSTATE_CANDIDATE\x10\x04\x12\x10\n" +
 	"\fSTATE_LEADER\x10\x05\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x06\"z\n" +
+	"\rSTATE_REMOVED\x10\x06\"F\n" +
+	"\rStateChecksum\x12\x1f\n" +
+	"\vproposal_id\x18\x01 \x01(\x04R\n" +
+	"proposalId\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9d\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x1b.ampgrant.replica.v1.BeaconR\x06beacon\x12\x1a\n" +
-	"\bmessages\x18\x03 \x03(\fR\bmessages\"^\n" +
+	"\bmessages\x18\x03 \x03(\fR\bmessages\x12!\n" +
+	"\fis_continued\x18\x04 \x01(\bR\visContinued\"^\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1d.ampgrant.replica.v1.EnvelopeR\benvelope\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\t\n" +
@@ -866,7 +953,7 @@ func file_ampgrant_replica_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_replica_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
 	(Beacon_State)(0),      // 0: ampgrant.replica.v1.Beacon.State
 	(*Member)(nil),         // 1: ampgrant.replica.v1.Member
@@ -876,9 +963,10 @@ var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
 	(*SnapshotHeader)(nil), // 5: ampgrant.replica.v1.SnapshotHeader
 	(*Mark)(nil),           // 6: ampgrant.replica.v1.Mark
 	(*Beacon)(nil),         // 7: ampgrant.replica.v1.Beacon
-	(*Envelope)(nil),       // 8: ampgrant.replica.v1.Envelope
-	(*SnapshotChunk)(nil),  // 9: ampgrant.replica.v1.SnapshotChunk
-	(*Receipt)(nil),        // 10: ampgrant.replica.v1.Receipt
+	(*StateChecksum)(nil),  // 8: ampgrant.replica.v1.StateChecksum
+	(*Envelope)(nil),       // 9: ampgrant.replica.v1.Envelope
+	(*SnapshotChunk)(nil),  // 10: ampgrant.replica.v1.SnapshotChunk
+	(*Receipt)(nil),        // 11: ampgrant.replica.v1.Receipt
 }
 var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.replica.v1.Configuration.members:type_name -> ampgrant.replica.v1.Member
@@ -889,13 +977,14 @@ var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	0,  // 5: ampgrant.replica.v1.Beacon.state:type_name -> ampgrant.replica.v1.Beacon.State
 	3,  // 6: ampgrant.replica.v1.Beacon.last:type_name -> ampgrant.replica.v1.EntryID
 	2,  // 7: ampgrant.replica.v1.Beacon.configurations:type_name -> ampgrant.replica.v1.Configuration
-	7,  // 8: ampgrant.replica.v1.Envelope.beacon:type_name -> ampgrant.replica.v1.Beacon
-	8,  // 9: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 8: ampgrant.replica.v1.Beacon.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
+	7,  // 9: ampgrant.replica.v1.Envelope.beacon:type_name -> ampgrant.replica.v1.Beacon
+	9,  // 10: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_replica_v1_replica_proto_init() }
@@ -909,7 +998,7 @@ func file_ampgrant_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_replica_v1_replica_proto_rawDesc), len(file_ampgrant_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
