@@ -152,7 +152,7 @@ func (t *enforcementTracker) update(ctx context.Context, d *directory, read *wir
 // isScheduled reports whether a rule that is active nowhere has a start ahead.
 func isScheduled(rule *wire.Rule) bool {
 	hasEnded := rule.EndUnixMicros != nil && *rule.EndUnixMicros <= time.Now().UnixMicro()
-	return rule.Daily != nil || rule.StartUnixMicros != nil && !hasEnded
+	return !hasEnded && (rule.Daily != nil || rule.StartUnixMicros != nil)
 }
 
 func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) {

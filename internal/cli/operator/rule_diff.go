@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -96,7 +95,7 @@ func describeLoosening(old, requested *client.Rule) string {
 		return fmt.Sprintf("changes its tier to %s", requested.Tier)
 	case !isSameScope(old.Scope, requested.Scope):
 		return fmt.Sprintf("changes its scope from %s to %s", formatScope(old.Scope), formatScope(requested.Scope))
-	case !coversSchedule(requested, old):
+	case !requested.GetSchedule().Covers(old.GetSchedule()):
 		return fmt.Sprintf("narrows its schedule from %q to %q", formatSchedule(old), formatSchedule(requested))
 	}
 	// All effects of a safety rule are caps.
@@ -111,20 +110,4 @@ func describeLoosening(old, requested *client.Rule) string {
 		}
 	}
 	return ""
-}
-
-// coversSchedule reports whether outer is active whenever inner is.
-func coversSchedule(outer, inner *client.Rule) bool {
-	if outer.StartTime != nil && (inner.StartTime == nil || outer.StartTime.After(*inner.StartTime)) {
-		return false
-	}
-	if outer.EndTime != nil && (inner.EndTime == nil || outer.EndTime.Before(*inner.EndTime)) {
-		return false
-	}
-	for minute := range rules.MinutesPerDay {
-		if outer.Daily != nil && !outer.Daily.Contains(minute) && (inner.Daily == nil || inner.Daily.Contains(minute)) {
-			return false
-		}
-	}
-	return true
 }

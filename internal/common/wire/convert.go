@@ -29,9 +29,11 @@ func EncodeRule(id string, rule *rules.Rule) *Rule {
 		FloorAmps:       rule.FloorAmps,
 		StartUnixMicros: encodeTime(rule.StartTime),
 		EndUnixMicros:   encodeTime(rule.EndTime),
+		Reason:          rule.Reason,
 	}
 	if rule.Daily != nil {
-		encoded.Daily = &DailyWindow{Start: rule.Daily.Start, End: rule.Daily.End}
+		daily := rule.Daily.Normalize()
+		encoded.Daily = &DailyWindow{Start: daily.Start, End: daily.End, Weekdays: daily.Weekdays}
 	}
 	return encoded
 }
@@ -54,9 +56,10 @@ func (r *Rule) Decode() rules.Rule {
 		FloorAmps:      r.FloorAmps,
 		StartTime:      decodeTime(r.StartUnixMicros),
 		EndTime:        decodeTime(r.EndUnixMicros),
+		Reason:         r.Reason,
 	}
 	if r.Daily != nil {
-		rule.Daily = &rules.DailyWindow{Start: r.Daily.Start, End: r.Daily.End}
+		rule.Daily = &rules.DailyWindow{Start: r.Daily.Start, End: r.Daily.End, Weekdays: r.Daily.Weekdays}
 	}
 	return rule
 }

@@ -310,6 +310,7 @@ type Rule struct {
 	StartUnixMicros *int64       `protobuf:"varint,10,opt,name=start_unix_micros,json=startUnixMicros,proto3,oneof" json:"start_unix_micros,omitempty"`
 	EndUnixMicros   *int64       `protobuf:"varint,11,opt,name=end_unix_micros,json=endUnixMicros,proto3,oneof" json:"end_unix_micros,omitempty"`
 	Daily           *DailyWindow `protobuf:"bytes,12,opt,name=daily,proto3" json:"daily,omitempty"`
+	Reason          string       `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -428,6 +429,13 @@ func (x *Rule) GetDaily() *DailyWindow {
 	return nil
 }
 
+func (x *Rule) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type Scope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fleet         bool                   `protobuf:"varint,1,opt,name=fleet,proto3" json:"fleet,omitempty"`
@@ -505,9 +513,11 @@ func (x *Scope) GetCharger() string {
 }
 
 type DailyWindow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// From "mon" to "sun". Empty means every day.
+	Weekdays      []string `protobuf:"bytes,3,rep,name=weekdays,proto3" json:"weekdays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +566,13 @@ func (x *DailyWindow) GetEnd() string {
 	return ""
 }
 
+func (x *DailyWindow) GetWeekdays() []string {
+	if x != nil {
+		return x.Weekdays
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
@@ -588,7 +605,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"phase_mask\x18\x06 \x01(\rR\tphaseMask\x12\x1a\n" +
 	"\bprotocol\x18\a \x01(\tR\bprotocol\x12%\n" +
 	"\x0esettle_seconds\x18\b \x01(\x05R\rsettleSeconds\x12*\n" +
-	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\"\xb8\x04\n" +
+	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\"\xd0\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -604,7 +621,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x11start_unix_micros\x18\n" +
 	" \x01(\x03H\x05R\x0fstartUnixMicros\x88\x01\x01\x12+\n" +
 	"\x0fend_unix_micros\x18\v \x01(\x03H\x06R\rendUnixMicros\x88\x01\x01\x123\n" +
-	"\x05daily\x18\f \x01(\v2\x1d.ampgrant.wire.v1.DailyWindowR\x05dailyB\v\n" +
+	"\x05daily\x18\f \x01(\v2\x1d.ampgrant.wire.v1.DailyWindowR\x05daily\x12\x16\n" +
+	"\x06reason\x18\r \x01(\tR\x06reasonB\v\n" +
 	"\t_max_ampsB\x0e\n" +
 	"\f_max_percentB\x13\n" +
 	"\x11_charger_max_ampsB\v\n" +
@@ -620,10 +638,11 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\acharger\x18\x05 \x01(\tR\acharger\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Q\n" +
 	"\vDailyWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\tR\x03endB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
+	"\bweekdays\x18\x03 \x03(\tR\bweekdaysB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_model_proto_rawDescOnce sync.Once

@@ -66,7 +66,9 @@ func TestParseNamesFieldValueAndLine(t *testing.T) {
 		{fleetCap + "end_time: 0001-01-01T00:00:00Z", "end_time", "0001-01-01T00:00:00Z"},
 		{fleetCap + "daily: {start: 24:00, end: 06:00}", "daily.start", "24:00"},
 		{fleetCap + "daily: {start: 06:00, end: 6:00}", "daily.end", "6:00"},
-		{fleetCap + "daily: {start: 22:00, end: 06:00}, end_time: 2027-03-01T00:00:00Z", "daily", ""},
+		{fleetCap + "daily: {start: 1320, end: 06:00}", "daily.start", "1320"},
+		{fleetCap + "daily: {start: 22:00, end: 06:00, weekdays: []}", "daily.weekdays", ""},
+		{fleetCap + "daily: {start: 22:00, end: 06:00, weekdays: [mon, t]}", "daily.weekdays[1]", "t"},
 	} {
 		t.Run(test.rule, func(t *testing.T) {
 			_, err := rules.Parse([]byte(validFile + "  - {" + test.rule + "}\n"))
@@ -76,15 +78,6 @@ func TestParseNamesFieldValueAndLine(t *testing.T) {
 			assert.Equal(t, test.value, actual.Value)
 			assert.Equal(t, 10, actual.Line)
 		})
-	}
-}
-
-func TestDailyWindowIncludesStartAndExcludesEnd(t *testing.T) {
-	night := rules.DailyWindow{Start: "22:00", End: "06:00"}
-	day := rules.DailyWindow{Start: "06:00", End: "22:00"}
-	for minute, expected := range map[int]bool{0: true, 359: true, 360: false, 1319: false, 1320: true, 1439: true} {
-		assert.Equal(t, expected, night.Contains(minute), "minute %d", minute)
-		assert.Equal(t, !expected, day.Contains(minute), "minute %d", minute)
 	}
 }
 

@@ -33,6 +33,9 @@ type Rule struct {
 	StartTime *time.Time   `json:"start_time,omitempty"`
 	EndTime   *time.Time   `json:"end_time,omitempty"`
 	Daily     *DailyWindow `json:"daily,omitempty"`
+
+	// Reason is free text for the audit trail.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Scope selects chargers by exactly one of: Fleet, Labels, Depot, Depot with
@@ -45,13 +48,6 @@ type Scope struct {
 	Charger string            `json:"charger,omitempty" minLength:"1"`
 }
 
-// DailyWindow is the interval from Start up to End, as "HH:MM" in each depot's
-// time zone. It crosses midnight if End is before Start.
-type DailyWindow struct {
-	Start string `json:"start"`
-	End   string `json:"end"`
-}
-
 // MatchesLabels reports whether this is a label scope and a depot with labels
 // has every label of it.
 func (s *Scope) MatchesLabels(labels map[string]string) bool {
@@ -61,25 +57,4 @@ func (s *Scope) MatchesLabels(labels map[string]string) bool {
 		}
 	}
 	return len(s.Labels) > 0
-}
-
-// Contains reports whether a valid window includes minuteOfDay, which counts
-// from 0 at local midnight.
-func (w *DailyWindow) Contains(minuteOfDay int) bool {
-	start, end := parseMinuteOfDay(w.Start), parseMinuteOfDay(w.End)
-	if start < end {
-		return start <= minuteOfDay && minuteOfDay < end
-	}
-	return start <= minuteOfDay || minuteOfDay < end
-}
-
-const invalidMinute = -1
-
-// parseMinuteOfDay converts "HH:MM", or returns invalidMinute.
-func parseMinuteOfDay(text string) int {
-	clock, err := time.Parse("15:04", text)
-	if err != nil {
-		return invalidMinute
-	}
-	return clock.Hour()*60 + clock.Minute()
 }

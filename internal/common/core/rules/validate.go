@@ -2,20 +2,26 @@ package rules
 
 import (
 	"cmp"
+	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 )
 
-// MaxPriority is the highest priority, and its negation is the lowest.
-const MaxPriority = 100
+const (
+	// MaxPriority is the highest priority, and its negation is the lowest.
+	MaxPriority = 100
+	// MaxReasonBytes is the size limit of a rule's reason.
+	MaxReasonBytes = 1024
+)
 
 // Validate checks the rule by itself; the store checks that its scope exists.
 // The error is an *invalid.Error and depends on the rule alone, so a replicated
 // state machine may call it.
 func (r *Rule) Validate() error {
-	return cmp.Or(r.Tier.Validate(), r.Scope.validate(), r.validateEffects(), r.validateSchedule())
+	return cmp.Or(r.Tier.Validate(), r.Scope.validate(), r.validateEffects(), r.validateSchedule(), r.validateReason())
 }
 
 // Validate checks that the tier is one of the three.
@@ -82,10 +88,9 @@ func (r *Rule) validateEffects() error {
 
 func (r *Rule) validateSchedule() error {
 	if r.Daily != nil {
-		if r.StartTime != nil || r.EndTime != nil {
-			return invalid.Errorf("daily", "", "cannot be combined with start_time or end_time")
+		if err := r.Daily.validate(); err != nil {
+			return err
 		}
-		return r.Daily.validate()
 	}
 	// The store keeps microseconds.
 	if r.StartTime != nil && r.EndTime != nil && r.EndTime.UnixMicro() <= r.StartTime.UnixMicro() {
@@ -106,15 +111,38 @@ func formatTime(instant *time.Time) string {
 }
 
 func (w *DailyWindow) validate() error {
-	const message = "must be a time of day from 00:00 to 23:59"
 	start, end := parseMinuteOfDay(w.Start), parseMinuteOfDay(w.End)
 	switch {
-	case start == invalidMinute:
-		return invalid.Errorf("daily.start", w.Start, message)
+	case start == invalidMinute || start == MinutesPerDay:
+		return newTimeOfDayError("daily.start", w.Start, "23:59")
 	case end == invalidMinute:
-		return invalid.Errorf("daily.end", w.End, message)
-	case start == end:
+		return newTimeOfDayError("daily.end", w.End, "24:00")
+	case start == end && len(w.Weekdays) == 0:
 		return invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active")
+	case w.Weekdays != nil && len(w.Weekdays) == 0:
+		return invalid.Errorf("daily.weekdays", "", "must not be empty; omit it for every day")
+	}
+	for index, text := range w.Weekdays {
+		if parseWeekdays(text) == 0 {
+			return invalid.Errorf(fmt.Sprintf("daily.weekdays[%d]", index), text, "must be a day from mon to sun, or a range such as mon-fri")
+		}
+	}
+	return nil
+}
+
+func newTimeOfDayError(field, text, latest string) error {
+	if isAmbiguousNumber(text) {
+		return invalid.Errorf(field, text, "is ambiguous, because some YAML tools rewrite a time as a count of minutes; write it as \"HH:MM\"")
+	}
+	return invalid.Errorf(field, text, "must be a time of day from 00:00 to %s, in whole minutes and without a time zone", latest)
+}
+
+func (r *Rule) validateReason() error {
+	if len(r.Reason) > MaxReasonBytes {
+		return invalid.Errorf("reason", r.Reason, "has %d bytes; the limit is %d", len(r.Reason), MaxReasonBytes)
+	}
+	if !utf8.ValidString(r.Reason) {
+		return invalid.Errorf("reason", r.Reason, "must be UTF-8")
 	}
 	return nil
 }

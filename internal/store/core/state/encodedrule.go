@@ -22,7 +22,7 @@ func encodeRule(rule *wire.Rule) (encoded encodedRule, identityBytes int) {
 	}
 	value := wire.Rule{
 		Version: rule.Version, MaxAmps: rule.MaxAmps, MaxPercent: rule.MaxPercent,
-		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps,
+		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps, Reason: rule.Reason,
 	}
 	identityBytes = identity.SizeVT()
 	var stackBuffer [256]byte

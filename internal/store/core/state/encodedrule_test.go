@@ -11,7 +11,7 @@ import (
 // encodeRule lists the fields, so it could lose one that is added later.
 func TestEncodedRuleKeepsEveryField(t *testing.T) {
 	rule := &wire.Rule{
-		Id: "id", Version: 1, Tier: "safety", Scope: &wire.Scope{Fleet: true}, Daily: &wire.DailyWindow{Start: "22:00"},
+		Id: "id", Version: 1, Tier: "safety", Scope: &wire.Scope{Fleet: true}, Reason: "hot panel", Daily: &wire.DailyWindow{Start: "22:00"},
 		MaxAmps: new(int32(0)), MaxPercent: new(int32(2)), ChargerMaxAmps: new(int32(3)), Priority: new(int32(-4)), FloorAmps: new(int32(5)),
 		StartUnixMicros: new(int64(6)), EndUnixMicros: new(int64(7)),
 	}

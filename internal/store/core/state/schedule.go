@@ -2,7 +2,6 @@ package state
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -22,9 +21,7 @@ const (
 	// ended first are deleted first.
 	MaxEndedRuleCount = 10_000
 
-	microsPerSecond = int64(time.Second / time.Microsecond)
-	microsPerMinute = 60 * microsPerSecond
-	never           = math.MaxInt64
+	never = rules.Never
 )
 
 // clock is the time by which schedules are judged.
@@ -32,15 +29,6 @@ type clock struct {
 	unixMicros int64
 	// offsetSeconds maps time zones to UTC offsets. It is replaced, never modified.
 	offsetSeconds map[string]int32
-}
-
-// getLocalTime returns the minute of the day at the depot, and the time since
-// that minute began.
-func (c *clock) getLocalTime(depot *depot) (minuteOfDay int, elapsedMicros int64) {
-	const microsPerDay = rules.MinutesPerDay * microsPerMinute
-	localMicros := c.unixMicros + int64(c.offsetSeconds[depot.summary.timeZone])*microsPerSecond
-	microsOfDay := (localMicros%microsPerDay + microsPerDay) % microsPerDay
-	return int(microsOfDay / microsPerMinute), microsOfDay % microsPerMinute
 }
 
 func (c *clock) hasRuleStarted(rule *wire.Rule) bool {
@@ -52,11 +40,7 @@ func (c *clock) hasRuleEnded(rule *wire.Rule) bool {
 }
 
 func (c *clock) isRuleActive(rule *wire.Rule, depot *depot) bool {
-	if rule.Daily == nil {
-		return c.hasRuleStarted(rule) && !c.hasRuleEnded(rule)
-	}
-	minuteOfDay, _ := c.getLocalTime(depot)
-	return decodeWindow(rule).Contains(minuteOfDay)
+	return !hasSchedule(rule) || rule.GetSchedule().IsActive(c.unixMicros, c.offsetSeconds[depot.summary.timeZone])
 }
 
 // rulePhase is what a depot's owner must know of a rule.
@@ -83,12 +67,7 @@ func (c *clock) getRulePhase(rule *wire.Rule, depot *depot) rulePhase {
 
 // getNextWindowBoundary assumes that the depot's UTC offset does not change.
 func (c *clock) getNextWindowBoundary(rule *wire.Rule, depot *depot) int64 {
-	minuteOfDay, elapsedMicros := c.getLocalTime(depot)
-	return c.unixMicros - elapsedMicros + int64(decodeWindow(rule).GetMinutesToBoundary(minuteOfDay))*microsPerMinute
-}
-
-func decodeWindow(rule *wire.Rule) *rules.DailyWindow {
-	return &rules.DailyWindow{Start: rule.Daily.Start, End: rule.Daily.End}
+	return rule.GetSchedule().FindNextBoundary(c.unixMicros, c.offsetSeconds[depot.summary.timeZone])
 }
 
 func hasSchedule(rule *wire.Rule) bool {
@@ -158,14 +137,15 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 	}
 	next := int64(never)
 	switch {
-	case rule.Daily != nil:
-		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
-			next = min(next, s.clock.getNextWindowBoundary(rule, depot))
-		}
 	case !s.clock.hasRuleStarted(rule):
 		next = *rule.StartUnixMicros
 	case rule.EndUnixMicros != nil && !s.clock.hasRuleEnded(rule):
 		next = *rule.EndUnixMicros
+	}
+	if rule.Daily != nil {
+		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
+			next = min(next, s.clock.getNextWindowBoundary(rule, depot))
+		}
 	}
 	s.timers.setTimer(rule, next)
 	if s.clock.hasRuleEnded(rule) {
