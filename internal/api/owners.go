@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,18 +107,7 @@ func (s *server) previewTargets(ctx context.Context, previews []*wire.DepotPrevi
 		if len(pending) > 0 {
 			return nil, fmt.Errorf("no preview of depot %s", slices.Sorted(maps.Keys(pending))[0])
 		}
-		slices.SortFunc(changes, func(a, b client.TargetChange) int {
-			return cmp.Or(cmp.Compare(a.Depot, b.Depot), cmp.Compare(a.Charger, b.Charger))
-		})
+		slices.SortFunc(changes, compareImpact)
 		return changes, nil
 	})
-}
-
-func convertTargetChange(change *wire.TargetChange) client.TargetChange {
-	return client.TargetChange{
-		Depot:         change.DepotId,
-		Charger:       change.ChargerId,
-		OldTargetAmps: change.OldTargetAmps,
-		NewTargetAmps: change.NewTargetAmps,
-	}
 }

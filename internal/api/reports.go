@@ -8,12 +8,12 @@ import (
 // This file converts the owners' reports to the API's documents.
 
 func convertSummary(summary *wire.DepotSummary, owner string) client.DepotSummary {
-	return client.DepotSummary{
-		ID:                summary.DepotId,
-		Labels:            summary.Labels,
-		Condition:         classifyDepot(summary),
-		Owner:             owner,
-		Epoch:             summary.Epoch,
+	header := client.DepotHeader{ID: summary.DepotId, Labels: summary.Labels, Condition: classifyDepot(summary), Owner: owner, Epoch: summary.Epoch}
+	return client.DepotSummary{DepotHeader: header, DepotFigures: convertFigures(summary)}
+}
+
+func convertFigures(summary *wire.DepotSummary) client.DepotFigures {
+	return client.DepotFigures{
 		RuleVersion:       summary.Revision,
 		RatingAmps:        summary.RatingAmps,
 		CapAmps:           summary.CapAmps,
@@ -22,6 +22,7 @@ func convertSummary(summary *wire.DepotSummary, owner string) client.DepotSummar
 		ConnectedCount:    summary.ConnectedCount,
 		UnresponsiveCount: summary.UnresponsiveCount,
 		PluggedCount:      summary.PluggedCount,
+		ChargingCount:     summary.ChargingCount,
 		PausedCount:       summary.PausedCount,
 		WaitingCount:      summary.WaitingCount,
 		DrainingCount:     summary.DrainingCount,

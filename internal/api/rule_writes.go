@@ -186,5 +186,5 @@ func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters 
 	if err != nil {
 		return nil, err
 	}
-	return &ruleWriteOutput{Status: http.StatusOK, Body: client.WriteResult{DryRun: true, TargetChanges: changes}}, nil
+	return &ruleWriteOutput{Status: http.StatusOK, Body: newPreviewResult(changes)}, nil
 }

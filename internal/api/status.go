@@ -31,6 +31,7 @@ func (s *server) registerStatusOperations(r *router) {
 	register(r, operation{id: "list-depots", route: "GET /v1/depots", summary: "Summarize all depots, the most severe condition first"}, s.listDepots)
 	register(r, operation{id: "get-depot-status", route: "GET /v1/depots/{id}/status", summary: "Get a depot's live state"}, s.getDepotStatus)
 	register(r, operation{id: "explain-charger", route: "GET /v1/chargers/{id}/explanation", summary: "Explain a charger's limit"}, s.explainCharger)
+	register(r, operation{id: "list-rule-statuses", route: "GET /v1/rules:status", summary: "Get whether each of several rules is enforced"}, s.listRuleStatuses)
 }
 
 func fetchSummaries(ctx context.Context, d *directory) map[string]*wire.ListDepotsResponse {
@@ -47,8 +48,32 @@ func (s *server) isCutOff(summary *wire.DepotSummary) bool {
 	return summary.GetConfirmationAgeMs() < liveConfirmationAge.Milliseconds() && !s.store.IsDirectoryFresh()
 }
 
-func (s *server) listDepots(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.DepotList], error) {
+type listDepotsInput struct {
+	Charger string `query:"charger" maxLength:"128" doc:"Only the depot that has the charger with this id"`
+}
+
+// selectDepots returns the entries of the directory that match input.
+func (s *server) selectDepots(ctx context.Context, caller *wire.Token, d *directory, input *listDepotsInput) (map[string]*wire.DepotEntry, error) {
+	if input.Charger == "" {
+		return d.depots, nil
+	}
+	location, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_ChargerId{ChargerId: input.Charger}})
+	if err != nil && !hasRefusalCode(err, wire.Refusal_CODE_NOT_FOUND) {
+		return nil, err
+	}
+	selected := map[string]*wire.DepotEntry{}
+	if entry := d.depots[location.GetChargerDepotId()]; entry != nil {
+		selected[entry.Id] = entry
+	}
+	return selected, nil
+}
+
+func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *listDepotsInput) (*output[client.DepotList], error) {
 	d := s.directory.getLatest()
+	selected, err := s.selectDepots(ctx, caller, d, input)
+	if err != nil {
+		return nil, err
+	}
 	reported := make(map[string]client.DepotSummary, len(d.depots))
 	for name, response := range fetchSummaries(ctx, d) {
 		if slices.ContainsFunc(response.Depots, s.isCutOff) {
@@ -61,14 +86,14 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, _ *struct{}
 			}
 		}
 	}
-	depots := make([]client.DepotSummary, 0, len(d.depots))
-	for id, entry := range d.depots {
+	depots := make([]client.DepotSummary, 0, len(selected))
+	for id, entry := range selected {
 		if !caller.CanAccessDepot(entry.Id, entry.Labels) {
 			continue
 		}
 		summary, exists := reported[id]
 		if !exists {
-			summary = client.DepotSummary{ID: id, Labels: entry.Labels, Condition: client.ConditionNoOwner, Owner: entry.Owner, Epoch: entry.Epoch}
+			summary.DepotHeader = client.DepotHeader{ID: id, Labels: entry.Labels, Condition: client.ConditionNoOwner, Owner: entry.Owner, Epoch: entry.Epoch}
 		}
 		depots = append(depots, summary)
 	}
@@ -107,12 +132,19 @@ func classifyDepot(summary *wire.DepotSummary) client.Condition {
 	return client.ConditionOK
 }
 
+// checkDepotExists also checks that the caller may access the depot.
+func (s *server) checkDepotExists(ctx context.Context, caller *wire.Token, id string) error {
+	if entry := s.directory.getLatest().depots[id]; entry != nil && caller.CanAccessDepot(entry.Id, entry.Labels) {
+		return nil
+	}
+	// The directory may lag behind the depot's creation, so the store decides.
+	_, err := s.getDepot(ctx, caller, &idInput{ID: id})
+	return err
+}
+
 func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *idInput) (*output[client.DepotStatus], error) {
-	if entry := s.directory.getLatest().depots[input.ID]; entry == nil || !caller.CanAccessDepot(entry.Id, entry.Labels) {
-		// The directory may lag behind the depot's creation, so the store decides.
-		if _, err := s.getDepot(ctx, caller, input); err != nil {
-			return nil, err
-		}
+	if err := s.checkDepotExists(ctx, caller, input.ID); err != nil {
+		return nil, err
 	}
 	status, err := s.fetchDepotStatus(ctx, &wire.GetDepotRequest{DepotId: input.ID})
 	if err != nil {

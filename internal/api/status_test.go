@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,6 +25,53 @@ func TestDepotsAreSortedBySeverityAndSurviveAPausedOwner(t *testing.T) {
 	assert.Equal(t, []string{"south over_cap", "north ok"}, listConditions(t, f.admin))
 	controller.isPaused.Store(true)
 	assert.Equal(t, []string{"north no_owner", "south no_owner"}, listConditions(t, f.admin))
+}
+
+func TestDepotWithoutOwnerHasNoFigures(t *testing.T) {
+	f := newFixture(t)
+	body := f.send("viewer", "GET /v1/depots?charger=s1", "").body
+	assert.Contains(t, body, `"id":"south"`)
+	assert.NotRegexp(t, "north|_amps|_count", body)
+	f.startController("controller-1")
+	assert.Contains(t, f.send("viewer", "GET /v1/depots?charger=s1", "").body, `"exposure_amps":0`)
+}
+
+func TestUnknownChargerFindsNoDepot(t *testing.T) {
+	list, err := newFixture(t).admin.FindDepots(t.Context(), "w1")
+	require.NoError(t, err)
+	assert.Empty(t, list.Depots)
+}
+
+func TestRuleStatusesCoverTheRequestedRulesAndDepot(t *testing.T) {
+	f := newFixture(t)
+	f.startController("controller-1").blockedDepotID.Store("south")
+	_, err := f.admin.PutRule(t.Context(), "cut", fleetCap, client.WriteOptions{})
+	require.NoError(t, err)
+	for depotID, expected := range map[string]client.RuleState{"": client.RuleBlocked, "south": client.RuleBlocked, "north": client.RuleEnforced} {
+		list, err := f.clients["viewer"].ListRuleStatuses(t.Context(), []string{"missing", "cut"}, depotID)
+		require.NoError(t, err)
+		require.Len(t, list.Statuses, 1)
+		assert.Equal(t, expected, list.Statuses[0].Status, depotID)
+	}
+	_, err = f.admin.ListRuleStatuses(t.Context(), []string{"cut"}, "west")
+	requireStatus(t, http.StatusNotFound, err)
+	_, err = f.admin.ListRuleStatuses(t.Context(), slices.Repeat([]string{"cut"}, 101), "")
+	requireStatus(t, http.StatusUnprocessableEntity, err)
+}
+
+func TestPreviewCountsPausedVehiclesAndListsThemFirst(t *testing.T) {
+	expected := []client.TargetChange{
+		{Charger: "paused", OldTargetAmps: 6, Plugged: true},
+		{Charger: "large-cut", OldTargetAmps: 32, NewTargetAmps: 6, Plugged: true},
+		{Charger: "small-cut", OldTargetAmps: 8, NewTargetAmps: 6, Plugged: true},
+		{Charger: "increase", OldTargetAmps: 6, NewTargetAmps: 32, Plugged: true},
+		{Charger: "idle", OldTargetAmps: 6},
+	}
+	actual := slices.Clone(expected)
+	slices.Reverse(actual)
+	slices.SortFunc(actual, compareImpact)
+	assert.Equal(t, expected, actual)
+	assert.Equal(t, 1, newPreviewResult(actual).PausedCount)
 }
 
 func TestDepotStatusFollowsAChangeOfOwner(t *testing.T) {

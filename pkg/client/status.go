@@ -1,6 +1,11 @@
 package client
 
-import "context"
+import (
+	"context"
+	"encoding/json"
+	"net/url"
+	"strings"
+)
 
 // Condition is a depot's most severe problem.
 type Condition string
@@ -27,36 +32,66 @@ type DepotList struct {
 	Depots []DepotSummary `json:"depots"`
 }
 
-// DepotSummary is the live state of a depot. With ConditionNoOwner its currents
-// and counts are unknown, and 0.
+// MarshalJSON omits the figures that are unknown, so that no reader takes them for 0.
+func (l DepotList) MarshalJSON() ([]byte, error) {
+	depots := make([]any, len(l.Depots))
+	for index := range l.Depots {
+		depot := &l.Depots[index]
+		depots[index] = depot
+		if !depot.HasFigures() {
+			depots[index] = &depot.DepotHeader
+		}
+	}
+	return json.Marshal(map[string]any{"depots": depots})
+}
+
+// DepotSummary is the live state of a depot.
 type DepotSummary struct {
+	DepotHeader
+	DepotFigures
+}
+
+// HasFigures reports whether DepotFigures is known. Check it before reading a figure.
+func (s *DepotSummary) HasFigures() bool {
+	return s.Condition != ConditionNoOwner
+}
+
+// DepotHeader is what is known of a depot even if no controller answers for it.
+type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
 	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,unresponsive,draining,paused,ok"`
 	// Owner is the name of the controller.
 	Owner string `json:"owner,omitempty"`
 	Epoch uint64 `json:"epoch"`
+}
+
+// DepotFigures is what a depot's owner reports. With ConditionNoOwner the
+// document has none of these fields.
+type DepotFigures struct {
 	// RuleVersion is the version that the depot's grants carry.
-	RuleVersion uint64 `json:"rule_version"`
+	RuleVersion uint64 `json:"rule_version" required:"false"`
 	// The currents are those of the root circuit, on its most loaded phase.
-	RatingAmps        int32 `json:"rating_amps"`
-	CapAmps           int32 `json:"cap_amps"`
-	ExposureAmps      int32 `json:"exposure_amps"`
-	ChargerCount      int32 `json:"charger_count"`
-	ConnectedCount    int32 `json:"connected_count"`
-	UnresponsiveCount int32 `json:"unresponsive_count"`
-	PluggedCount      int32 `json:"plugged_count"`
+	RatingAmps        int32 `json:"rating_amps" required:"false"`
+	CapAmps           int32 `json:"cap_amps" required:"false"`
+	ExposureAmps      int32 `json:"exposure_amps" required:"false"`
+	ChargerCount      int32 `json:"charger_count" required:"false"`
+	ConnectedCount    int32 `json:"connected_count" required:"false"`
+	UnresponsiveCount int32 `json:"unresponsive_count" required:"false"`
+	PluggedCount      int32 `json:"plugged_count" required:"false"`
+	// ChargingCount counts connected chargers whose limit in force lets their vehicle charge.
+	ChargingCount int32 `json:"charging_count" required:"false"`
 	// PausedCount counts plugged chargers with a target of 0 A.
-	PausedCount int32 `json:"paused_count"`
+	PausedCount int32 `json:"paused_count" required:"false"`
 	// WaitingCount counts chargers whose increase is pending.
-	WaitingCount  int32 `json:"waiting_count"`
-	DrainingCount int32 `json:"draining_count"`
+	WaitingCount  int32 `json:"waiting_count" required:"false"`
+	DrainingCount int32 `json:"draining_count" required:"false"`
 	// NoFallbackCount counts chargers that would not charge without the uplink.
-	NoFallbackCount int32 `json:"no_fallback_count"`
+	NoFallbackCount int32 `json:"no_fallback_count" required:"false"`
 	// OverCapCount counts circuits and chargers whose exposure exceeds their cap.
-	OverCapCount int32 `json:"over_cap_count"`
+	OverCapCount int32 `json:"over_cap_count" required:"false"`
 	// ConfirmationAgeMS is the time since the store last confirmed the owner.
-	ConfirmationAgeMS int64 `json:"confirmation_age_ms"`
+	ConfirmationAgeMS int64 `json:"confirmation_age_ms" required:"false"`
 }
 
 // DepotStatus is everything that a depot's owner knows of it.
@@ -143,6 +178,23 @@ type Blocker struct {
 	// LeaseRemainingMS is the time after which it holds at most FallbackAmps.
 	LeaseRemainingMS int64 `json:"lease_remaining_ms"`
 	FallbackAmps     int32 `json:"fallback_amps"`
+}
+
+// RuleStatusList has the status of each requested rule that exists.
+type RuleStatusList struct {
+	Statuses []RuleStatus `json:"statuses"`
+}
+
+// ListRuleStatuses returns the status of up to 100 rules. If depotID is not
+// empty, each status covers that depot only.
+func (c *Client) ListRuleStatuses(ctx context.Context, ids []string, depotID string) (*RuleStatusList, error) {
+	query := newQuery(map[string]string{"ids": strings.Join(ids, ","), "depot": depotID}, nil)
+	return fetchJSON[RuleStatusList](ctx, c, newGetRequest("/v1/rules:status", query))
+}
+
+// FindDepots returns the summary of the depot that has the charger, or an empty list.
+func (c *Client) FindDepots(ctx context.Context, chargerID string) (*DepotList, error) {
+	return fetchJSON[DepotList](ctx, c, newGetRequest("/v1/depots", url.Values{"charger": {chargerID}}))
 }
 
 // ListDepots returns a summary of every depot.

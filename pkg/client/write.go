@@ -33,8 +33,11 @@ type WriteResult struct {
 	Status        RuleState      `json:"status,omitempty"`
 	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
 	DryRun        bool           `json:"dry_run,omitempty"`
-	// TargetChanges is set after a dry run of a rule write.
+	// TargetChanges is set after a dry run of a rule write. Vehicles that would
+	// be paused come first, then the other vehicles, each by the size of the cut.
 	TargetChanges []TargetChange `json:"target_changes,omitzero"`
+	// PausedCount counts the TargetChanges that would pause a vehicle.
+	PausedCount int `json:"paused_count,omitempty"`
 	// The ids of the depots that a write of the whole topology affects.
 	AddedDepots   []string `json:"added_depots,omitempty"`
 	ChangedDepots []string `json:"changed_depots,omitempty"`
@@ -47,6 +50,8 @@ type TargetChange struct {
 	Charger       string `json:"charger"`
 	OldTargetAmps int32  `json:"old_target_amps"`
 	NewTargetAmps int32  `json:"new_target_amps"`
+	// Plugged is false for an idle charger, whose target is a standby current.
+	Plugged bool `json:"plugged"`
 }
 
 func newWriteRequest(method, path string, body any, options WriteOptions) request {

@@ -104,6 +104,9 @@ func (r *report) addRuleWriteResult(result *client.WriteResult) {
 			r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), formatAmps(change.NewTargetAmps))
 		}
 		r.addLine("Dry run: nothing was saved. Targets that would change: %d.", len(result.TargetChanges))
+		if result.PausedCount > 0 {
+			r.addLine("Vehicles that would be paused: %d.", result.PausedCount)
+		}
 	case result.Status != "":
 		r.addLine("Saved as version %d: %s.", result.Version, result.Status)
 		r.addPendingDepots(result.PendingDepots)

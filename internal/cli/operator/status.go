@@ -99,14 +99,15 @@ func (s *session) startFrame() {
 }
 
 func (r *report) addDepots(depots []client.DepotSummary) {
-	r.startTable("DEPOT", "CONDITION", "EXPOSURE", "CAP", "RATING", "CONNECTED", "PLUGGED", "PAUSED", "WAITING", "OWNER")
+	const unknown = "unknown"
+	r.startTable("DEPOT", "CONDITION", "EXPOSURE", "CAP", "RATING", "CONNECTED", "PLUGGED", "CHARGING", "PAUSED", "WAITING", "OWNER")
 	for _, depot := range depots {
-		if depot.Condition == client.ConditionNoOwner {
-			r.addRow(depot.ID, depot.Condition, "", "", "", "", "", "", "", depot.Owner)
+		if !depot.HasFigures() {
+			r.addRow(depot.ID, depot.Condition, unknown, unknown, unknown, unknown, unknown, unknown, unknown, unknown, depot.Owner)
 			continue
 		}
 		r.addRow(depot.ID, depot.Condition, formatAmps(depot.ExposureAmps), formatAmps(depot.CapAmps), formatAmps(depot.RatingAmps),
-			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, depot.PausedCount, depot.WaitingCount, depot.Owner)
+			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, depot.ChargingCount, depot.PausedCount, depot.WaitingCount, depot.Owner)
 	}
 }
 
@@ -138,7 +139,7 @@ func formatChargerState(charger *client.ChargerStatus) string {
 		return "idle"
 	case charger.PendingIncrease != nil:
 		return "waiting"
-	case charger.TargetAmps == 0:
+	case charger.LimitAmps < max(charger.DemandMinAmps, 1):
 		return "paused"
 	default:
 		return "charging"

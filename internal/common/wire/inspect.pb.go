@@ -128,8 +128,10 @@ type DepotSummary struct {
 	// Time since the start of the owner's latest confirmation.
 	ConfirmationAgeMs int64             `protobuf:"varint,16,opt,name=confirmation_age_ms,json=confirmationAgeMs,proto3" json:"confirmation_age_ms,omitempty"`
 	Labels            map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Connected chargers whose limit in force lets their vehicle charge.
+	ChargingCount int32 `protobuf:"varint,25,opt,name=charging_count,json=chargingCount,proto3" json:"charging_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotSummary) Reset() {
@@ -279,6 +281,13 @@ func (x *DepotSummary) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *DepotSummary) GetChargingCount() int32 {
+	if x != nil {
+		return x.ChargingCount
+	}
+	return 0
 }
 
 // Fails with NOT_FOUND if the controller does not own the depot.
@@ -1281,6 +1290,8 @@ type TargetChange struct {
 	ChargerId     string                 `protobuf:"bytes,2,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
 	OldTargetAmps int32                  `protobuf:"varint,3,opt,name=old_target_amps,json=oldTargetAmps,proto3" json:"old_target_amps,omitempty"`
 	NewTargetAmps int32                  `protobuf:"varint,4,opt,name=new_target_amps,json=newTargetAmps,proto3" json:"new_target_amps,omitempty"`
+	// A vehicle asks for current. Otherwise the targets are standby currents.
+	Plugged       bool `protobuf:"varint,5,opt,name=plugged,proto3" json:"plugged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1354,13 @@ func (x *TargetChange) GetNewTargetAmps() int32 {
 	return 0
 }
 
+func (x *TargetChange) GetPlugged() bool {
+	if x != nil {
+		return x.Plugged
+	}
+	return false
+}
+
 var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
@@ -1350,7 +1368,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xce\x05\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xf5\x05\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1370,7 +1388,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x11no_fallback_count\x18\x0e \x01(\x05R\x0fnoFallbackCount\x12$\n" +
 	"\x0eover_cap_count\x18\x0f \x01(\x05R\foverCapCount\x12.\n" +
 	"\x13confirmation_age_ms\x18\x10 \x01(\x03R\x11confirmationAgeMs\x12B\n" +
-	"\x06labels\x18\x11 \x03(\v2*.ampgrant.wire.v1.DepotSummary.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x11 \x03(\v2*.ampgrant.wire.v1.DepotSummary.LabelsEntryR\x06labels\x12%\n" +
+	"\x0echarging_count\x18\x19 \x01(\x05R\rchargingCount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
@@ -1461,13 +1480,14 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\tput_rules\x18\x02 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
 	"\x10deleted_rule_ids\x18\x03 \x03(\tR\x0edeletedRuleIds\"K\n" +
 	"\x0fPreviewResponse\x128\n" +
-	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\"\x98\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\"\xb2\x01\n" +
 	"\fTargetChange\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12&\n" +
 	"\x0fold_target_amps\x18\x03 \x01(\x05R\roldTargetAmps\x12&\n" +
-	"\x0fnew_target_amps\x18\x04 \x01(\x05R\rnewTargetAmpsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x0fnew_target_amps\x18\x04 \x01(\x05R\rnewTargetAmps\x12\x18\n" +
+	"\aplugged\x18\x05 \x01(\bR\apluggedB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_inspect_proto_rawDescOnce sync.Once

@@ -79,6 +79,7 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.NoFallbackCount = m.NoFallbackCount
 	r.OverCapCount = m.OverCapCount
 	r.ConfirmationAgeMs = m.ConfirmationAgeMs
+	r.ChargingCount = m.ChargingCount
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -456,6 +457,7 @@ func (m *TargetChange) CloneVT() *TargetChange {
 	r.ChargerId = m.ChargerId
 	r.OldTargetAmps = m.OldTargetAmps
 	r.NewTargetAmps = m.NewTargetAmps
+	r.Plugged = m.Plugged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -581,6 +583,9 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ChargingCount != that.ChargingCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1160,6 +1165,9 @@ func (this *TargetChange) EqualVT(that *TargetChange) bool {
 	if this.NewTargetAmps != that.NewTargetAmps {
 		return false
 	}
+	if this.Plugged != that.Plugged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1277,6 +1285,13 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChargingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargingCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Labels) > 0 {
 		for k := range m.Labels {
@@ -2325,6 +2340,16 @@ func (m *TargetChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Plugged {
+		i--
+		if m.Plugged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NewTargetAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewTargetAmps))
 		i--
@@ -2440,6 +2465,9 @@ func (m *DepotSummary) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.ChargingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChargingCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2833,6 +2861,9 @@ func (m *TargetChange) SizeVT() (n int) {
 	}
 	if m.NewTargetAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewTargetAmps))
+	}
+	if m.Plugged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3447,6 +3478,25 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Labels[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargingCount", wireType)
+			}
+			m.ChargingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargingCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5860,6 +5910,26 @@ func (m *TargetChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Plugged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Plugged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,7 @@ func (r *Reconciler) Preview(change *wire.DepotPreview) []*wire.TargetChange {
 		if amps != r.targets[index] {
 			changes = append(changes, &wire.TargetChange{
 				DepotId: r.depotID, ChargerId: r.layout.Chargers[index].ID, OldTargetAmps: r.targets[index], NewTargetAmps: amps,
+				Plugged: r.demands[index].MaxAmps > 0,
 			})
 		}
 	}

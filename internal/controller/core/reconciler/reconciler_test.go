@@ -303,7 +303,7 @@ func TestReportsNameTheConstraint(t *testing.T) {
 
 	changes := f.owner.Preview(&wire.DepotPreview{DeletedRuleIds: []string{"cap"}})
 	require.Len(t, changes, 2)
-	require.True(t, changes[0].EqualVT(&wire.TargetChange{DepotId: "north", ChargerId: "b", OldTargetAmps: 20, NewTargetAmps: 32}), changes[0])
+	require.True(t, changes[0].EqualVT(&wire.TargetChange{DepotId: "north", ChargerId: "b", OldTargetAmps: 20, NewTargetAmps: 32, Plugged: true}), changes[0])
 	f.run(settleDuration)
 	f.requireLimits(10, 20, 0)
 }

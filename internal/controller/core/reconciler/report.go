@@ -48,6 +48,7 @@ func (r *Reconciler) Summarize(now time.Duration) *wire.DepotSummary {
 		isPlugged, exposureAmps := r.demands[index].MaxAmps > 0, r.ledger.GetExposure(index)
 		countIf(&summary.ConnectedCount, r.chargers[index].isConnected)
 		countIf(&summary.PluggedCount, isPlugged)
+		countIf(&summary.ChargingCount, isPlugged && r.isCharging(index))
 		countIf(&summary.PausedCount, isPlugged && r.targets[index] == 0)
 		countIf(&summary.WaitingCount, exposureAmps < r.targets[index])
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
@@ -55,6 +56,14 @@ func (r *Reconciler) Summarize(now time.Duration) *wire.DepotSummary {
 		countIf(&summary.OverCapCount, exposureAmps > r.policy.Chargers[index].CapAmps)
 	}
 	return summary
+}
+
+// isCharging goes by the limit in force, because a charger whose lease has ended
+// keeps its target but holds its fallback, which may be below the vehicle's minimum.
+func (r *Reconciler) isCharging(index int) bool {
+	c := &r.chargers[index]
+	limitAmps := min(c.reported.limitAmps, r.ledger.GetExposure(index))
+	return c.isConnected && limitAmps >= max(r.demands[index].MinAmps, 1)
 }
 
 // Report describes the depot. If chargerID is not empty, it describes that
