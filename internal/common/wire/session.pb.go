@@ -468,8 +468,13 @@ type DrainingCharger struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The configuration from before the change.
 	Charger *Charger `protobuf:"bytes,1,opt,name=charger,proto3" json:"charger,omitempty"`
-	// The circuits that were its ancestors. Some may no longer exist.
-	CircuitIds    []string `protobuf:"bytes,2,rep,name=circuit_ids,json=circuitIds,proto3" json:"circuit_ids,omitempty"`
+	// The circuits that it counts on, its former ancestors first. Some may no longer exist.
+	CircuitIds []string `protobuf:"bytes,2,rep,name=circuit_ids,json=circuitIds,proto3" json:"circuit_ids,omitempty"`
+	// The charger drains in another depot, but may be wired to this one. Its id is
+	// CHARGER@DEPOT, under which no device can connect.
+	IsForeign bool `protobuf:"varint,3,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
+	// In a StoredDepot only. An Assignment has it merged into charger and circuit_ids.
+	Displacement  *Displacement `protobuf:"bytes,4,opt,name=displacement,proto3" json:"displacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +519,20 @@ func (x *DrainingCharger) GetCharger() *Charger {
 func (x *DrainingCharger) GetCircuitIds() []string {
 	if x != nil {
 		return x.CircuitIds
+	}
+	return nil
+}
+
+func (x *DrainingCharger) GetIsForeign() bool {
+	if x != nil {
+		return x.IsForeign
+	}
+	return false
+}
+
+func (x *DrainingCharger) GetDisplacement() *Displacement {
+	if x != nil {
+		return x.Displacement
 	}
 	return nil
 }
@@ -712,6 +731,70 @@ func (x *DepotWrite) GetRecords() []*ChargerRecord {
 	return nil
 }
 
+// Displacement is where else a draining charger may be wired, after edits that
+// changed the meaning of ids.
+type Displacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In id order.
+	CircuitIds []string `protobuf:"bytes,1,rep,name=circuit_ids,json=circuitIds,proto3" json:"circuit_ids,omitempty"`
+	PhaseMask  uint32   `protobuf:"varint,2,opt,name=phase_mask,json=phaseMask,proto3" json:"phase_mask,omitempty"`
+	// The depots that count it as a foreign charger.
+	DepotIds      []string `protobuf:"bytes,3,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Displacement) Reset() {
+	*x = Displacement{}
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Displacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Displacement) ProtoMessage() {}
+
+func (x *Displacement) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Displacement.ProtoReflect.Descriptor instead.
+func (*Displacement) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Displacement) GetCircuitIds() []string {
+	if x != nil {
+		return x.CircuitIds
+	}
+	return nil
+}
+
+func (x *Displacement) GetPhaseMask() uint32 {
+	if x != nil {
+		return x.PhaseMask
+	}
+	return 0
+}
+
+func (x *Displacement) GetDepotIds() []string {
+	if x != nil {
+		return x.DepotIds
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
@@ -753,11 +836,14 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
 	"\bdraining\x18\x02 \x03(\v2!.ampgrant.wire.v1.DrainingChargerR\bdraining\x129\n" +
 	"\arecords\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"g\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\xca\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
-	"circuitIds\"\x8f\x03\n" +
+	"circuitIds\x12\x1d\n" +
+	"\n" +
+	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\x8f\x03\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -778,7 +864,13 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
-	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecordsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\"k\n" +
+	"\fDisplacement\x12\x1f\n" +
+	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
+	"circuitIds\x12\x1d\n" +
+	"\n" +
+	"phase_mask\x18\x02 \x01(\rR\tphaseMask\x12\x1b\n" +
+	"\tdepot_ids\x18\x03 \x03(\tR\bdepotIdsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_session_proto_rawDescOnce sync.Once
@@ -792,7 +884,7 @@ func file_ampgrant_wire_v1_session_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_session_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*SessionRequest)(nil),  // 0: ampgrant.wire.v1.SessionRequest
 	(*SessionOpen)(nil),     // 1: ampgrant.wire.v1.SessionOpen
@@ -802,27 +894,29 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*DrainingCharger)(nil), // 5: ampgrant.wire.v1.DrainingCharger
 	(*ChargerRecord)(nil),   // 6: ampgrant.wire.v1.ChargerRecord
 	(*DepotWrite)(nil),      // 7: ampgrant.wire.v1.DepotWrite
-	(*Rule)(nil),            // 8: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 9: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 10: ampgrant.wire.v1.Charger
+	(*Displacement)(nil),    // 8: ampgrant.wire.v1.Displacement
+	(*Rule)(nil),            // 9: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 10: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 11: ampgrant.wire.v1.Charger
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
 	7,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
 	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
 	4,  // 3: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	8,  // 4: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	8,  // 5: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	9,  // 6: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	9,  // 4: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	9,  // 5: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	10, // 6: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
 	5,  // 7: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
 	6,  // 8: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	10, // 9: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	6,  // 10: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 9: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	8,  // 10: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	6,  // 11: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -837,7 +931,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_session_proto_rawDesc), len(file_ampgrant_wire_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

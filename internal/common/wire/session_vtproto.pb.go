@@ -172,6 +172,8 @@ func (m *DrainingCharger) CloneVT() *DrainingCharger {
 	}
 	r := new(DrainingCharger)
 	r.Charger = m.Charger.CloneVT()
+	r.IsForeign = m.IsForeign
+	r.Displacement = m.Displacement.CloneVT()
 	if rhs := m.CircuitIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -249,6 +251,33 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 }
 
 func (m *DepotWrite) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Displacement) CloneVT() *Displacement {
+	if m == nil {
+		return (*Displacement)(nil)
+	}
+	r := new(Displacement)
+	r.PhaseMask = m.PhaseMask
+	if rhs := m.CircuitIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CircuitIds = tmpContainer
+	}
+	if rhs := m.DepotIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DepotIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Displacement) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -521,6 +550,12 @@ func (this *DrainingCharger) EqualVT(that *DrainingCharger) bool {
 			return false
 		}
 	}
+	if this.IsForeign != that.IsForeign {
+		return false
+	}
+	if !this.Displacement.EqualVT(that.Displacement) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -620,6 +655,43 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 
 func (this *DepotWrite) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*DepotWrite)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Displacement) EqualVT(that *Displacement) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.CircuitIds) != len(that.CircuitIds) {
+		return false
+	}
+	for i, vx := range this.CircuitIds {
+		vy := that.CircuitIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.PhaseMask != that.PhaseMask {
+		return false
+	}
+	if len(this.DepotIds) != len(that.DepotIds) {
+		return false
+	}
+	for i, vx := range this.DepotIds {
+		vy := that.DepotIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Displacement) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Displacement)
 	if !ok {
 		return false
 	}
@@ -1047,6 +1119,26 @@ func (m *DrainingCharger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Displacement != nil {
+		size, err := m.Displacement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.IsForeign {
+		i--
+		if m.IsForeign {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.CircuitIds) > 0 {
 		for iNdEx := len(m.CircuitIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CircuitIds[iNdEx])
@@ -1225,6 +1317,62 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Displacement) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Displacement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Displacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DepotIds) > 0 {
+		for iNdEx := len(m.DepotIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DepotIds[iNdEx])
+			copy(dAtA[i:], m.DepotIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.PhaseMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PhaseMask))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.CircuitIds) > 0 {
+		for iNdEx := len(m.CircuitIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CircuitIds[iNdEx])
+			copy(dAtA[i:], m.CircuitIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CircuitIds[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *SessionRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1399,6 +1547,13 @@ func (m *DrainingCharger) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsForeign {
+		n += 2
+	}
+	if m.Displacement != nil {
+		l = m.Displacement.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1466,6 +1621,31 @@ func (m *DepotWrite) SizeVT() (n int) {
 	if len(m.Records) > 0 {
 		for _, e := range m.Records {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Displacement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.CircuitIds) > 0 {
+		for _, s := range m.CircuitIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PhaseMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PhaseMask))
+	}
+	if len(m.DepotIds) > 0 {
+		for _, s := range m.DepotIds {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2536,6 +2716,62 @@ func (m *DrainingCharger) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CircuitIds = append(m.CircuitIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForeign", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForeign = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displacement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Displacement == nil {
+				m.Displacement = &Displacement{}
+			}
+			if err := m.Displacement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2960,6 +3196,140 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Displacement) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Displacement: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Displacement: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CircuitIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CircuitIds = append(m.CircuitIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PhaseMask", wireType)
+			}
+			m.PhaseMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PhaseMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepotIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepotIds = append(m.DepotIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -51,8 +51,12 @@ type Snapshot struct {
 	Fragments []*Fragment `protobuf:"bytes,42,rep,name=fragments,proto3" json:"fragments,omitempty"`
 	// In byte order.
 	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set from a restore or override until its confirmation.
+	Recovery *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The retired devices of chargers that count in no depot, in charger id order.
+	RemovedBindings []*DeviceBinding `protobuf:"bytes,31,rep,name=removed_bindings,json=removedBindings,proto3" json:"removed_bindings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -218,6 +222,20 @@ func (x *Snapshot) GetRevokedKeyIds() [][]byte {
 	return nil
 }
 
+func (x *Snapshot) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRemovedBindings() []*DeviceBinding {
+	if x != nil {
+		return x.RemovedBindings
+	}
+	return nil
+}
+
 type StoredDepot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -232,9 +250,11 @@ type StoredDepot struct {
 	Draining           []*DrainingCharger `protobuf:"bytes,8,rep,name=draining,proto3" json:"draining,omitempty"`
 	RetiringChargerIds []string           `protobuf:"bytes,9,rep,name=retiring_charger_ids,json=retiringChargerIds,proto3" json:"retiring_charger_ids,omitempty"`
 	// One for each of active_indexes, then one for each of draining.
-	Records       []*ChargerRecord `protobuf:"bytes,10,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []*ChargerRecord `protobuf:"bytes,10,rep,name=records,proto3" json:"records,omitempty"`
+	// The chargers that edits have taken out of config while others drain.
+	DepartedChargerIds []string `protobuf:"bytes,30,rep,name=departed_charger_ids,json=departedChargerIds,proto3" json:"departed_charger_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredDepot) Reset() {
@@ -333,6 +353,13 @@ func (x *StoredDepot) GetRetiringChargerIds() []string {
 func (x *StoredDepot) GetRecords() []*ChargerRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *StoredDepot) GetDepartedChargerIds() []string {
+	if x != nil {
+		return x.DepartedChargerIds
 	}
 	return nil
 }
@@ -454,7 +481,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\x81\b\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\x85\t\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -477,7 +504,9 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"depot_work\x18) \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x128\n" +
 	"\tfragments\x18* \x03(\v2\x1a.ampgrant.wire.v1.FragmentR\tfragments\x12&\n" +
-	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\"\x8c\x03\n" +
+	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
+	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12J\n" +
+	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\"\xbe\x03\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -489,7 +518,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bdraining\x18\b \x03(\v2!.ampgrant.wire.v1.DrainingChargerR\bdraining\x120\n" +
 	"\x14retiring_charger_ids\x18\t \x03(\tR\x12retiringChargerIds\x129\n" +
 	"\arecords\x18\n" +
-	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\"\x90\x01\n" +
+	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
+	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x128\n" +
@@ -524,10 +554,12 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*ExpectedNode)(nil),    // 9: ampgrant.wire.v1.ExpectedNode
 	(*DepotWork)(nil),       // 10: ampgrant.wire.v1.DepotWork
 	(*Fragment)(nil),        // 11: ampgrant.wire.v1.Fragment
-	(*Depot)(nil),           // 12: ampgrant.wire.v1.Depot
-	(*DrainingCharger)(nil), // 13: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),   // 14: ampgrant.wire.v1.ChargerRecord
-	(*WriteResult)(nil),     // 15: ampgrant.wire.v1.WriteResult
+	(*Recovery)(nil),        // 12: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),   // 13: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),           // 14: ampgrant.wire.v1.Depot
+	(*DrainingCharger)(nil), // 15: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),   // 16: ampgrant.wire.v1.ChargerRecord
+	(*WriteResult)(nil),     // 17: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -541,16 +573,18 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 8: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
 	10, // 9: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
 	11, // 10: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	12, // 11: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	13, // 12: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	14, // 13: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	3,  // 14: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	15, // 15: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 11: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	13, // 12: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	14, // 13: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	15, // 14: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	16, // 15: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	3,  // 16: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	17, // 17: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }

@@ -30,6 +30,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.UnixMicros = m.UnixMicros
 	r.AuditNumber = m.AuditNumber
 	r.DepotWork = m.DepotWork.CloneVT()
+	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -119,6 +120,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.RevokedKeyIds = tmpContainer
 	}
+	if rhs := m.RemovedBindings; rhs != nil {
+		tmpContainer := make([]*DeviceBinding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RemovedBindings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,6 +172,11 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.DepartedChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DepartedChargerIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -391,6 +404,26 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			return false
 		}
 	}
+	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
+	if len(this.RemovedBindings) != len(that.RemovedBindings) {
+		return false
+	}
+	for i, vx := range this.RemovedBindings {
+		vy := that.RemovedBindings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DeviceBinding{}
+			}
+			if q == nil {
+				q = &DeviceBinding{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if len(this.Nodes) != len(that.Nodes) {
 		return false
 	}
@@ -512,6 +545,15 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.DepartedChargerIds) != len(that.DepartedChargerIds) {
+		return false
+	}
+	for i, vx := range this.DepartedChargerIds {
+		vy := that.DepartedChargerIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -654,6 +696,32 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if len(m.RemovedBindings) > 0 {
+		for iNdEx := len(m.RemovedBindings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedBindings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.Recovery != nil {
+		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.RevokedKeyIds) > 0 {
 		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -833,6 +901,17 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DepartedChargerIds) > 0 {
+		for iNdEx := len(m.DepartedChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DepartedChargerIds[iNdEx])
+			copy(dAtA[i:], m.DepartedChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepartedChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
@@ -1115,6 +1194,16 @@ func (m *Snapshot) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Recovery != nil {
+		l = m.Recovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RemovedBindings) > 0 {
+		for _, e := range m.RemovedBindings {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Nodes) > 0 {
 		for _, e := range m.Nodes {
 			l = e.SizeVT()
@@ -1185,6 +1274,12 @@ func (m *StoredDepot) SizeVT() (n int) {
 		for _, e := range m.Records {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DepartedChargerIds) > 0 {
+		for _, s := range m.DepartedChargerIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -1726,6 +1821,76 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recovery == nil {
+				m.Recovery = &Recovery{}
+			}
+			if err := m.Recovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedBindings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedBindings = append(m.RemovedBindings, &DeviceBinding{})
+			if err := m.RemovedBindings[len(m.RemovedBindings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
@@ -2213,6 +2378,38 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepartedChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DepartedChargerIds = append(m.DepartedChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -104,6 +104,7 @@ type Write struct {
 	//	*Write_IsolateChargerId
 	//	*Write_CreateToken
 	//	*Write_RevokeTokenId
+	//	*Write_ConfirmRecovery
 	//	*Write_RevokeKeyId
 	//	*Write_ReinstateKeyId
 	Change isWrite_Change `protobuf_oneof:"change"`
@@ -226,6 +227,15 @@ func (x *Write) GetRevokeTokenId() string {
 	return ""
 }
 
+func (x *Write) GetConfirmRecovery() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Write_ConfirmRecovery); ok {
+			return x.ConfirmRecovery
+		}
+	}
+	return false
+}
+
 func (x *Write) GetRevokeKeyId() []byte {
 	if x != nil {
 		if x, ok := x.Change.(*Write_RevokeKeyId); ok {
@@ -281,6 +291,11 @@ type Write_RevokeTokenId struct {
 	RevokeTokenId string `protobuf:"bytes,9,opt,name=revoke_token_id,json=revokeTokenId,proto3,oneof"`
 }
 
+type Write_ConfirmRecovery struct {
+	// Attests that topology, safety rules and tokens are current after a restore.
+	ConfirmRecovery bool `protobuf:"varint,30,opt,name=confirm_recovery,json=confirmRecovery,proto3,oneof"`
+}
+
 type Write_RevokeKeyId struct {
 	// The next two are the SHA-256 of a node's or a device's public key.
 	RevokeKeyId []byte `protobuf:"bytes,20,opt,name=revoke_key_id,json=revokeKeyId,proto3,oneof"`
@@ -301,6 +316,8 @@ func (*Write_IsolateChargerId) isWrite_Change() {}
 func (*Write_CreateToken) isWrite_Change() {}
 
 func (*Write_RevokeTokenId) isWrite_Change() {}
+
+func (*Write_ConfirmRecovery) isWrite_Change() {}
 
 func (*Write_RevokeKeyId) isWrite_Change() {}
 
@@ -417,9 +434,11 @@ type TopologyChange struct {
 	PutDepots       []*Depot               `protobuf:"bytes,1,rep,name=put_depots,json=putDepots,proto3" json:"put_depots,omitempty"`
 	DeletedDepotIds []string               `protobuf:"bytes,2,rep,name=deleted_depot_ids,json=deletedDepotIds,proto3" json:"deleted_depot_ids,omitempty"`
 	// The topology revision that the change is based on.
-	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfRevision *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	// Accepts that the change loosens safety or utility rules.
+	AllowLoosening bool `protobuf:"varint,4,opt,name=allow_loosening,json=allowLoosening,proto3" json:"allow_loosening,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TopologyChange) Reset() {
@@ -471,6 +490,13 @@ func (x *TopologyChange) GetIfRevision() uint64 {
 		return *x.IfRevision
 	}
 	return 0
+}
+
+func (x *TopologyChange) GetAllowLoosening() bool {
+	if x != nil {
+		return x.AllowLoosening
+	}
+	return false
 }
 
 type Token struct {
@@ -641,8 +667,10 @@ type Refusal struct {
 	Message string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	// For a rule batch, the index of the refused operation.
 	OperationIndex uint32 `protobuf:"varint,5,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a topology change, the rules that it would loosen.
+	RuleIds       []string `protobuf:"bytes,30,rep,name=rule_ids,json=ruleIds,proto3" json:"rule_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -708,6 +736,13 @@ func (x *Refusal) GetOperationIndex() uint32 {
 		return x.OperationIndex
 	}
 	return 0
+}
+
+func (x *Refusal) GetRuleIds() []string {
+	if x != nil {
+		return x.RuleIds
+	}
+	return nil
 }
 
 // Read is a linearizable query, limited to what the token may see.
@@ -1429,6 +1464,8 @@ type Directory struct {
 	Tokens []*Token `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// In byte order.
 	RevokedKeyIds [][]byte `protobuf:"bytes,20,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
+	// Sent to api nodes only, from a restore or override until its confirmation.
+	Recovery      *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1531,13 @@ func (x *Directory) GetTokens() []*Token {
 func (x *Directory) GetRevokedKeyIds() [][]byte {
 	if x != nil {
 		return x.RevokedKeyIds
+	}
+	return nil
+}
+
+func (x *Directory) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -1635,11 +1679,83 @@ func (x *DepotEntry) GetLabels() map[string]string {
 	return nil
 }
 
+// Recovery is a restore or override that no admin has confirmed yet.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token that the restore created. No other may confirm.
+	TokenId string `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// The tokens that were created since.
+	LaterTokenIds []string `protobuf:"bytes,2,rep,name=later_token_ids,json=laterTokenIds,proto3" json:"later_token_ids,omitempty"`
+	// The last change that the recovered state has, and the state's clock then.
+	RecoveredRevision   uint64 `protobuf:"varint,3,opt,name=recovered_revision,json=recoveredRevision,proto3" json:"recovered_revision,omitempty"`
+	RecoveredUnixMicros int64  `protobuf:"varint,4,opt,name=recovered_unix_micros,json=recoveredUnixMicros,proto3" json:"recovered_unix_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Recovery) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Recovery) GetLaterTokenIds() []string {
+	if x != nil {
+		return x.LaterTokenIds
+	}
+	return nil
+}
+
+func (x *Recovery) GetRecoveredRevision() uint64 {
+	if x != nil {
+		return x.RecoveredRevision
+	}
+	return 0
+}
+
+func (x *Recovery) GetRecoveredUnixMicros() int64 {
+	if x != nil {
+		return x.RecoveredUnixMicros
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\x9c\x04\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xc9\x04\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -1649,7 +1765,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11retire_charger_id\x18\x06 \x01(\tH\x00R\x0fretireChargerId\x12.\n" +
 	"\x12isolate_charger_id\x18\a \x01(\tH\x00R\x10isolateChargerId\x12<\n" +
 	"\fcreate_token\x18\b \x01(\v2\x17.ampgrant.wire.v1.TokenH\x00R\vcreateToken\x12(\n" +
-	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12$\n" +
+	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12+\n" +
+	"\x10confirm_recovery\x18\x1e \x01(\bH\x00R\x0fconfirmRecovery\x12$\n" +
 	"\rrevoke_key_id\x18\x14 \x01(\fH\x00R\vrevokeKeyId\x12*\n" +
 	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x12\x1f\n" +
 	"\vsafety_lane\x18\n" +
@@ -1665,13 +1782,14 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x04rule\x18\x02 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\"\n" +
 	"\n" +
 	"if_version\x18\x03 \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
-	"\v_if_version\"\xaa\x01\n" +
+	"\v_if_version\"\xd3\x01\n" +
 	"\x0eTopologyChange\x126\n" +
 	"\n" +
 	"put_depots\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.DepotR\tputDepots\x12*\n" +
 	"\x11deleted_depot_ids\x18\x02 \x03(\tR\x0fdeletedDepotIds\x12$\n" +
 	"\vif_revision\x18\x03 \x01(\x04H\x00R\n" +
-	"ifRevision\x88\x01\x01B\x0e\n" +
+	"ifRevision\x88\x01\x01\x12'\n" +
+	"\x0fallow_loosening\x18\x04 \x01(\bR\x0eallowLooseningB\x0e\n" +
 	"\f_if_revision\"\xc5\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -1687,13 +1805,14 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12:\n" +
-	"\bpreviews\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\bpreviews\"\xe6\x02\n" +
+	"\bpreviews\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\bpreviews\"\x81\x03\n" +
 	"\aRefusal\x122\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.Refusal.CodeR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\tR\x05value\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12'\n" +
-	"\x0foperation_index\x18\x05 \x01(\rR\x0eoperationIndex\"\xb7\x01\n" +
+	"\x0foperation_index\x18\x05 \x01(\rR\x0eoperationIndex\x12\x19\n" +
+	"\brule_ids\x18\x1e \x03(\tR\aruleIds\"\xb7\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -1764,13 +1883,14 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x1d\n" +
 	"\n" +
 	"subject_id\x18\x06 \x01(\tR\tsubjectId\x12*\n" +
-	"\x04rule\x18\a \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\"\xfb\x01\n" +
+	"\x04rule\x18\a \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\"\xb3\x02\n" +
 	"\tDirectory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12C\n" +
 	"\vcontrollers\x18\x02 \x03(\v2!.ampgrant.wire.v1.ControllerEntryR\vcontrollers\x124\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1c.ampgrant.wire.v1.DepotEntryR\x06depots\x12/\n" +
 	"\x06tokens\x18\x04 \x03(\v2\x17.ampgrant.wire.v1.TokenR\x06tokens\x12&\n" +
-	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\"}\n" +
+	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
+	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\"}\n" +
 	"\x0fControllerEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1784,7 +1904,12 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2(.ampgrant.wire.v1.DepotEntry.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\bRecovery\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
+	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
+	"\x12recovered_revision\x18\x03 \x01(\x04R\x11recoveredRevision\x122\n" +
+	"\x15recovered_unix_micros\x18\x04 \x01(\x03R\x13recoveredUnixMicrosB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_store_proto_rawDescOnce sync.Once
@@ -1799,7 +1924,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Refusal_Code)(0),       // 0: ampgrant.wire.v1.Refusal.Code
 	(*Write)(nil),           // 1: ampgrant.wire.v1.Write
@@ -1820,42 +1945,44 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*Directory)(nil),       // 16: ampgrant.wire.v1.Directory
 	(*ControllerEntry)(nil), // 17: ampgrant.wire.v1.ControllerEntry
 	(*DepotEntry)(nil),      // 18: ampgrant.wire.v1.DepotEntry
-	nil,                     // 19: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                     // 20: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Rule)(nil),            // 21: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 22: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),    // 23: ampgrant.wire.v1.DepotPreview
+	(*Recovery)(nil),        // 19: ampgrant.wire.v1.Recovery
+	nil,                     // 20: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                     // 21: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Rule)(nil),            // 22: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 23: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),    // 24: ampgrant.wire.v1.DepotPreview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	4,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	5,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
 	3,  // 3: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	21, // 4: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	22, // 5: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	19, // 6: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	22, // 4: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	23, // 5: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	20, // 6: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
 	7,  // 7: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	23, // 8: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
+	24, // 8: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
 	0,  // 9: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
 	9,  // 10: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
 	10, // 11: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
 	13, // 12: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
 	11, // 13: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
 	7,  // 14: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	21, // 15: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	22, // 16: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	22, // 15: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	23, // 16: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
 	15, // 17: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	12, // 18: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	21, // 19: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	22, // 19: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
 	17, // 20: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
 	18, // 21: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
 	5,  // 22: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	20, // 23: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 23: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	21, // 24: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -1872,6 +1999,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_IsolateChargerId)(nil),
 		(*Write_CreateToken)(nil),
 		(*Write_RevokeTokenId)(nil),
+		(*Write_ConfirmRecovery)(nil),
 		(*Write_RevokeKeyId)(nil),
 		(*Write_ReinstateKeyId)(nil),
 	}
@@ -1891,7 +2019,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,15 @@ func (m *Write_RevokeTokenId) CloneVT() isWrite_Change {
 	return r
 }
 
+func (m *Write_ConfirmRecovery) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_ConfirmRecovery)(nil)
+	}
+	r := new(Write_ConfirmRecovery)
+	r.ConfirmRecovery = m.ConfirmRecovery
+	return r
+}
+
 func (m *Write_RevokeKeyId) CloneVT() isWrite_Change {
 	if m == nil {
 		return (*Write_RevokeKeyId)(nil)
@@ -172,6 +181,7 @@ func (m *TopologyChange) CloneVT() *TopologyChange {
 		return (*TopologyChange)(nil)
 	}
 	r := new(TopologyChange)
+	r.AllowLoosening = m.AllowLoosening
 	if rhs := m.PutDepots; rhs != nil {
 		tmpContainer := make([]*Depot, len(rhs))
 		for k, v := range rhs {
@@ -271,6 +281,11 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.Value = m.Value
 	r.Message = m.Message
 	r.OperationIndex = m.OperationIndex
+	if rhs := m.RuleIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RuleIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -558,6 +573,7 @@ func (m *Directory) CloneVT() *Directory {
 	}
 	r := new(Directory)
 	r.Revision = m.Revision
+	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerEntry, len(rhs))
 		for k, v := range rhs {
@@ -642,6 +658,30 @@ func (m *DepotEntry) CloneVT() *DepotEntry {
 }
 
 func (m *DepotEntry) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Recovery) CloneVT() *Recovery {
+	if m == nil {
+		return (*Recovery)(nil)
+	}
+	r := new(Recovery)
+	r.TokenId = m.TokenId
+	r.RecoveredRevision = m.RecoveredRevision
+	r.RecoveredUnixMicros = m.RecoveredUnixMicros
+	if rhs := m.LaterTokenIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaterTokenIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Recovery) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -843,6 +883,23 @@ func (this *Write_ReinstateKeyId) EqualVT(thatIface isWrite_Change) bool {
 	return true
 }
 
+func (this *Write_ConfirmRecovery) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_ConfirmRecovery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ConfirmRecovery != that.ConfirmRecovery {
+		return false
+	}
+	return true
+}
+
 func (this *RuleBatch) EqualVT(that *RuleBatch) bool {
 	if this == that {
 		return true
@@ -934,6 +991,9 @@ func (this *TopologyChange) EqualVT(that *TopologyChange) bool {
 		}
 	}
 	if p, q := this.IfRevision, that.IfRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AllowLoosening != that.AllowLoosening {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1057,6 +1117,15 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 	}
 	if this.OperationIndex != that.OperationIndex {
 		return false
+	}
+	if len(this.RuleIds) != len(that.RuleIds) {
+		return false
+	}
+	for i, vx := range this.RuleIds {
+		vy := that.RuleIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1600,6 +1669,9 @@ func (this *Directory) EqualVT(that *Directory) bool {
 			return false
 		}
 	}
+	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1670,6 +1742,40 @@ func (this *DepotEntry) EqualVT(that *DepotEntry) bool {
 
 func (this *DepotEntry) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*DepotEntry)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Recovery) EqualVT(that *Recovery) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TokenId != that.TokenId {
+		return false
+	}
+	if len(this.LaterTokenIds) != len(that.LaterTokenIds) {
+		return false
+	}
+	for i, vx := range this.LaterTokenIds {
+		vy := that.LaterTokenIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RecoveredRevision != that.RecoveredRevision {
+		return false
+	}
+	if this.RecoveredUnixMicros != that.RecoveredUnixMicros {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Recovery) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Recovery)
 	if !ok {
 		return false
 	}
@@ -1882,6 +1988,25 @@ func (m *Write_ReinstateKeyId) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xaa
 	return len(dAtA) - i, nil
 }
+func (m *Write_ConfirmRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_ConfirmRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.ConfirmRecovery {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
 func (m *RuleBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2011,6 +2136,16 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowLoosening {
+		i--
+		if m.AllowLoosening {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IfRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfRevision))
@@ -2222,6 +2357,17 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RuleIds) > 0 {
+		for iNdEx := len(m.RuleIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RuleIds[iNdEx])
+			copy(dAtA[i:], m.RuleIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuleIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.OperationIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperationIndex))
@@ -2948,6 +3094,18 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recovery != nil {
+		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.RevokedKeyIds) > 0 {
 		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedKeyIds[iNdEx])
@@ -3136,6 +3294,65 @@ func (m *DepotEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Recovery) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Recovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveredUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredUnixMicros))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RecoveredRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredRevision))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.LaterTokenIds) > 0 {
+		for iNdEx := len(m.LaterTokenIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LaterTokenIds[iNdEx])
+			copy(dAtA[i:], m.LaterTokenIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaterTokenIds[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.TokenId) > 0 {
+		i -= len(m.TokenId)
+		copy(dAtA[i:], m.TokenId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Write) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3249,6 +3466,15 @@ func (m *Write_ReinstateKeyId) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Write_ConfirmRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *RuleBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3306,6 +3532,9 @@ func (m *TopologyChange) SizeVT() (n int) {
 	}
 	if m.IfRevision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfRevision))
+	}
+	if m.AllowLoosening {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3399,6 +3628,12 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.OperationIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OperationIndex))
+	}
+	if len(m.RuleIds) > 0 {
+		for _, s := range m.RuleIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3743,6 +3978,10 @@ func (m *Directory) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Recovery != nil {
+		l = m.Recovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3795,6 +4034,32 @@ func (m *DepotEntry) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Recovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.TokenId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LaterTokenIds) > 0 {
+		for _, s := range m.LaterTokenIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RecoveredRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredRevision))
+	}
+	if m.RecoveredUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4218,6 +4483,27 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Change = &Write_ReinstateKeyId{ReinstateKeyId: v}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &Write_ConfirmRecovery{ConfirmRecovery: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4579,6 +4865,26 @@ func (m *TopologyChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfRevision = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowLoosening", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowLoosening = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5250,6 +5556,38 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RuleIds = append(m.RuleIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7176,6 +7514,42 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recovery == nil {
+				m.Recovery = &Recovery{}
+			}
+			if err := m.Recovery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7591,6 +7965,159 @@ func (m *DepotEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Labels[mapkey] = mapvalue
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Recovery) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Recovery: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Recovery: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterTokenIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaterTokenIds = append(m.LaterTokenIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredRevision", wireType)
+			}
+			m.RecoveredRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredUnixMicros", wireType)
+			}
+			m.RecoveredUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
