@@ -4,91 +4,58 @@ import (
 	"iter"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 )
 
-// iterateCircuitRules yields the rules that may cap the sum on a circuit.
-func (p *Policy) iterateCircuitRules(circuit int) iter.Seq[*wire.Rule] {
-	return func(yield func(*wire.Rule) bool) {
-		lists := [2][]*wire.Rule{p.circuitRules[circuit]}
-		if circuit == p.layout.Root {
-			lists[1] = p.depotRules
-		}
-		for _, list := range lists {
-			for _, rule := range list {
-				if !yield(rule) {
-					return
-				}
-			}
-		}
-	}
+// GetRule returns the active rule with this id, or nil.
+func (p *Policy) GetRule(id string) *wire.Rule {
+	rule, _ := p.rulesByID.Get(id)
+	return rule
 }
 
-// iterateChargerRules yields the rules that cover a charger, each with the width
-// of its scope. From narrow to wide the scopes are: the charger, its circuits
-// from the innermost out, the depot, labels, the fleet.
-func (p *Policy) iterateChargerRules(charger int) iter.Seq2[int, *wire.Rule] {
-	return func(yield func(int, *wire.Rule) bool) {
-		for _, rule := range p.chargerRules[charger] {
-			if !yield(0, rule) {
-				return
-			}
-		}
-		path := p.layout.Chargers[charger].Path
-		for depth, circuit := range path {
-			for _, rule := range p.circuitRules[circuit] {
-				if !yield(1+depth, rule) {
-					return
-				}
-			}
-		}
-		for _, rule := range p.depotRules {
-			if !yield(1+len(path)+getWidthAboveDepot(rule.Scope), rule) {
-				return
-			}
-		}
-	}
+// ListRules returns the active rules in id order.
+func (p *Policy) ListRules() []*wire.Rule {
+	return p.rulesByID.Values()
 }
 
-func getWidthAboveDepot(scope *wire.Scope) int {
-	switch {
-	case scope.Depot != "":
-		return 0
-	case len(scope.Labels) > 0:
-		return 1
-	default:
-		return 2
+// Coverage is the part of a depot that a rule's scope selects.
+type Coverage struct {
+	// Circuit is layout.NoCircuit for a charger scope.
+	Circuit  int
+	Chargers []int
+}
+
+// GetCoverage returns what the rule selects, which is nothing if the depot does
+// not have the rule's circuit or charger.
+func (p *Policy) GetCoverage(rule *wire.Rule) Coverage {
+	if site, exists := p.findSite(rule.Scope); exists {
+		return p.getSiteCoverage(site)
 	}
+	return Coverage{Circuit: layout.NoCircuit}
 }
 
 // GetCircuitCap returns a circuit's cap and the id of the rule that sets it,
 // which is empty if the cap is the rating. Ties go to the lowest id.
 func (p *Policy) GetCircuitCap(circuit int) (amps int32, ruleID string) {
-	ratingAmps := p.layout.Circuits[circuit].RatingAmps
-	lowest := lowestCap{amps: ratingAmps}
-	for rule := range p.iterateCircuitRules(circuit) {
-		lowest.offer(GetSumCap(rule, ratingAmps), rule.Id)
-	}
-	return lowest.amps, lowest.ruleID
+	return p.findLowestCap(p.iterateCircuitSites(circuit), sumCap, p.layout.Circuits[circuit].RatingAmps)
 }
 
 // FindChargerCapRule returns the id of the rule that sets a charger's CapAmps,
 // which is empty if the cap is the charger's maximum. Ties go to the lowest id.
 func (p *Policy) FindChargerCapRule(charger int) string {
-	maxAmps := p.layout.Chargers[charger].MaxAmps
-	lowest := lowestCap{amps: maxAmps}
-	for _, rule := range p.iterateChargerRules(charger) {
-		lowest.offer(GetChargerCap(rule, maxAmps), rule.Id)
-	}
-	return lowest.ruleID
+	_, ruleID := p.findLowestCap(p.iterateChargerSites(charger), chargerCap, p.layout.Chargers[charger].MaxAmps)
+	return ruleID
 }
 
-type lowestCap struct {
-	amps   int32
-	ruleID string
-}
-
-func (l *lowestCap) offer(amps int32, ruleID string) {
-	if amps < l.amps || amps == l.amps && ruleID < l.ruleID {
-		*l = lowestCap{amps, ruleID}
+func (p *Policy) findLowestCap(sites iter.Seq[int], kind effectKind, ratingAmps int32) (amps int32, ruleID string) {
+	amps = ratingAmps
+	for site := range sites {
+		if p.index.lowest[site][kind] > amps {
+			continue
+		}
+		if entry := p.index.findLowest(site, kind); entry.value < amps || entry.ruleID < ruleID {
+			amps, ruleID = entry.value, entry.ruleID
+		}
 	}
+	return amps, ruleID
 }

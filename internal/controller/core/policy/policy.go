@@ -1,20 +1,16 @@
 // Package policy reduces a depot's active rules to one cap for each circuit and
-// one cap, priority and floor for each charger. A change of a rule recomputes
-// only what the rule covers.
+// one cap, priority and floor for each charger. A batch of changes costs logarithmic
+// time for each rule, and one pass over the chargers whose scopes it changes.
 package policy
 
 import (
-	"cmp"
-	"maps"
-	"math"
 	"slices"
+
+	"github.com/tidwall/btree"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 )
-
-// NoCap is the cap of a rule that sets none.
-const NoCap = math.MaxInt32
 
 // Policy is the combined effect of the rules. Callers only read its fields.
 type Policy struct {
@@ -24,11 +20,11 @@ type Policy struct {
 	SafetyCaps layout.Counters
 	Chargers   []Charger
 
-	layout       *layout.Layout
-	rulesByID    map[string]*wire.Rule
-	depotRules   []*wire.Rule // Fleet, label and depot scopes.
-	circuitRules [][]*wire.Rule
-	chargerRules [][]*wire.Rule
+	layout    *layout.Layout
+	rulesByID *btree.Map[string, *wire.Rule]
+	index     effectIndex
+	// previous has the effects of each site from before the current batch changed them.
+	previous []siteEffects
 }
 
 // Charger is the combined effect of the rules on one charger.
@@ -41,133 +37,112 @@ type Charger struct {
 	FloorAmps     int32
 }
 
+type siteEffects struct {
+	site    int
+	effects effects
+}
+
 // New returns the policy of the given rules.
 func New(depot *layout.Layout, activeRules []*wire.Rule) *Policy {
 	p := &Policy{
-		Caps:         depot.NewCounters(),
-		SafetyCaps:   depot.NewCounters(),
-		Chargers:     make([]Charger, len(depot.Chargers)),
-		layout:       depot,
-		rulesByID:    make(map[string]*wire.Rule, len(activeRules)),
-		circuitRules: make([][]*wire.Rule, len(depot.Circuits)),
-		chargerRules: make([][]*wire.Rule, len(depot.Chargers)),
-	}
-	for _, rule := range activeRules {
-		p.rulesByID[rule.Id] = rule
-		if list := p.locate(rule).list; list != nil {
-			*list = append(*list, rule)
-		}
+		Caps:       depot.NewCounters(),
+		SafetyCaps: depot.NewCounters(),
+		Chargers:   make([]Charger, len(depot.Chargers)),
+		layout:     depot,
+		rulesByID:  &btree.Map[string, *wire.Rule]{},
+		index:      newEffectIndex(len(depot.Chargers) + len(depot.Circuits) + rootSiteCount),
 	}
 	for circuit := range depot.Circuits {
 		p.updateCircuit(circuit)
 	}
-	for charger := range depot.Chargers {
-		p.updateCharger(charger)
-	}
+	p.updateAllChargers()
+	p.Apply(activeRules, nil)
 	return p
 }
 
-// Put adds or replaces a rule, and reports whether that may have changed the policy.
+// Clone returns an independent policy, in time proportional to the depot's size and
+// not to its rules. It counts as a change of p: no other method may run meanwhile.
+func (p *Policy) Clone() *Policy {
+	clone := *p
+	clone.Caps, clone.SafetyCaps, clone.Chargers = slices.Clone(p.Caps), slices.Clone(p.SafetyCaps), slices.Clone(p.Chargers)
+	clone.rulesByID, clone.index, clone.previous = p.rulesByID.Copy(), p.index.clone(), nil
+	return &clone
+}
+
+// Apply deletes rules, where they exist, and then adds or replaces rules. It reports
+// whether Caps, SafetyCaps or Chargers changed.
+func (p *Policy) Apply(put []*wire.Rule, deletedIDs []string) (changed bool) {
+	for _, id := range deletedIDs {
+		if deleted, exists := p.rulesByID.Delete(id); exists {
+			p.changeIndex(deleted, p.index.removeRule)
+		}
+	}
+	for _, rule := range put {
+		if replaced, exists := p.rulesByID.Set(rule.Id, rule); exists {
+			p.changeIndex(replaced, p.index.removeRule)
+		}
+		p.changeIndex(rule, p.index.addRule)
+	}
+	return p.updateChangedSites()
+}
+
+// Put is Apply for one added or replaced rule.
 func (p *Policy) Put(rule *wire.Rule) (changed bool) {
-	previous := p.rulesByID[rule.Id]
-	p.rulesByID[rule.Id] = rule
-	site := p.locate(rule)
-	if site.list != nil {
-		*site.list = append(*site.list, rule)
-	}
-	if previous != nil {
-		changed = p.unlink(previous)
-	}
-	return p.update(site, rule) || changed
+	return p.Apply([]*wire.Rule{rule}, nil)
 }
 
-// Delete removes a rule if it exists, and reports whether that changed the policy.
+// Delete is Apply for one deleted rule.
 func (p *Policy) Delete(id string) (changed bool) {
-	rule := p.rulesByID[id]
-	if rule == nil {
-		return false
+	return p.Apply(nil, []string{id})
+}
+
+// changeIndex skips a rule whose circuit or charger the depot does not have.
+func (p *Policy) changeIndex(rule *wire.Rule, change func(site int, ruleID string, values effects)) {
+	site, exists := p.findSite(rule.Scope)
+	if !exists {
+		return
 	}
-	delete(p.rulesByID, id)
-	return p.unlink(rule)
+	before := p.index.lowest[site]
+	change(site, rule.Id, getEffects(rule, p.getSiteRating(site)))
+	if p.index.lowest[site] != before {
+		p.previous = append(p.previous, siteEffects{site, before})
+	}
 }
 
-// GetRule returns the active rule with this id, or nil.
-func (p *Policy) GetRule(id string) *wire.Rule {
-	return p.rulesByID[id]
-}
-
-// ListRules returns the active rules in id order.
-func (p *Policy) ListRules() []*wire.Rule {
-	return slices.SortedFunc(maps.Values(p.rulesByID), func(a, b *wire.Rule) int { return cmp.Compare(a.Id, b.Id) })
-}
-
-// Coverage is the part of a depot that a rule's scope selects.
-type Coverage struct {
-	// Circuit is layout.NoCircuit for a charger scope.
-	Circuit  int
-	Chargers []int
-}
-
-// GetCoverage returns what the rule selects, which is nothing if the depot does
-// not have the rule's circuit or charger.
-func (p *Policy) GetCoverage(rule *wire.Rule) Coverage {
-	return p.locate(rule).Coverage
-}
-
-// site is a rule's coverage and the list that indexes the rule.
-type site struct {
-	Coverage
-	list *[]*wire.Rule
-}
-
-func (p *Policy) locate(rule *wire.Rule) site {
-	switch scope := rule.Scope; {
-	case scope.Charger != "":
-		if charger, exists := p.layout.FindCharger(scope.Charger); exists {
-			return site{Coverage{layout.NoCircuit, []int{charger}}, &p.chargerRules[charger]}
+// updateChangedSites derives the exported fields from the index.
+func (p *Policy) updateChangedSites() (changed bool) {
+	slices.SortStableFunc(p.previous, func(a, b siteEffects) int { return a.site - b.site })
+	sites := slices.CompactFunc(p.previous, func(a, b siteEffects) bool { return a.site == b.site })
+	// Nested circuits share chargers, so past this count one pass over all is cheaper.
+	remainingCount := len(p.Chargers)
+	for _, previous := range sites {
+		coverage := p.getSiteCoverage(previous.site)
+		if coverage.Circuit != layout.NoCircuit {
+			changed = p.updateCircuit(coverage.Circuit) || changed
 		}
-	case scope.Circuit != "":
-		if circuit, exists := p.layout.FindCircuit(scope.Circuit); exists {
-			return site{Coverage{circuit, p.layout.Circuits[circuit].Chargers}, &p.circuitRules[circuit]}
+		if slices.Equal(previous.effects[chargerCap:], p.index.lowest[previous.site][chargerCap:]) {
+			continue
 		}
-	case p.layout.Root != layout.NoCircuit:
-		return site{Coverage{p.layout.Root, p.layout.Circuits[p.layout.Root].Chargers}, &p.depotRules}
-	}
-	return site{Coverage: Coverage{Circuit: layout.NoCircuit}}
-}
-
-func (p *Policy) unlink(rule *wire.Rule) (changed bool) {
-	site := p.locate(rule)
-	if site.list != nil {
-		index := slices.Index(*site.list, rule)
-		*site.list = slices.Delete(*site.list, index, index+1)
-	}
-	return p.update(site, rule)
-}
-
-func (p *Policy) update(site site, rule *wire.Rule) (changed bool) {
-	if site.Circuit != layout.NoCircuit {
-		changed = p.updateCircuit(site.Circuit)
-		if rule.ChargerMaxAmps == nil && rule.Priority == nil && rule.FloorAmps == nil {
-			return changed
+		if remainingCount -= len(coverage.Chargers); remainingCount >= 0 {
+			for _, charger := range coverage.Chargers {
+				changed = p.updateCharger(charger) || changed
+			}
 		}
 	}
-	for _, charger := range site.Chargers {
-		changed = p.updateCharger(charger) || changed
+	if remainingCount < 0 {
+		changed = p.updateAllChargers() || changed
 	}
+	p.previous = nil
 	return changed
 }
 
 func (p *Policy) updateCircuit(circuit int) (changed bool) {
-	ratingAmps := p.layout.Circuits[circuit].RatingAmps
-	capAmps, safetyCapAmps := ratingAmps, ratingAmps
-	for rule := range p.iterateCircuitRules(circuit) {
-		amps := GetSumCap(rule, ratingAmps)
-		capAmps = min(capAmps, amps)
-		if rule.IsSafety() {
-			safetyCapAmps = min(safetyCapAmps, amps)
-		}
+	combined := noEffects
+	for site := range p.iterateCircuitSites(circuit) {
+		combined.addWiderScope(&p.index.lowest[site])
 	}
+	ratingAmps := p.layout.Circuits[circuit].RatingAmps
+	capAmps, safetyCapAmps := min(ratingAmps, combined[sumCap]), min(ratingAmps, combined[safetySumCap])
 	caps, safetyCaps := p.layout.GetPhases(p.Caps, circuit), p.layout.GetPhases(p.SafetyCaps, circuit)
 	changed = caps[0] != capAmps || safetyCaps[0] != safetyCapAmps
 	for phase := range caps {
@@ -176,58 +151,26 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 	return changed
 }
 
-func (p *Policy) updateCharger(charger int) (changed bool) {
-	maxAmps := p.layout.Chargers[charger].MaxAmps
-	result := Charger{CapAmps: maxAmps, SafetyCapAmps: maxAmps}
-	var priority, floor narrowest
-	for width, rule := range p.iterateChargerRules(charger) {
-		amps := GetChargerCap(rule, maxAmps)
-		result.CapAmps = min(result.CapAmps, amps)
-		if rule.IsSafety() {
-			result.SafetyCapAmps = min(result.SafetyCapAmps, amps)
-		}
-		priority.offer(width, rule.Priority)
-		floor.offer(width, rule.FloorAmps)
+func (p *Policy) updateAllChargers() (changed bool) {
+	for charger := range p.Chargers {
+		changed = p.updateCharger(charger) || changed
 	}
-	result.Priority, result.FloorAmps = priority.value, floor.value
-	changed = result != p.Chargers[charger]
-	p.Chargers[charger] = result
 	return changed
 }
 
-// narrowest selects the value of the narrowest scope, then the highest value.
-type narrowest struct {
-	isSet bool
-	width int
-	value int32
-}
-
-func (n *narrowest) offer(width int, value *int32) {
-	if value != nil && (!n.isSet || width < n.width || width == n.width && *value > n.value) {
-		*n = narrowest{isSet: true, width: width, value: *value}
+func (p *Policy) updateCharger(charger int) (changed bool) {
+	combined := noEffects
+	for site := range p.iterateChargerSites(charger) {
+		combined.addWiderScope(&p.index.lowest[site])
 	}
-}
-
-// GetSumCap returns the rule's cap on the sum in a scope with this rating, or NoCap.
-func GetSumCap(rule *wire.Rule, ratingAmps int32) int32 {
-	amps := int32(NoCap)
-	if rule.MaxAmps != nil {
-		amps = *rule.MaxAmps
+	maxAmps := p.layout.Chargers[charger].MaxAmps
+	result := Charger{
+		CapAmps:       min(maxAmps, combined[chargerCap]),
+		SafetyCapAmps: min(maxAmps, combined[safetyChargerCap]),
+		Priority:      combined.getNegatedValue(negatedPriority),
+		FloorAmps:     combined.getNegatedValue(negatedFloor),
 	}
-	if rule.MaxPercent != nil {
-		amps = min(amps, ratingAmps**rule.MaxPercent/100)
-	}
-	return amps
-}
-
-// GetChargerCap returns the rule's cap on a covered charger with this maximum, or NoCap.
-func GetChargerCap(rule *wire.Rule, maxAmps int32) int32 {
-	amps := int32(NoCap)
-	if rule.Scope.Charger != "" {
-		amps = GetSumCap(rule, maxAmps)
-	}
-	if rule.ChargerMaxAmps != nil {
-		amps = min(amps, *rule.ChargerMaxAmps)
-	}
-	return amps
+	changed = result != p.Chargers[charger]
+	p.Chargers[charger] = result
+	return changed
 }

@@ -1,0 +1,89 @@
+package policy
+
+import (
+	"math"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// NoCap is the cap of a rule that sets none.
+const NoCap = math.MaxInt32
+
+// effectKind is a quantity that rules set. Within one scope its lowest value wins.
+type effectKind uint8
+
+const (
+	sumCap effectKind = iota
+	safetySumCap
+	chargerCap
+	safetyChargerCap
+	// The highest priority and floor win, so these two are negated.
+	negatedPriority
+	negatedFloor
+	effectKindCount
+)
+
+// effects has a value for each kind, which is NoCap if it is not set.
+type effects [effectKindCount]int32
+
+var noEffects = effects{NoCap, NoCap, NoCap, NoCap, NoCap, NoCap}
+
+// getEffects takes the rating of the rule's circuit, or the maximum of its charger.
+func getEffects(rule *wire.Rule, ratingAmps int32) effects {
+	result := noEffects
+	result[chargerCap] = GetChargerCap(rule, ratingAmps)
+	if rule.Scope.Charger == "" {
+		result[sumCap] = GetSumCap(rule, ratingAmps)
+	}
+	if rule.IsSafety() {
+		result[safetySumCap], result[safetyChargerCap] = result[sumCap], result[chargerCap]
+	}
+	if rule.Priority != nil {
+		result[negatedPriority] = -*rule.Priority
+	}
+	if rule.FloorAmps != nil {
+		result[negatedFloor] = -*rule.FloorAmps
+	}
+	return result
+}
+
+// addWiderScope keeps the lower caps, and the priority and floor of the narrower scope.
+func (e *effects) addWiderScope(wider *effects) {
+	for kind := range effectKindCount {
+		if kind < negatedPriority || e[kind] == NoCap {
+			e[kind] = min(e[kind], wider[kind])
+		}
+	}
+}
+
+// getNegatedValue returns 0 for a value that is not set.
+func (e *effects) getNegatedValue(kind effectKind) int32 {
+	if e[kind] == NoCap {
+		return 0
+	}
+	return -e[kind]
+}
+
+// GetSumCap returns the rule's cap on the sum in a scope with this rating, or NoCap.
+func GetSumCap(rule *wire.Rule, ratingAmps int32) int32 {
+	amps := int32(NoCap)
+	if rule.MaxAmps != nil {
+		amps = *rule.MaxAmps
+	}
+	if rule.MaxPercent != nil {
+		amps = min(amps, ratingAmps**rule.MaxPercent/100)
+	}
+	return amps
+}
+
+// GetChargerCap returns the rule's cap on a covered charger with this maximum, or NoCap.
+func GetChargerCap(rule *wire.Rule, maxAmps int32) int32 {
+	amps := int32(NoCap)
+	if rule.Scope.Charger != "" {
+		amps = GetSumCap(rule, maxAmps)
+	}
+	if rule.ChargerMaxAmps != nil {
+		amps = min(amps, *rule.ChargerMaxAmps)
+	}
+	return amps
+}

@@ -1,0 +1,129 @@
+package policy_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+)
+
+var (
+	modelLayout = layout.New(&wire.Depot{
+		Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 100}, {Id: "panel", Parent: "main", RatingAmps: 63}},
+		Chargers: []*wire.Charger{{Id: "a", Circuit: "panel", MaxAmps: 32, PhaseMask: 7}, {Id: "b", Circuit: "main", MaxAmps: 16, PhaseMask: 7}},
+	}, nil)
+	// modelScopes is ordered from narrow to wide. The first three do not cover charger b.
+	modelScopes = []*wire.Scope{
+		{Charger: "absent"}, {Charger: "a"}, {Depot: "north", Circuit: "panel"}, {Depot: "north", Circuit: "main"},
+		{Depot: "north"}, {Labels: map[string]string{"region": "east"}}, {Fleet: true},
+	}
+	modelRuleIDs = rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"r0", "r1", "r2", "r3", "r4", "r5"}), 0, 6, rapid.ID)
+)
+
+func drawRule(t *rapid.T, id string, scopes []*wire.Scope) *wire.Rule {
+	drawValue := func(label string) *int32 {
+		return rapid.Ptr(rapid.SampledFrom([]int32{0, 10, 20, 100}), true).Draw(t, label)
+	}
+	return &wire.Rule{
+		Id: id, Tier: rapid.SampledFrom([]string{"safety", "operator"}).Draw(t, "tier"), Scope: rapid.SampledFrom(scopes).Draw(t, "scope"),
+		MaxAmps: drawValue("max_amps"), MaxPercent: drawValue("max_percent"), ChargerMaxAmps: drawValue("charger_max_amps"),
+		Priority: drawValue("priority"), FloorAmps: drawValue("floor_amps"),
+	}
+}
+
+// computeCharger scans the rules of the scopes that cover a charger.
+func computeCharger(rules map[string]*wire.Rule, scopes []*wire.Scope, maxAmps int32) policy.Charger {
+	expected := policy.Charger{CapAmps: maxAmps, SafetyCapAmps: maxAmps}
+	for _, scope := range slices.Backward(scopes) {
+		var priorities, floors []int32
+		for _, rule := range rules {
+			if rule.Scope != scope {
+				continue
+			}
+			expected.CapAmps = min(expected.CapAmps, policy.GetChargerCap(rule, maxAmps))
+			if rule.IsSafety() {
+				expected.SafetyCapAmps = min(expected.SafetyCapAmps, policy.GetChargerCap(rule, maxAmps))
+			}
+			if rule.Priority != nil {
+				priorities = append(priorities, *rule.Priority)
+				expected.Priority = slices.Max(priorities)
+			}
+			if rule.FloorAmps != nil {
+				floors = append(floors, *rule.FloorAmps)
+				expected.FloorAmps = slices.Max(floors)
+			}
+		}
+	}
+	return expected
+}
+
+func requireEffects(t *rapid.T, rules map[string]*wire.Rule, actual *policy.Policy) {
+	require.Equal(t, []policy.Charger{computeCharger(rules, modelScopes[1:], 32), computeCharger(rules, modelScopes[3:], 16)}, actual.Chargers)
+	for circuit, scopes := range [][]*wire.Scope{modelScopes[3:], modelScopes[2:3]} {
+		ratingAmps := modelLayout.Circuits[circuit].RatingAmps
+		capAmps, safetyCapAmps, ruleID := ratingAmps, ratingAmps, ""
+		for _, id := range slices.Sorted(maps.Keys(rules)) {
+			if !slices.Contains(scopes, rules[id].Scope) {
+				continue
+			}
+			amps := policy.GetSumCap(rules[id], ratingAmps)
+			if amps < capAmps {
+				capAmps, ruleID = amps, id
+			}
+			if rules[id].IsSafety() {
+				safetyCapAmps = min(safetyCapAmps, amps)
+			}
+		}
+		_, actualID := actual.GetCircuitCap(circuit)
+		require.Equal(t, []any{capAmps, safetyCapAmps, ruleID}, []any{actual.Caps[circuit], actual.SafetyCaps[circuit], actualID})
+	}
+	require.ElementsMatch(t, slices.Collect(maps.Values(rules)), actual.ListRules())
+}
+
+func TestBatchesMatchAScanAndLeaveClonesUnchanged(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		subject, rules := policy.New(modelLayout, nil), map[string]*wire.Rule{}
+		for range 8 {
+			clone, clonedRules := subject.Clone(), maps.Clone(rules)
+			deletedIDs := modelRuleIDs.Draw(t, "deleted")
+			maps.DeleteFunc(rules, func(id string, _ *wire.Rule) bool { return slices.Contains(deletedIDs, id) })
+			var put []*wire.Rule
+			for _, id := range modelRuleIDs.Draw(t, "put") {
+				rules[id] = drawRule(t, id, modelScopes)
+				put = append(put, rules[id])
+			}
+			changed := subject.Apply(put, deletedIDs)
+			requireEffects(t, rules, subject)
+			requireEffects(t, clonedRules, clone)
+			format := func(p *policy.Policy) string { return fmt.Sprint(p.Caps, p.SafetyCaps, p.Chargers) }
+			require.Equal(t, format(clone) != format(subject), changed)
+		}
+	})
+}
+
+// BenchmarkApply replaces all depot-scope priorities of a depot with 150 chargers.
+func BenchmarkApply(b *testing.B) {
+	depot := &wire.Depot{Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 2000}}}
+	for index := range 150 {
+		depot.Chargers = append(depot.Chargers, &wire.Charger{Id: fmt.Sprint(index), Circuit: "main", MaxAmps: 32, PhaseMask: 7})
+	}
+	for _, ruleCount := range []int{1_000, 10_000, 100_000} {
+		var put []*wire.Rule
+		for index := range ruleCount {
+			put = append(put, &wire.Rule{Id: fmt.Sprint(index), Scope: &wire.Scope{Depot: "north"}, Priority: new(int32(index % 100))})
+		}
+		subject := policy.New(layout.New(depot, nil), put)
+		b.Run(fmt.Sprint(ruleCount), func(b *testing.B) {
+			for b.Loop() {
+				subject.Clone().Apply(put, nil)
+			}
+		})
+	}
+}
