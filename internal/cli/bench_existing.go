@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
-	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 // existingClusterOptions direct a benchmark at a running cluster.
@@ -61,11 +60,10 @@ func runOnExistingCluster(ctx context.Context, options *benchOptions) error {
 		// Now's monotonic reading keeps a step of the wall clock out of the schedule.
 		run.StartTime = time.Now().Add(time.Until(time.Unix(existing.startUnixSeconds, 0)))
 	}
-	hasFaults := run.Workload.Name == workload.Storm || run.Workload.Name == workload.Failover
 	switch {
 	case run.HistoryDirectory == "":
 		return errors.New("a running cluster requires --history-dir, with the directory in which its controllers and simulators record")
-	case hasFaults && !options.isVerificationSkipped:
+	case run.Workload.HasFaults() && !options.isVerificationSkipped:
 		return fmt.Errorf("workload %q on a running cluster requires --no-verify, since you inject its faults", run.Workload.Name)
 	case run.ShardCount > 1 && (run.StartTime.IsZero() || !options.isVerificationSkipped):
 		return fmt.Errorf("--shard %q requires --start-at and --no-verify", existing.shard)

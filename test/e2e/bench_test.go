@@ -87,6 +87,9 @@ func TestBenchRunsEveryWorkload(t *testing.T) {
 			assert.Positive(t, result.ConvergenceMs.Count)
 			assert.Zero(t, result.LeaseExpiryCount)
 			assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
+			assert.Equal(t, name == workload.Outage, len(result.Outages) > 0)
+			assert.Equal(t, name == workload.Schedule, result.LateMs != nil)
+			assert.Positive(t, result.LinkBytesPerChargerDay)
 		})
 	}
 }

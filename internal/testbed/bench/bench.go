@@ -15,15 +15,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
-const (
-	generatorThreadCount = 6
-	// flipStoreThreadCount lets the leader apply batches beside a garbage collection
-	// and a snapshot. It costs 4% more CPU at peak. See journal/flip.md.
-	flipStoreThreadCount = 6
-)
+const generatorThreadCount = 6
 
 // Config describes the run of one load generator.
 type Config struct {
@@ -61,15 +57,23 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	if clusterConfig.APICount == 0 {
 		clusterConfig.APICount = getDefaultAPICount(config.Workload)
 	}
-	if config.Workload.Name == workload.Flip {
-		clusterConfig.ThreadCounts = map[localcluster.Role]int{localcluster.RoleStore: flipStoreThreadCount}
+	clusterConfig.UsesHTTPS = true
+	network := proxy.NewNetwork()
+	defer network.Close()
+	if hasPartitions(config.Workload) {
+		clusterConfig.StartProxy = func(node *localcluster.Node) (string, error) {
+			if node.Role != localcluster.RoleController {
+				return node.ListenAddress, nil
+			}
+			return network.StartProxy(node.ListenAddress, node.SourceAddress)
+		}
 	}
 	cluster, err := StartCluster(ctx, config, clusterConfig)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	injector := &faultInjector{cluster: cluster, progress: config.Progress}
+	injector := &faultInjector{cluster: cluster, network: network, progress: config.Progress, faultCounts: map[localcluster.Role]int{}}
 	return runLoad(ctx, config, testbed{
 		target:      GetTarget(cluster),
 		getUsage:    func() (usageByRole, error) { return getClusterUsage(cluster) },
@@ -77,14 +81,14 @@ func RunOnNewCluster(ctx context.Context, config Config, clusterConfig localclus
 	})
 }
 
-// getDefaultAPICount leaves each api node some slack. The batches of a flip are
-// decoded in half the time by two. See journal/write-throughput.md.
+// getDefaultAPICount follows the deployment guide. Outage needs a second node to fail over to.
 func getDefaultAPICount(w *workload.Workload) int {
 	const requestsPerSecondPerNode, maxCount = 20_000, 4
-	if w.Name == workload.Flip {
-		return 2
+	count := min(1+w.EstimateEventRate()/requestsPerSecondPerNode, maxCount)
+	if w.Name == workload.Outage {
+		return max(count, 2)
 	}
-	return min(1+w.EstimateEventRate()/requestsPerSecondPerNode, maxCount)
+	return count
 }
 
 // StartCluster starts a local cluster for the workload that records its history.
@@ -97,9 +101,9 @@ func StartCluster(ctx context.Context, config Config, clusterConfig localcluster
 
 // GetTarget returns the URLs and tokens of a local cluster.
 func GetTarget(cluster *localcluster.Cluster) load.Target {
-	target := load.Target{SimulatorURLs: cluster.SimulatorURLs, Tokens: cluster.Tokens}
+	target := load.Target{SimulatorURLs: cluster.SimulatorURLs, Tokens: cluster.Tokens, RootCAs: cluster.APIRootCAs}
 	for _, node := range cluster.GetNodes(localcluster.RoleAPI) {
-		target.APIURLs = append(target.APIURLs, "http://"+node.Address)
+		target.APIURLs = append(target.APIURLs, cluster.GetAPIURL(node))
 	}
 	return target
 }
@@ -132,6 +136,7 @@ func WithGenerator(ctx context.Context, config Config, target load.Target, run f
 	generator, err := load.NewGenerator(load.Config{
 		Target: target, Workload: config.Workload, History: writer, Progress: config.Progress,
 		ShardIndex: config.ShardIndex, ShardCount: max(config.ShardCount, 1), ConnectionCount: config.ConnectionCount,
+		ChecksHealth: config.Workload.Name == workload.Outage,
 	})
 	if err != nil {
 		return err
@@ -158,6 +163,10 @@ func runLoad(ctx context.Context, config Config, bed testbed) error {
 		summary := generatorSummary{Version: summaryVersion, Header: config.Workload.Header}
 		group.Go(func() (err error) {
 			summary.Resources, err = measureResources(ctx, bed.getUsage, start, config.Workload.GetDuration())
+			return err
+		})
+		group.Go(func() (err error) {
+			summary.LinkBytes, err = measureLinkBytes(ctx, generator, start, config.Workload.GetDuration())
 			return err
 		})
 		group.Go(func() error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -55,6 +56,21 @@ func measureResources(ctx context.Context, getUsage func() (usageByRole, error),
 			return resources, nil
 		}
 	}
+}
+
+// measureLinkBytes returns the chargers' traffic in the measured interval.
+func measureLinkBytes(ctx context.Context, generator *load.Generator, start time.Time, duration time.Duration) (int64, error) {
+	var totals [2]int64
+	for index, at := range []time.Time{start, start.Add(duration)} {
+		err := wait.Sleep(ctx, time.Until(at))
+		if err == nil {
+			totals[index], err = generator.GetLinkBytes(ctx)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return totals[1] - totals[0], nil
 }
 
 func getClusterUsage(cluster *localcluster.Cluster) (usageByRole, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -32,6 +33,8 @@ type Result struct {
 	ServerRSSBytes int64                           `json:"server_rss_bytes"`
 	Roles          map[localcluster.Role]Resources `json:"roles"`
 	Load           load.Statistics                 `json:"load"`
+	// LinkBytesPerChargerDay extrapolates the traffic of the measured interval.
+	LinkBytesPerChargerDay float64 `json:"link_bytes_per_charger_day"`
 }
 
 // Evaluate verifies the history of a benchmark. Of options, it overrides the
@@ -42,7 +45,9 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 		return nil, err
 	}
 	name := summary.Header.Name
-	options.LatencyPerDepot = name == workload.Flip
+	options.LatencyPerDepot = name == workload.Flip || name == workload.Schedule
+	options.MeasureSchedule = name == workload.Schedule
+	options.MeasureOutages = name == workload.Outage
 	options.MeasureRecovery = name == workload.Storm
 	options.PlugDepotID = summary.Header.HubDepot
 	if name == workload.Failover {
@@ -55,6 +60,9 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 	result := &Result{Workload: name, Seed: summary.Header.Seed, Report: *report, Roles: summary.Resources, Load: summary.Load}
 	// The history lacks the writes that the generator could not send at all.
 	result.FailedWriteCount = int(summary.Load.FailedWriteCount)
+	if chargerSeconds := float64(report.ChargerCount) * report.DurationSeconds; chargerSeconds > 0 {
+		result.LinkBytesPerChargerDay = math.Round(float64(summary.LinkBytes) / chargerSeconds * (24 * time.Hour).Seconds())
+	}
 	for _, role := range serverRoles {
 		result.ServerCPUCores += summary.Resources[role].CPUCores
 		result.ServerRSSBytes += summary.Resources[role].RSSBytes
@@ -78,7 +86,7 @@ func (r *Result) CheckValidity() error {
 	if r.IsLoadCutOff {
 		errs = append(errs, fmt.Errorf("the load was verified only in part, because an event file is still open (%d events skipped)", r.SkippedEventCount))
 	}
-	hasFaults := r.Workload == workload.Storm || r.Workload == workload.Failover
+	hasFaults := workload.Header{Name: r.Workload}.HasFaults()
 	if !hasFaults && r.Utilization < minUtilization {
 		errs = append(errs, fmt.Errorf("utilization is %.4f, expected at least %v", r.Utilization, minUtilization))
 	}
@@ -89,6 +97,7 @@ func (r *Result) CheckValidity() error {
 func (r *Result) Format() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "workload %s, seed %d\n\n%s\n%s", r.Workload, r.Seed, r.FormatPromises(), r.FormatFigures())
+	fmt.Fprintf(&text, "%.2f MB per charger per day on the link\n", r.LinkBytesPerChargerDay/1e6)
 	lag, rejected := r.Load.SendLagMs, r.Load.RejectedWriteCounts
 	fmt.Fprintf(&text, "sender lag p50 %.2f, p99 %.2f, max %.1f ms; %d retries; status 429 for %d safety, %d utility, %d operator writes\n\n",
 		lag.P50, lag.P99, lag.Max, r.Load.RetryCount, rejected[rules.TierSafety], rejected[rules.TierUtility], rejected[rules.TierOperator])

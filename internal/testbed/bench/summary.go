@@ -23,6 +23,7 @@ type generatorSummary struct {
 	Header    workload.Header                 `json:"header"`
 	Load      load.Statistics                 `json:"load"`
 	Resources map[localcluster.Role]Resources `json:"resources"`
+	LinkBytes int64                           `json:"link_bytes"`
 }
 
 func (s *generatorSummary) writeFile(directory string) error {
@@ -79,6 +80,7 @@ func readSummary(filePath string) (*generatorSummary, error) {
 
 func (s *generatorSummary) add(other *generatorSummary) {
 	s.Load.Add(other.Load)
+	s.LinkBytes += other.LinkBytes
 	for role, resources := range other.Resources {
 		total := s.Resources[role]
 		s.Resources[role] = Resources{CPUCores: total.CPUCores + resources.CPUCores, RSSBytes: total.RSSBytes + resources.RSSBytes}

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
@@ -50,7 +51,7 @@ type run struct {
 	// faultPeriod is how long after the start of the load new faults start.
 	faultPeriod  time.Duration
 	kinds        []faultKind
-	network      *network
+	network      *proxy.Network
 	cluster      *localcluster.Cluster
 	generator    *load.Generator
 	sender       *load.Sender
@@ -113,8 +114,8 @@ func (c *Config) applyDefaults() error {
 }
 
 func (r *run) runOnCluster(ctx context.Context, config localcluster.Config) (err error) {
-	r.network = newNetwork()
-	defer r.network.close()
+	r.network = proxy.NewNetwork()
+	defer r.network.Close()
 	config.StartProxy, config.OnUnexpectedExit = r.startProxy, r.recordCrash
 	if r.cluster, err = bench.StartCluster(ctx, r.config, config); err != nil {
 		return err
@@ -140,7 +141,7 @@ func (r *run) startProxy(server *node) (string, error) {
 	if server.Role == localcluster.RoleGateway {
 		return server.ListenAddress, nil
 	}
-	return r.network.startProxy(server.ListenAddress, server.SourceAddress)
+	return r.network.StartProxy(server.ListenAddress, server.SourceAddress)
 }
 
 func (r *run) moveStoresToVolumes(ctx context.Context, stores []*node) error {

@@ -126,7 +126,7 @@ func (i *injection) pauseNodes(nodes ...*node) (func() error, error) {
 func (i *injection) isolateNodes(nodes ...*node) (func() error, error) {
 	servers := i.cluster.GetNodes(serverRoles...)
 	i.logStep("isolate %s", joinNames(nodes))
-	return i.blockLinks(append(listLinks(nodes, servers), listLinks(servers, nodes)...)), nil
+	return i.blockLinks(append(localcluster.ListLinks(nodes, servers), localcluster.ListLinks(servers, nodes)...)), nil
 }
 
 func (i *injection) drawDisruption() disruption {

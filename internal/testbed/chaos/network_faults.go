@@ -5,20 +5,11 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/proxy"
 )
 
-func listLinks(senders, receivers []*node) []link {
-	var links []link
-	for _, sender := range senders {
-		for _, receiver := range receivers {
-			links = append(links, link{sender.SourceAddress, receiver.SourceAddress})
-		}
-	}
-	return links
-}
-
-func (i *injection) blockLinks(links []link) (undo func() error) {
-	unblock := i.network.blockLinks(links)
+func (i *injection) blockLinks(links []proxy.Link) (undo func() error) {
+	unblock := i.network.BlockLinks(links)
 	return func() error {
 		i.logStep("heal the network")
 		unblock()
@@ -28,7 +19,7 @@ func (i *injection) blockLinks(links []link) (undo func() error) {
 
 func (i *injection) separateFor(ctx context.Context, duration time.Duration, server *node, others ...*node) error {
 	i.logStep("separate %s from %s", server.Name, joinNames(others))
-	links := append(listLinks([]*node{server}, others), listLinks(others, []*node{server})...)
+	links := append(localcluster.ListLinks([]*node{server}, others), localcluster.ListLinks(others, []*node{server})...)
 	return undoAfter(ctx, duration, i.blockLinks(links))
 }
 
@@ -60,7 +51,7 @@ func (i *injection) blockOneDirection(ctx context.Context) error {
 	} else {
 		i.logStep("block all data from %s", server.Name)
 	}
-	return undoAfter(ctx, i.drawPartitionDuration(), i.blockLinks(listLinks(senders, receivers)))
+	return undoAfter(ctx, i.drawPartitionDuration(), i.blockLinks(localcluster.ListLinks(senders, receivers)))
 }
 
 // cutOneLink cuts a link that carries traffic: one to the store leader, or one

@@ -6,6 +6,7 @@ package localcluster
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,12 +31,15 @@ const (
 type Cluster struct {
 	// APIURL is the base URL of the first api node.
 	APIURL string
+	// APIRootCAs verifies the api nodes. It is nil without Config.UsesHTTPS.
+	APIRootCAs *x509.CertPool
 	// SimulatorURLs are the base URLs of the simulators, in shard order.
 	SimulatorURLs []string
 	// Tokens maps each token role to a bearer token.
 	Tokens map[string]string
 
 	config    Config
+	client    *http.Client
 	isResumed bool
 	// simulatorIndexes maps each charger id to its simulator.
 	simulatorIndexes map[string]int
@@ -62,7 +66,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config, directoryLock: lock, files: provision.Directory(filepath.Join(config.Directory, nodesDirectoryName))}
+	c := &Cluster{config: config, client: http.DefaultClient, directoryLock: lock, files: provision.Directory(filepath.Join(config.Directory, nodesDirectoryName))}
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("cluster is not ready after %s", startTimeout))
 	defer cancel()
 	if err = c.prepare(); err == nil {
@@ -104,6 +108,11 @@ func (c *Cluster) prepare() error {
 	}
 	if err := c.provisionCluster(); err != nil {
 		return err
+	}
+	if c.config.UsesHTTPS {
+		if err := c.createHTTPSCertificate(); err != nil {
+			return err
+		}
 	}
 	return runConcurrently(c.GetNodes(), c.prepareNode)
 }

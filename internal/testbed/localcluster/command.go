@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,8 +30,7 @@ func (c *Cluster) setCommand(node *Node) {
 	node.Command = slices.Concat(command, c.getRoleArguments(node))
 
 	// The last value of a variable wins.
-	threadCount := fmt.Sprintf("GOMAXPROCS=%d", min(cmp.Or(c.config.ThreadCounts[node.Role], threadCounts[node.Role]), runtime.NumCPU()))
-	node.environment = append([]string{threadCount}, os.Environ()...)
+	node.environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", min(threadCount, runtime.NumCPU()))}, os.Environ()...)
 }
 
 func (c *Cluster) getRoleArguments(node *Node) []string {
@@ -46,6 +44,8 @@ func (c *Cluster) getRoleArguments(node *Node) []string {
 		return []string{"--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory, "--peers", strings.Join(peers, ",")}
 	case RoleController:
 		return appendFlag(append(stores, "--advertise", node.Address), "--history-dir", c.config.HistoryDirectory)
+	case RoleAPI:
+		return append(stores, c.getHTTPSArguments()...)
 	case RoleSimulator:
 		return c.getSimulatorArguments(node)
 	default:

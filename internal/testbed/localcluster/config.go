@@ -38,9 +38,9 @@ const (
 	maxNodesPerRole       = 64
 )
 
-// threadCounts is each role's GOMAXPROCS. With the default, every process on a
+// threadCount is each node's GOMAXPROCS. With the default, every process on a
 // large machine wakes idle threads that spin in search of work.
-var threadCounts = map[Role]int{RoleStore: 4, RoleController: 4, RoleAPI: 4, RoleGateway: 4, RoleSimulator: 4}
+const threadCount = 4
 
 // Config describes a local cluster. Only Directory and Fleet are required.
 type Config struct {
@@ -60,8 +60,8 @@ type Config struct {
 	// enough gateways and simulators for Fleet, with capacity to lose one
 	// gateway. A resumed cluster keeps its stores and simulators.
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
-	// ThreadCounts overrides the GOMAXPROCS of a role.
-	ThreadCounts map[Role]int
+	// UsesHTTPS makes the api nodes serve TLS, with a new self-signed certificate.
+	UsesHTTPS bool
 
 	// Network, Seed and Churn are the simulators' flags.
 	Network string

@@ -36,7 +36,7 @@ func (c *Cluster) planNodes(previous layout) error {
 			return err
 		}
 	}
-	c.APIURL = "http://" + c.GetNodes(RoleAPI)[0].Address
+	c.APIURL = c.GetAPIURL(c.GetNodes(RoleAPI)[0])
 	for _, simulator := range c.GetNodes(RoleSimulator) {
 		c.SimulatorURLs = append(c.SimulatorURLs, "http://"+simulator.Address)
 	}

@@ -35,7 +35,7 @@ func probeEndpoint(ctx context.Context, url string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sendRequest(request)
+	return sendRequest(http.DefaultClient, request)
 }
 
 // pollUntilSuccess calls check until it succeeds or fails with errExited. If ctx ends first,

@@ -27,15 +27,15 @@ func (c *Cluster) Request(ctx context.Context, method, url string, body, result 
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Tokens[token.RoleAdmin])
 	request.Header.Set("Content-Type", "application/json")
-	if content, err = sendRequest(request); err != nil || result == nil {
+	if content, err = sendRequest(c.client, request); err != nil || result == nil {
 		return err
 	}
 	return json.Unmarshal(content, result)
 }
 
 // sendRequest returns the body of a 2xx response, or an error that quotes the body.
-func sendRequest(request *http.Request) ([]byte, error) {
-	response, err := http.DefaultClient.Do(request)
+func sendRequest(client *http.Client, request *http.Request) ([]byte, error) {
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -157,7 +157,7 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*connection, e
 		return nil, err
 	}
 	opened := &connection{socket: socket.Polled{Blocking: wrapped}, closeCause: make(chan error, 1)}
-	opened.tls = tls.Client(&opened.socket, c.tlsConfig)
+	opened.tls = tls.Client(countedConnection{&opened.socket, &c.fleet.linkBytes}, c.tlsConfig)
 	if err := c.sendHello(ctx, opened.tls); err != nil {
 		return nil, err
 	}

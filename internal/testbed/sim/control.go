@@ -84,6 +84,7 @@ func newControlHandler(fleet *fleet) http.Handler {
 	})
 
 	control := controlAPI{fleet}
+	huma.Get(api, "/v1/traffic", control.getTraffic)
 	huma.Get(api, "/v1/chargers", control.listChargers)
 	huma.Post(api, "/v1/chargers:batch", control.patchChargers, func(o *huma.Operation) { o.MaxBodyBytes = maxBatchBytes })
 	huma.Get(api, "/v1/chargers/{id}", control.getCharger)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -29,6 +30,7 @@ type fleet struct {
 	gateways  []*gateway
 	readers   []*reader
 	metrics   metrics
+	linkBytes atomic.Int64
 	// failures receives the first error that must stop the process.
 	failures chan error
 	ctx      context.Context

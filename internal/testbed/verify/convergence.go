@@ -10,7 +10,7 @@ import (
 // when the history ends.
 const maxFinalMismatch = int64(5 * time.Second)
 
-// change is a write or the arrival of a vehicle, in one depot.
+// change is a write, the arrival of a vehicle or a scheduled instant, in one depot.
 type change struct {
 	start int64
 	// end is when the last affected charger converged, or never.
@@ -18,6 +18,8 @@ type change struct {
 	// write is nil for an arrival, which has the charger's state instead.
 	write   *write
 	arrival *state
+	// isScheduled is set, and neither of those, if rules start or end by their schedules.
+	isScheduled bool
 	// affectedCount counts the affected chargers, and pendingCount those of them
 	// that have not converged.
 	affectedCount, pendingCount int
@@ -85,7 +87,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 	}
 	applyInputs(c.run.span.end)
 	r.checkEnd()
-	c.cuts = r.cutTracker.cuts
+	c.cuts, c.lateCaps = r.cutTracker.cuts, r.cutTracker.lateCaps
 }
 
 func (c *depotChecker) listStatesByTime() []*state {
@@ -112,8 +114,8 @@ func (c *depotChecker) listStatesByTime() []*state {
 	return states
 }
 
-// applySteps applies the first step and the others of the same write, and
-// returns the remaining steps.
+// applySteps applies the first step and the others of the same write or instant,
+// and returns the remaining steps.
 func (r *referenceReplay) applySteps(steps []ruleStep) []ruleStep {
 	first, count := steps[0], 1
 	var cause *change
@@ -121,6 +123,12 @@ func (r *referenceReplay) applySteps(steps []ruleStep) []ruleStep {
 		cause = &change{start: first.operation.write.scheduled, write: first.operation.write}
 		r.changes = append(r.changes, cause)
 		for count < len(steps) && steps[count].isWrite && steps[count].operation.write == cause.write {
+			count++
+		}
+	} else if r.options.MeasureSchedule {
+		cause = &change{start: first.time, isScheduled: true}
+		r.changes = append(r.changes, cause)
+		for count < len(steps) && !steps[count].isWrite && steps[count].time == first.time {
 			count++
 		}
 	}
@@ -225,6 +233,9 @@ func (c *change) isReflectedBy(g *grant) bool {
 	if c.write != nil {
 		return g.ruleVersion >= c.write.version
 	}
+	if c.isScheduled {
+		return g.time >= c.start
+	}
 	return cmp.Or(cmp.Compare(g.bootID, c.arrival.bootID), cmp.Compare(g.seenClock, c.arrival.clock)) >= 0
 }
 
@@ -277,6 +288,9 @@ func (r *referenceReplay) checkEnd() {
 func (c *change) String() string {
 	if c.write != nil {
 		return c.write.String()
+	}
+	if c.isScheduled {
+		return "the start or end of scheduled rules"
 	}
 	return "the arrival of a vehicle"
 }

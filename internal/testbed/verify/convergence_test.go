@@ -233,3 +233,41 @@ func TestRecoveryNeedsAFreshGrantThatMatches(t *testing.T) {
 	assert.Equal(t, 2, report.RecoveryChargerCount)
 	assert.InDelta(t, expectedMs, report.RecoveryMs, toleranceMs)
 }
+
+func TestOutageFiguresAreThoseOfTheWorstSecond(t *testing.T) {
+	s := newScenario(t)
+	s.cutNorth(38, 900*time.Millisecond)
+	s.recordMarker(history.MarkerFaultStart)
+	s.advance(time.Millisecond)
+	s.cutNorth(36, 600*time.Millisecond)
+	s.advance(time.Second)
+	for amps := 34; amps > 20; amps -= 2 {
+		s.cutNorth(amps, 10*time.Millisecond)
+	}
+	s.recordMarker(history.MarkerFaultEnd)
+	s.advance(2100 * time.Millisecond)
+	s.cutNorth(12, 800*time.Millisecond)
+	report := s.finish(Options{MeasureOutages: true})
+	require.Len(t, report.Outages, 1)
+	assert.Equal(t, 1, report.ConvergenceMs.Count)
+	assert.InDelta(t, 605, report.ConvergenceMs.P50, toleranceMs)
+	assert.InDelta(t, 605, report.SafetyCutMs.P99, toleranceMs)
+}
+
+func TestScheduledCapIsLateUntilItHolds(t *testing.T) {
+	for _, delay := range []time.Duration{-time.Second, 300 * time.Millisecond} {
+		s := newScenario(t)
+		s.putRule("night", formatCap(0, `"daily": {"start": "22:00", "end": "06:00"}`))
+		s.advance(10*time.Second - s.elapsed + delay)
+		for _, id := range []string{"a", "b"} {
+			s.applyGrant(id, s.sendGrant(id, 0))
+		}
+		s.advance(3 * time.Second)
+		report := s.finish(Options{MeasureSchedule: true})
+		expectedMs := convertToMs(int64(max(delay, 0)))
+		assert.InDelta(t, expectedMs, *report.LateMs, 10)
+		assert.InDelta(t, expectedMs, report.ConvergenceMs.P99, 10)
+		assert.Equal(t, 1, report.ConvergenceMs.Count)
+		assert.Equal(t, 2, report.StopCount)
+	}
+}

@@ -15,8 +15,9 @@ type cutTracker struct {
 	depot      *depot
 	activeSums phaseSums
 	pending    map[*ruleHistory][]capValue
-	// cuts has the cuts that did not already hold.
-	cuts []*change
+	// cuts has the cuts that did not already hold, and lateCaps the same of the
+	// caps that started by their schedules.
+	cuts, lateCaps []*change
 }
 
 func newCutTracker(d *depot) *cutTracker {
@@ -26,7 +27,8 @@ func newCutTracker(d *depot) *cutTracker {
 func (t *cutTracker) applyStep(step ruleStep) {
 	o := step.operation
 	isCandidate := step.isWrite && o.isSafetyRule()
-	if !isCandidate && t.pending[o.history] == nil {
+	isScheduledStart := !step.isWrite && step.isActive
+	if !isCandidate && !isScheduledStart && t.pending[o.history] == nil {
 		return
 	}
 	var value capValue
@@ -36,6 +38,10 @@ func (t *cutTracker) applyStep(step ruleStep) {
 	if isCandidate && !t.isWithinCaps(value.caps) {
 		value.cut = &change{start: o.write.scheduled, end: never, write: o.write, affectedCount: 1}
 		t.cuts = append(t.cuts, value.cut)
+	}
+	if isScheduledStart && !t.isWithinCaps(value.caps) {
+		value.cut = &change{start: step.time, end: never, isScheduled: true, affectedCount: 1}
+		t.lateCaps = append(t.lateCaps, value.cut)
 	}
 	t.pending[o.history] = append(t.pending[o.history], value)
 	t.endCuts(o.history, step.time)

@@ -28,6 +28,7 @@ func summarizeSamples(samples []sample) Distribution {
 type result struct {
 	sample
 	write          *write
+	isScheduled    bool
 	isAffecting    bool
 	isUnmeasurable bool
 }
@@ -39,7 +40,7 @@ func (c *depotChecker) listResults(changes []*change) []result {
 		if !c.run.measured.contains(measured.start) || measured.write != nil && measured.write.outcome != outcomeAcknowledged {
 			continue
 		}
-		r := result{sample: sample{start: measured.start}, write: measured.write, isAffecting: measured.affectedCount > 0}
+		r := result{sample: sample{start: measured.start}, write: measured.write, isScheduled: measured.isScheduled, isAffecting: measured.affectedCount > 0}
 		if r.isAffecting {
 			r.latency = measured.end - measured.start
 		}
@@ -90,6 +91,7 @@ type figureBuilder struct {
 
 	writes, cuts, arrivals []result
 	hottestWrites          []result
+	scheduled, lateCaps    []result
 	recoveries             []sample
 	usage                  usage
 	grantCount             int
@@ -99,9 +101,12 @@ type figureBuilder struct {
 func (b *figureBuilder) addDepot(c *depotChecker) {
 	var writes []result
 	for _, r := range c.listResults(c.changes) {
-		if r.write != nil {
+		switch {
+		case r.write != nil:
 			writes = append(writes, r)
-		} else if b.options.PlugDepotID == "" || b.options.PlugDepotID == c.depot.id {
+		case r.isScheduled:
+			b.scheduled = append(b.scheduled, r)
+		case b.options.PlugDepotID == "" || b.options.PlugDepotID == c.depot.id:
 			b.arrivals = append(b.arrivals, r)
 		}
 	}
@@ -109,9 +114,10 @@ func (b *figureBuilder) addDepot(c *depotChecker) {
 		b.hottestWrites, b.report.HottestDepotID = writes, c.depot.id
 	}
 	b.writes, b.cuts = append(b.writes, writes...), append(b.cuts, c.listResults(c.cuts)...)
+	b.lateCaps = append(b.lateCaps, c.listResults(c.lateCaps)...)
 	for _, r := range c.recoveries {
 		if r.isAffected {
-			b.recoveries = append(b.recoveries, sample{latency: r.matchTime - b.run.faultStarts[0]})
+			b.recoveries = append(b.recoveries, sample{latency: r.matchTime - b.run.faults[0].start})
 		}
 	}
 	b.usage.deliveredAmpNanos += c.usage.deliveredAmpNanos
@@ -121,6 +127,7 @@ func (b *figureBuilder) addDepot(c *depotChecker) {
 	b.grantCount += c.activity.grantCount
 	b.renewalCount += c.activity.renewalCount
 	b.report.LimitChangeCount += c.activity.limitChangeCount
+	b.report.StopCount += c.activity.stopCount
 	b.report.LeaseExpiryCount += c.activity.leaseExpiryCount
 	b.report.ChargerCount += len(c.chargers)
 }
@@ -147,6 +154,13 @@ func (b *figureBuilder) computeFigures(log *ruleLog, results *checkResults) {
 	cuts, arrivals := selectSamples(mergeByWrite(b.cuts), nil), selectSamples(b.arrivals, nil)
 	report.ConvergenceMs, report.SafetyCutMs, report.PlugToLimitMs = summarizeSamples(convergence), summarizeSamples(cuts), summarizeSamples(arrivals)
 	report.HottestDepotConvergenceMs = summarizeSamples(selectSamples(b.hottestWrites, b.isInConvergenceFigure))
+	if b.options.MeasureOutages {
+		b.computeOutages(convergence, cuts, arrivals)
+	}
+	if b.options.MeasureSchedule {
+		report.ConvergenceMs = summarizeSamples(selectSamples(b.scheduled, nil))
+		report.LateMs = new(summarizeSamples(selectSamples(b.lateCaps, nil)).Max)
+	}
 	if b.options.SeriesInterval > 0 {
 		// A plot shows the whole run, whatever Options.FaultWindow is.
 		b.computeSeries(selectSamples(changes, b.isOfMeasuredKind), cuts, arrivals)
@@ -165,10 +179,10 @@ func (b *figureBuilder) isOfMeasuredKind(r result) bool {
 }
 
 func (b *figureBuilder) isInConvergenceFigure(r result) bool {
-	followsFault := func(faultStart int64) bool {
-		return interval{faultStart, faultStart + int64(b.options.FaultWindow)}.contains(r.start)
+	followsFault := func(f fault) bool {
+		return interval{f.start, f.start + int64(b.options.FaultWindow)}.contains(r.start)
 	}
-	return b.isOfMeasuredKind(r) && (b.options.FaultWindow <= 0 || slices.ContainsFunc(b.run.faultStarts, followsFault))
+	return b.isOfMeasuredKind(r) && (b.options.FaultWindow <= 0 || slices.ContainsFunc(b.run.faults, followsFault))
 }
 
 func (b *figureBuilder) countWrites(log *ruleLog) {
@@ -245,6 +259,7 @@ func (b *figureBuilder) computeSeries(convergence, cuts, arrivals []sample) {
 type activity struct {
 	grantCount, renewalCount           int
 	limitChangeCount, leaseExpiryCount int
+	stopCount                          int
 }
 
 func (a *activity) countEvents(events *chargerEvents, measured interval) {
@@ -263,6 +278,9 @@ func (a *activity) countEvents(events *chargerEvents, measured interval) {
 		}
 		if s.activeAmps != events.states[i-1].activeAmps && measured.contains(s.time) {
 			a.limitChangeCount++
+			if s.activeAmps == 0 && s.demandMaxAmps > 0 {
+				a.stopCount++
+			}
 		}
 	}
 }

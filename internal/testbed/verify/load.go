@@ -63,8 +63,9 @@ type eventFile struct {
 }
 
 type marker struct {
-	time int64
-	kind string
+	time        int64
+	kind        string
+	description string
 }
 
 // loadRecording loads the files at paths, each up to the cutoff with its index,
@@ -231,7 +232,7 @@ func (l *fileLoader) addEvent(event *historypb.Event) error {
 	case event.Marker.GetKind() == history.MarkerWriteStart:
 		file.pendingWrites[event.UnixNanos]++
 	case event.Marker != nil:
-		file.markers = append(file.markers, marker{event.UnixNanos, event.Marker.Kind})
+		file.markers = append(file.markers, marker{event.UnixNanos, event.Marker.Kind, event.Marker.Description})
 	case event.Request != nil:
 		file.endPendingWrite(event.Request)
 		l.requests = append(l.requests, &historypb.Event{UnixNanos: event.UnixNanos, Request: event.Request})

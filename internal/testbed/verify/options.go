@@ -28,6 +28,12 @@ type Options struct {
 	PlugDepotID string
 	// MeasureRecovery computes Figures.RecoveryMs for the first fault (storm).
 	MeasureRecovery bool
+	// MeasureOutages fills Figures.Outages, and limits Figures.ConvergenceMs,
+	// SafetyCutMs and PlugToLimitMs to their worst second of any fault (outage).
+	MeasureOutages bool
+	// MeasureSchedule computes Figures.LateMs, and limits Figures.ConvergenceMs to the
+	// instants at which saved rules start or end, with a sample for each depot (schedule).
+	MeasureSchedule bool
 	// SeriesInterval, if positive, is the bucket width of Report.Series.
 	SeriesInterval time.Duration
 	// RecoveryTime is how long after a fault_end marker the network still counts

@@ -27,7 +27,7 @@ func (r *recovery) recordMatch(now int64) {
 }
 
 func (c *depotChecker) findRecovery(events *chargerEvents) recovery {
-	faultStart := c.run.faultStarts[0]
+	faultStart := c.run.faults[0].start
 	result := recovery{freshTime: never, matchTime: never}
 	// A fresh grant is sent after lossTime and has an epoch above lostEpoch.
 	lossTime, lostEpoch := faultStart, uint64(0)

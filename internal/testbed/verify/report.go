@@ -73,7 +73,9 @@ type Figures struct {
 	// LeaseExpiryCount covers the whole history, and no impaired charger.
 	LeaseExpiryCount int `json:"lease_expiry_count"`
 	// LimitChangeCount counts the changes of a charger's active limit.
-	LimitChangeCount int     `json:"limit_change_count"`
+	LimitChangeCount int `json:"limit_change_count"`
+	// StopCount counts those of them that take a plugged vehicle to 0 A.
+	StopCount        int     `json:"stop_count"`
 	Utilization      float64 `json:"utilization"`
 	MismatchFraction float64 `json:"mismatch_fraction"`
 	NoEffectFraction float64 `json:"no_effect_fraction"`
@@ -97,6 +99,9 @@ type Figures struct {
 	// RecoveryMs and RecoveryChargerCount are set by Options.MeasureRecovery.
 	RecoveryMs           float64 `json:"recovery_ms,omitempty"`
 	RecoveryChargerCount int     `json:"recovery_charger_count,omitempty"`
+	// LateMs is set by Options.MeasureSchedule, and Outages by Options.MeasureOutages.
+	LateMs  *float64 `json:"late_ms,omitempty"`
+	Outages []Outage `json:"outages,omitempty"`
 }
 
 // Distribution summarizes latencies in milliseconds, by nearest rank.

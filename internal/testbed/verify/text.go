@@ -60,13 +60,20 @@ func (r *Report) FormatFigures() string {
 	writeRow("safety cut", r.SafetyCutMs)
 	writeRow("plug to limit", r.PlugToLimitMs)
 	writeRow("write acknowledgement", r.WriteAckMs)
+	for _, outage := range r.Outages {
+		writeRow(outage.Fault+": convergence", outage.ConvergenceMs)
+		writeRow(outage.Fault+": safety cut", outage.SafetyCutMs)
+	}
 	table.Flush()
 	fmt.Fprintf(&text, "%d chargers, %.1f s, %.0f changes/s (%.1f%% without effect), %.0f grants/s (%.0f renewals/s)\n",
 		r.ChargerCount, r.DurationSeconds, r.ChangesPerSecond, 100*r.NoEffectFraction, r.GrantsPerSecond, r.RenewalsPerSecond)
-	fmt.Fprintf(&text, "utilization %.2f%%, mismatch %.3f%%, %d failed writes, %d lease expiries\n",
-		100*r.Utilization, 100*r.MismatchFraction, r.FailedWriteCount, r.LeaseExpiryCount)
+	fmt.Fprintf(&text, "utilization %.2f%%, mismatch %.3f%%, %d failed writes, %d lease expiries, %d vehicles stopped\n",
+		100*r.Utilization, 100*r.MismatchFraction, r.FailedWriteCount, r.LeaseExpiryCount, r.StopCount)
 	if r.RecoveryChargerCount > 0 {
 		fmt.Fprintf(&text, "recovery of %d chargers: %s ms\n", r.RecoveryChargerCount, formatMs(r.RecoveryMs))
+	}
+	if r.LateMs != nil {
+		fmt.Fprintf(&text, "the last scheduled cap held %s ms late\n", formatMs(*r.LateMs))
 	}
 	if r.HostCount > 1 {
 		fmt.Fprintf(&text, "%d hosts, clock error %.2f ms\n", r.HostCount, r.ClockErrorMs)

@@ -18,8 +18,8 @@ type timeline struct {
 	// isLoadCutOff is set if the history is checked only up to a time at which a client was still active.
 	isLoadCutOff bool
 	// unhealthy covers each fault and the recovery time after it.
-	unhealthy   intervalSet
-	faultStarts []int64
+	unhealthy intervalSet
+	faults    []fault
 }
 
 func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
@@ -46,7 +46,6 @@ func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
 // applyMarkers takes the first measure_start and the last measure_end, because
 // each of several load generators records its own.
 func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
-	var faults []interval
 	endedCount := 0
 	for _, m := range markers {
 		switch m.kind {
@@ -55,18 +54,21 @@ func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
 		case history.MarkerMeasureEnd:
 			t.measured.end = m.time
 		case history.MarkerFaultStart:
-			t.faultStarts = append(t.faultStarts, m.time)
-			faults = append(faults, interval{m.time, never})
+			t.faults = append(t.faults, fault{interval{m.time, never}, m.description})
 		case history.MarkerFaultEnd:
 			// The union of the faults is the same however starts and ends are paired.
-			if endedCount < len(faults) {
-				faults[endedCount].end = m.time + recoveryTime
+			if endedCount < len(t.faults) {
+				t.faults[endedCount].end = m.time
 				endedCount++
 			}
 		}
 	}
 	t.measured = interval{cmp.Or(t.measured.start, t.span.start), cmp.Or(t.measured.end, t.span.end+1)}
-	t.unhealthy = newIntervalSet(faults)
+	var unhealthy []interval
+	for _, f := range t.faults {
+		unhealthy = append(unhealthy, interval{f.start, min(f.end+recoveryTime, never)})
+	}
+	t.unhealthy = newIntervalSet(unhealthy)
 }
 
 func (t *timeline) checkTopologyWrites(files []*eventFile, markers []marker) error {

@@ -130,9 +130,11 @@ type depotChecker struct {
 	undetermined intervalSet
 
 	changes, cuts []*change
-	recoveries    []recovery // by charger
-	usage         usage
-	activity      activity
+	// lateCaps has the scheduled caps that did not hold at their start.
+	lateCaps   []*change
+	recoveries []recovery // by charger
+	usage      usage
+	activity   activity
 	// silentCount counts the chargers without a state, and reversedCount the
 	// grants that were applied before they were sent.
 	silentCount, reversedCount int
@@ -151,7 +153,7 @@ func (c *depotChecker) checkDepot() {
 		c.checkCharger(events)
 		c.activity.countEvents(events, c.run.measured)
 		exposures = events.appendExposureChanges(exposures)
-		if c.options.MeasureRecovery && len(c.run.faultStarts) > 0 {
+		if c.options.MeasureRecovery && len(c.run.faults) > 0 {
 			c.recoveries[i] = c.findRecovery(events)
 		}
 	}

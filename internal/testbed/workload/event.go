@@ -47,7 +47,7 @@ type RuleBatch struct {
 // Fault is a failure of processes, which are restarted or resumed afterwards.
 type Fault string
 
-// The faults of the Storm and Failover workloads.
+// The faults of the Storm, Failover and Outage workloads.
 const (
 	// FaultStorm kills one controller and gateways that hold a third of the chargers.
 	FaultStorm            Fault = "storm"
@@ -55,9 +55,31 @@ const (
 	FaultKillController   Fault = "kill_controller"
 	FaultPauseStoreLeader Fault = "pause_store_leader"
 	FaultPauseController  Fault = "pause_controller"
+	FaultKillGateway      Fault = "kill_gateway"
+	FaultPauseGateway     Fault = "pause_gateway"
+	FaultKillAPI          Fault = "kill_api"
+	FaultPauseAPI         Fault = "pause_api"
+	// FaultIsolateGateway drops the packets between a gateway and all controllers.
+	FaultIsolateGateway Fault = "isolate_gateway"
+	// FaultIsolateController drops the packets between a controller and all gateways.
+	FaultIsolateController Fault = "isolate_controller"
 )
 
 var failoverFaults = []Fault{FaultKillStoreLeader, FaultKillController, FaultPauseStoreLeader, FaultPauseController}
+
+// GetDowntime returns how long the fault lasts.
+func (f Fault) GetDowntime() time.Duration {
+	switch f {
+	case FaultStorm:
+		return 0
+	case FaultPauseGateway:
+		// The gateway's chargers give up their connections after 7 s.
+		return 8 * time.Second
+	default:
+		// Failover's figure covers 2 s, which the node's return must not shorten.
+		return 3 * time.Second
+	}
+}
 
 // GetOffset returns OffsetMicros as a duration.
 func (e *Event) GetOffset() time.Duration {
@@ -80,8 +102,8 @@ func (e *Event) validate() error {
 		return topology.ValidateID("delete.id", e.Delete.ID)
 	case e.Charger != nil:
 		return topology.ValidateID("charger.id", e.Charger.ID)
-	case e.Fault != "" && e.Fault != FaultStorm && !slices.Contains(failoverFaults, e.Fault):
-		return fmt.Errorf("fault %q is neither %q nor one of %v", e.Fault, FaultStorm, failoverFaults)
+	case e.Fault != "" && e.Fault != FaultStorm && !slices.Contains(outageFaults, e.Fault):
+		return fmt.Errorf("fault %q is neither %q nor one of %v", e.Fault, FaultStorm, outageFaults)
 	}
 	return nil
 }

@@ -150,7 +150,7 @@ type cutSource struct {
 	poissonProcess
 	depots   []*depotModel
 	cutCount int
-	deletes  pendingDeletes
+	deletes  eventQueue
 }
 
 func newCutSource(config Config, model *fleetModel) *cutSource {
@@ -171,14 +171,13 @@ func (s *cutSource) generateEvent() Event {
 	defer s.advance()
 	depot := s.depots[s.random.IntN(len(s.depots))]
 	circuitIndex := s.random.IntN(len(depot.Circuits))
-	shareAmps := int(depot.getUncappedLoad(0)) * depot.countChargersBelow(circuitIndex) / len(depot.Chargers)
 	percent := minCapPercent + s.random.IntN(maxCutPercent-minCapPercent+1)
 	s.cutCount++
 	event := Event{Depot: depot.ID, Put: &RulePut{ID: "cut." + strconv.Itoa(s.cutCount), Rule: rules.Rule{
 		Tier:    rules.TierSafety,
 		Scope:   rules.Scope{Depot: depot.ID, Circuit: depot.Circuits[circuitIndex].ID},
-		MaxAmps: new(int32(shareAmps * percent / 100)),
+		MaxAmps: new(int32(depot.getShareAmps(circuitIndex) * percent / 100)),
 	}}}
-	s.deletes.schedule(s.nextOffset+cutLifetime, event)
+	s.deletes.scheduleDelete(s.nextOffset+cutLifetime, event)
 	return event
 }

@@ -41,7 +41,7 @@ type depotModel struct {
 func newFleetModel(config Config, fleet *topology.Fleet) *fleetModel {
 	random := config.newRandom(occupancyStream)
 	fraction := pluggedFraction
-	if config.Name == Flip {
+	if config.isFleetFullyPlugged() {
 		fraction = 1
 	}
 	model := &fleetModel{fleet: fleet}
@@ -146,6 +146,11 @@ func (d *depotModel) getUncappedLoad(circuitIndex int) int32 {
 		amps += d.getDemandAmps(chargerIndex)
 	}
 	return min(amps, d.Circuits[circuitIndex].RatingAmps)
+}
+
+// getShareAmps divides the depot's load among its circuits by their chargers.
+func (d *depotModel) getShareAmps(circuitIndex int) int {
+	return int(d.getUncappedLoad(0)) * d.countChargersBelow(circuitIndex) / len(d.Chargers)
 }
 
 func (d *depotModel) countChargersBelow(circuitIndex int) int {

@@ -39,7 +39,7 @@ type ruleSource struct {
 
 	hasShortLivedRules bool
 	shortRuleCount     int
-	deletes            pendingDeletes
+	deletes            eventQueue
 }
 
 func newRuleSource(config Config, model *fleetModel) *ruleSource {
@@ -110,7 +110,7 @@ func (s *ruleSource) generateChargerCap(depot *depotModel) Event {
 	if s.hasShortLivedRules {
 		s.shortRuleCount++
 		event.Put.ID += "." + strconv.Itoa(s.shortRuleCount)
-		s.deletes.schedule(s.nextOffset+shortRuleLifetime, event)
+		s.deletes.scheduleDelete(s.nextOffset+shortRuleLifetime, event)
 	}
 	return event
 }

@@ -58,10 +58,10 @@ func (p *poissonProcess) advance() {
 	p.nextOffset += time.Duration(min(p.random.ExpFloat64()/p.eventsPerSecond, maxGapSeconds) * float64(time.Second))
 }
 
-// pendingDeletes is a FIFO of the deletions of short-lived rules.
-type pendingDeletes []Event
+// eventQueue is a source of events that are known in advance, in order.
+type eventQueue []Event
 
-func (p *pendingDeletes) schedule(offset time.Duration, put Event) {
+func (p *eventQueue) scheduleDelete(offset time.Duration, put Event) {
 	*p = append(*p, Event{
 		OffsetMicros: offset.Microseconds(),
 		Depot:        put.Depot,
@@ -69,14 +69,14 @@ func (p *pendingDeletes) schedule(offset time.Duration, put Event) {
 	})
 }
 
-func (p *pendingDeletes) getNextOffset() time.Duration {
+func (p *eventQueue) getNextOffset() time.Duration {
 	if len(*p) == 0 {
 		return never
 	}
 	return (*p)[0].GetOffset()
 }
 
-func (p *pendingDeletes) generateEvent() Event {
+func (p *eventQueue) generateEvent() Event {
 	event := (*p)[0]
 	*p = (*p)[1:]
 	return event

@@ -20,10 +20,12 @@ const (
 	Storm    = "storm"
 	Hub      = "hub"
 	Failover = "failover"
+	Outage   = "outage"
+	Schedule = "schedule"
 )
 
 // Names lists the workloads.
-var Names = []string{Peak, Flip, Storm, Hub, Failover}
+var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule}
 
 const (
 	maxScale            = 100
@@ -37,7 +39,7 @@ type Config struct {
 	// Scale multiplies the depot count and the fleet-wide rates.
 	Scale float64
 	// ChangesPerSecond, if not 0, replaces the scaled rate of rule changes. In
-	// Flip it is the rate of safety cuts.
+	// Flip and Schedule it is the rate of safety cuts.
 	ChangesPerSecond float64
 	// WarmUp is the length of the load that precedes the measured Duration.
 	WarmUp   time.Duration
@@ -46,7 +48,7 @@ type Config struct {
 	// few seconds later, which exposes leaks in a long run.
 	ShortLivedRules bool
 	// IdleDepotCount appends depots that get no timed event, so that any change
-	// of their limits is the system's own. It does not apply to Flip.
+	// of their limits is the system's own. It does not apply to Flip and Schedule.
 	IdleDepotCount int
 }
 
@@ -59,6 +61,14 @@ type Header struct {
 	WarmUpMicros   int64  `json:"warm_up_us,omitempty"`
 	HottestDepot   string `json:"hottest_depot,omitempty"`
 	HubDepot       string `json:"hub_depot,omitempty"`
+	// ScheduleMicros, if not 0, is the offset of the instant that the events' daily
+	// windows call ScheduleStart. The generator shifts the windows to the real time.
+	ScheduleMicros int64 `json:"schedule_at_us,omitempty"`
+}
+
+// HasFaults reports whether the workload is one that injects faults.
+func (h Header) HasFaults() bool {
+	return h.Name == Storm || h.Name == Failover || h.Name == Outage
 }
 
 // GetDuration returns the length of the measured interval.
@@ -131,6 +141,9 @@ func Generate(config Config) (*Workload, error) {
 	if config.Name == Flip {
 		workload.Setup = append(workload.Setup, listFlipSetup(fleet)...)
 	}
+	if config.Name == Schedule {
+		workload.ScheduleMicros = (config.Duration / 2).Microseconds()
+	}
 	return workload, nil
 }
 
@@ -144,12 +157,16 @@ func (c Config) validate() error {
 		return fmt.Errorf("rate %v must be between 0 and %d changes/s", c.ChangesPerSecond, int(maxChangesPerSecond))
 	case c.Duration <= 0:
 		return fmt.Errorf("duration %v must be above 0", c.Duration)
-	case c.IdleDepotCount < 0 || c.IdleDepotCount > 0 && c.Name == Flip:
+	case c.IdleDepotCount < 0 || c.IdleDepotCount > 0 && c.isFleetFullyPlugged():
 		return fmt.Errorf("idle depot count %d is not valid for workload %q", c.IdleDepotCount, c.Name)
 	case c.WarmUp < 0:
 		return fmt.Errorf("warm-up %v must not be negative", c.WarmUp)
 	}
 	return nil
+}
+
+func (c Config) isFleetFullyPlugged() bool {
+	return c.Name == Flip || c.Name == Schedule
 }
 
 func (c Config) getChangeRate(rateAtScaleOne float64) float64 {
@@ -178,6 +195,9 @@ func newSources(config Config, model *fleetModel) []source {
 	if config.Name == Flip {
 		return []source{newFlipSource(model.fleet), newCutSource(config, model)}
 	}
+	if config.Name == Schedule {
+		return []source{newDailyRuleSource(config, model), newCutSource(config, model)}
+	}
 	sources := []source{newRuleSource(config, model), newPlugSource(config, model)}
 	switch config.Name {
 	case Hub:
@@ -186,6 +206,8 @@ func newSources(config Config, model *fleetModel) []source {
 		sources = append(sources, newStormSource(config))
 	case Failover:
 		sources = append(sources, newFailoverSource())
+	case Outage:
+		sources = append(sources, &outageSource{nextOffset: firstOutageOffset})
 	}
 	return sources
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -65,30 +66,43 @@ type Reply struct {
 // endpoint is a server's base URL.
 type endpoint struct {
 	address string
-	isTLS   bool
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
+	health    *health
 }
 
-func parseEndpoints(urls []string) ([]endpoint, error) {
+// parseEndpoints uses the system's CAs if rootCAs is nil.
+func parseEndpoints(urls []string, rootCAs *x509.CertPool) ([]endpoint, error) {
 	var endpoints []endpoint
 	for _, text := range urls {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Port() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 			return nil, fmt.Errorf("URL %q must have the form http://HOST:PORT or https://HOST:PORT", text)
 		}
-		endpoints = append(endpoints, endpoint{address: parsed.Host, isTLS: parsed.Scheme == "https"})
+		added := endpoint{address: parsed.Host, health: &health{}}
+		if parsed.Scheme == "https" {
+			added.tlsConfig = &tls.Config{ServerName: parsed.Hostname(), RootCAs: rootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+		}
+		endpoints = append(endpoints, added)
 	}
 	return endpoints, nil
 }
 
 func (e endpoint) dial(ctx context.Context) (net.Conn, error) {
-	if e.isTLS {
-		return new(tls.Dialer).DialContext(ctx, "tcp", e.address)
-	}
 	plain, err := new(net.Dialer).DialContext(ctx, "tcp", e.address)
 	if err != nil {
 		return nil, err
 	}
-	return socket.Wrap(plain)
+	wrapped, err := socket.Wrap(plain)
+	if err != nil || e.tlsConfig == nil {
+		return wrapped, err
+	}
+	secured := tls.Client(wrapped, e.tlsConfig)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		plain.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 // connection is a keep-alive connection that moves to the next endpoint when
@@ -99,10 +113,12 @@ type connection struct {
 	endpoints     []endpoint
 	endpointIndex int
 	socket        net.Conn
-	reader        bufio.Reader
-	writer        bufio.Writer
-	request       fasthttp.Request
-	response      fasthttp.Response
+	// stopWatching ends the watch that closes socket when its node fails a health check.
+	stopWatching func() bool
+	reader       bufio.Reader
+	writer       bufio.Writer
+	request      fasthttp.Request
+	response     fasthttp.Response
 }
 
 func (c *connection) getEndpoint() endpoint { return c.endpoints[c.endpointIndex%len(c.endpoints)] }
@@ -113,12 +129,19 @@ func (c *connection) open(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	for range len(c.endpoints) - 1 {
+		if c.getEndpoint().health.getUptime().Err() != nil {
+			c.endpointIndex++
+		}
+	}
+	uptime := c.getEndpoint().health.getUptime()
+	defer context.AfterFunc(uptime, cancel)()
 	opened, err := c.getEndpoint().dial(ctx)
 	if err != nil {
 		c.endpointIndex++
 		return err
 	}
-	c.socket = opened
+	c.socket, c.stopWatching = opened, context.AfterFunc(uptime, func() { opened.Close() })
 	c.reader.Reset(opened)
 	c.writer.Reset(opened)
 	return nil
@@ -126,6 +149,7 @@ func (c *connection) open(ctx context.Context) error {
 
 func (c *connection) close() {
 	if c.socket != nil {
+		c.stopWatching()
 		c.socket.Close()
 		c.socket = nil
 	}

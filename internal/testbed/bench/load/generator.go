@@ -5,6 +5,7 @@ package load
 import (
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -35,6 +36,8 @@ const (
 type Target struct {
 	// APIURLs is empty for a generator that only drives simulators.
 	APIURLs []string
+	// RootCAs verifies https URLs. If it is nil, the system's CAs do.
+	RootCAs *x509.CertPool
 	// SimulatorURLs get the events of their own chargers. The events of other
 	// chargers are left to other generators.
 	SimulatorURLs []string
@@ -55,6 +58,8 @@ type Config struct {
 	// writes have a quarter as many of their own. 0 selects a number that
 	// grows with the fleet and the rate.
 	ConnectionCount int
+	// ChecksHealth moves the writes away from an api node that stops answering.
+	ChecksHealth bool
 }
 
 // Generator drives one run: Prepare, then Run, then ReadBackRules.
@@ -85,10 +90,10 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	generator := &Generator{config: config, simulatorIndexes: make(map[string]int), keyPrefix: rand.Text()[:10]}
 	var err error
-	if generator.apiEndpoints, err = parseEndpoints(config.APIURLs); err != nil {
+	if generator.apiEndpoints, err = parseEndpoints(config.APIURLs, config.RootCAs); err != nil {
 		return nil, err
 	}
-	if generator.simulators, err = parseEndpoints(config.SimulatorURLs); err != nil {
+	if generator.simulators, err = parseEndpoints(config.SimulatorURLs, nil); err != nil {
 		return nil, err
 	}
 	return generator, nil

@@ -177,7 +177,7 @@ func TestRefusalAfterUnknownOutcomeStaysUnknown(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 		w.WriteHeader(http.StatusTooManyRequests)
-	})})
+	})}, nil)
 	require.NoError(t, err)
 	request := &Request{Method: http.MethodPut, Path: "/v1/rules/a", IdempotencyKey: "key", Deadline: time.Now()}
 	reply := sendOnce(t.Context(), endpoints, request)
@@ -191,7 +191,7 @@ func TestRequestMovesToTheNextEndpoint(t *testing.T) {
 		startServer(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
 		startServer(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }),
 		startServer(t, func(http.ResponseWriter, *http.Request) {}),
-	})
+	}, nil)
 	require.NoError(t, err)
 	reply := sendOnce(t.Context(), endpoints, &Request{Method: http.MethodPut, Path: "/", Deadline: time.Now().Add(time.Minute)})
 	assert.Equal(t, http.StatusOK, reply.StatusCode)

@@ -124,6 +124,19 @@ func (g *Generator) ListChargers(ctx context.Context) ([]sim.ChargerView, error)
 	return all, nil
 }
 
+// GetLinkBytes returns the traffic of the chargers of all the generator's simulators so far.
+func (g *Generator) GetLinkBytes(ctx context.Context) (int64, error) {
+	var totalBytes int64
+	for index := range g.simulators {
+		var traffic sim.Traffic
+		if err := g.callSimulator(ctx, index, g.newRequest(http.MethodGet, "/v1/traffic", nil, time.Now()), &traffic); err != nil {
+			return 0, err
+		}
+		totalBytes += traffic.LinkBytes
+	}
+	return totalBytes, nil
+}
+
 // PatchChargers changes those of the chargers that the generator's simulators hold.
 func (g *Generator) PatchChargers(ctx context.Context, patches []sim.BatchItem) error {
 	bySimulator := make(map[int][]sim.BatchItem)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,8 @@ type Sender struct {
 	generator               *Generator
 	safetyPool, routinePool *pool
 	simulatorPools          []*pool
+	healthChecks            sync.WaitGroup
+	stopHealthChecks        context.CancelFunc
 	// start is the start of the measured interval. Run sets it before the first request.
 	start time.Time
 }
@@ -46,6 +49,7 @@ type Sender struct {
 // which closes them.
 func (g *Generator) Connect(ctx context.Context) *Sender {
 	sender := &Sender{generator: g}
+	sender.startHealthChecks(ctx)
 	if len(g.apiEndpoints) > 0 {
 		sender.safetyPool = openPool(ctx, g.apiEndpoints, (g.config.ConnectionCount+3)/4, g.recordWriteStart, sender.handleWriteReply)
 		sender.routinePool = openPool(ctx, g.apiEndpoints, g.config.ConnectionCount, g.recordWriteStart, sender.handleWriteReply)
@@ -56,10 +60,25 @@ func (g *Generator) Connect(ctx context.Context) *Sender {
 	return sender
 }
 
+func (s *Sender) startHealthChecks(ctx context.Context) {
+	ctx, s.stopHealthChecks = context.WithCancel(ctx)
+	if !s.generator.config.ChecksHealth || len(s.generator.apiEndpoints) < 2 {
+		return
+	}
+	for _, api := range s.generator.apiEndpoints {
+		started := make(chan struct{})
+		s.healthChecks.Go(func() { api.checkHealth(ctx, sync.OnceFunc(func() { close(started) })) })
+		select {
+		case <-started:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // GetEarliestStart returns the first time at which the measured interval can
 // start, which leaves time for the warm-up.
 func (s *Sender) GetEarliestStart() time.Time {
-	return time.Now().Add(startDelay + s.generator.config.Workload.GetWarmUp())
+	return s.alignStart(time.Now().Add(startDelay + s.generator.config.Workload.GetWarmUp()))
 }
 
 // Run sends each event at start plus its offset, and returns when the measured
@@ -72,6 +91,9 @@ func (s *Sender) Run(ctx context.Context, start time.Time, handleFault func(work
 	warmUp, duration := s.generator.config.Workload.GetWarmUp(), s.generator.config.Workload.GetDuration()
 	if lateness := time.Since(start.Add(-warmUp)); lateness > 0 {
 		return fmt.Errorf("the warm-up of %v before start time %s should have begun %v ago", warmUp, start.Format(time.RFC3339), lateness)
+	}
+	if err := s.checkStartIsAligned(); err != nil {
+		return err
 	}
 	actions := make(chan action, lookaheadCount)
 	group, groupContext := errgroup.WithContext(ctx)
@@ -150,6 +172,7 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 	case !generator.isInShard(getShardKey(event)):
 		return action{}, false
 	default:
+		s.shiftDailyWindows(event)
 		next.pool, next.request = s.routinePool, generator.newRuleRequest(event, next.scheduled)
 		if next.request.tier == rules.TierSafety {
 			next.pool = s.safetyPool
@@ -192,4 +215,6 @@ func (s *Sender) close() {
 			pool.close()
 		}
 	}
+	s.stopHealthChecks()
+	s.healthChecks.Wait()
 }

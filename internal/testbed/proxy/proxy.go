@@ -1,4 +1,5 @@
-package chaos
+// Package proxy partitions the nodes of a local cluster.
+package proxy
 
 import (
 	"context"
@@ -8,32 +9,33 @@ import (
 
 const proxyBufferBytes = 64 << 10
 
-// link is one direction between two nodes, which their source addresses identify.
-type link struct {
-	from, to string
+// Link is one direction between two nodes, which their source addresses identify.
+type Link struct {
+	From, To string
 }
 
-// network forwards TCP connections, and holds back the data of blocked links.
+// Network forwards TCP connections, and holds back the data of blocked links.
 // As with lost packets, a blocked link closes nothing and hides a close, and
 // the data arrives after all if the link is unblocked in time.
-type network struct {
+type Network struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
 	mutex sync.RWMutex
 	// blocked maps a link to a channel that is closed when it is unblocked.
-	blocked map[link]chan struct{}
+	blocked map[Link]chan struct{}
 }
 
-func newNetwork() *network {
+// NewNetwork returns a Network without proxies. The caller closes it.
+func NewNetwork() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &network{ctx: ctx, cancel: cancel, blocked: make(map[link]chan struct{})}
+	return &Network{ctx: ctx, cancel: cancel, blocked: make(map[Link]chan struct{})}
 }
 
-// startProxy returns an address that forwards to targetAddress, the listener of
+// StartProxy returns an address that forwards to targetAddress, the listener of
 // the node with the given source address.
-func (n *network) startProxy(targetAddress, sourceAddress string) (string, error) {
+func (n *Network) StartProxy(targetAddress, sourceAddress string) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -46,15 +48,15 @@ func (n *network) startProxy(targetAddress, sourceAddress string) (string, error
 				return
 			}
 			clientAddress := client.RemoteAddr().(*net.TCPAddr).IP.String()
-			n.goroutines.Go(func() { n.forwardConnection(client, targetAddress, link{clientAddress, sourceAddress}) })
+			n.goroutines.Go(func() { n.forwardConnection(client, targetAddress, Link{clientAddress, sourceAddress}) })
 		}
 	})
 	return listener.Addr().String(), nil
 }
 
-func (n *network) forwardConnection(client net.Conn, targetAddress string, inbound link) {
+func (n *Network) forwardConnection(client net.Conn, targetAddress string, inbound Link) {
 	defer client.Close()
-	outbound := link{inbound.to, inbound.from}
+	outbound := Link{inbound.To, inbound.From}
 	// The TCP handshake needs both directions.
 	n.waitUntilUnblocked(inbound)
 	n.waitUntilUnblocked(outbound)
@@ -70,7 +72,7 @@ func (n *network) forwardConnection(client net.Conn, targetAddress string, inbou
 }
 
 // copyData closes destination when source ends.
-func (n *network) copyData(destination, source net.Conn, direction link) {
+func (n *Network) copyData(destination, source net.Conn, direction Link) {
 	buffer := make([]byte, proxyBufferBytes)
 	for {
 		length, readErr := source.Read(buffer)
@@ -85,7 +87,7 @@ func (n *network) copyData(destination, source net.Conn, direction link) {
 	}
 }
 
-func (n *network) waitUntilUnblocked(direction link) {
+func (n *Network) waitUntilUnblocked(direction Link) {
 	n.mutex.RLock()
 	unblocked := n.blocked[direction]
 	n.mutex.RUnlock()
@@ -97,8 +99,8 @@ func (n *network) waitUntilUnblocked(direction link) {
 	}
 }
 
-// blockLinks blocks the links until the returned function is called.
-func (n *network) blockLinks(links []link) (unblock func()) {
+// BlockLinks blocks the links until the returned function is called.
+func (n *Network) BlockLinks(links []Link) (unblock func()) {
 	unblocked := make(chan struct{})
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -115,7 +117,8 @@ func (n *network) blockLinks(links []link) (unblock func()) {
 	}
 }
 
-func (n *network) close() {
+// Close ends all proxies and their connections.
+func (n *Network) Close() {
 	n.cancel()
 	n.goroutines.Wait()
 }

@@ -1,4 +1,4 @@
-package chaos
+package proxy
 
 import (
 	"io"
@@ -14,12 +14,12 @@ import (
 const serverSource = "127.1.0.1"
 
 // connectThroughProxy returns both ends of a connection from clientSource.
-func connectThroughProxy(t *testing.T, n *network, clientSource string) (client, server net.Conn) {
+func connectThroughProxy(t *testing.T, n *Network, clientSource string) (client, server net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	address, err := n.startProxy(listener.Addr().String(), serverSource)
+	address, err := n.StartProxy(listener.Addr().String(), serverSource)
 	require.NoError(t, err)
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(clientSource)}}
 	client, err = dialer.Dial("tcp", address)
@@ -39,11 +39,11 @@ func readByte(connection net.Conn, timeout time.Duration) error {
 }
 
 func TestBlockedLinkHoldsBackOneDirectionOfOneSource(t *testing.T) {
-	n := newNetwork()
-	defer n.close()
+	n := NewNetwork()
+	defer n.Close()
 	client, server := connectThroughProxy(t, n, "127.1.0.2")
 	otherClient, otherServer := connectThroughProxy(t, n, "127.1.0.3")
-	unblock := n.blockLinks([]link{{from: "127.1.0.2", to: serverSource}})
+	unblock := n.BlockLinks([]Link{{From: "127.1.0.2", To: serverSource}})
 	for _, connection := range []net.Conn{client, server, otherClient} {
 		_, err := connection.Write([]byte{1})
 		require.NoError(t, err)
