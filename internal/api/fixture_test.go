@@ -83,6 +83,8 @@ func newUnstartedFixture(t testing.TB) *fixture {
 
 func (f *fixture) start() {
 	f.config.ListenAddress = "127.0.0.1:0"
+	f.config.Node = f.node
+	f.t.Cleanup(f.node.Close)
 	listener, err := listen(f.config)
 	require.NoError(f.t, err)
 	f.address = listener.Addr().String()

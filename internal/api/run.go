@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
@@ -68,11 +68,12 @@ func listen(config Config) (net.Listener, error) {
 	}
 	var tlsConfig *tls.Config
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
+		files, err := pki.LoadKeyPairFiles(config.TLSCertificateFile, config.TLSKeyFile)
 		if err != nil {
-			return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", config.TLSCertificateFile, config.TLSKeyFile, err)
+			return nil, err
 		}
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+		config.Node.WatchCertificates("https", files)
+		tlsConfig = &tls.Config{GetCertificate: files.GetCertificate, NextProtos: []string{"h2", "http/1.1"}}
 	} else if !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %q is not a loopback address, so --tls-cert and --tls-key are required", config.ListenAddress)
 	}
@@ -119,7 +120,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 		WriteTimeout:      responseTimeout,
 		IdleTimeout:       idleTimeout,
 		ConnState:         s.admission.trackConnection,
-		ErrorLog:          slog.NewLogLogger(localNode.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          localNode.NewHTTPErrorLog(),
 	}
 	defer httpServer.Close()
 	serveErrors := make(chan error, 1)

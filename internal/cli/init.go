@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/provision"
 )
@@ -20,6 +17,7 @@ const defaultInitDirectory = "ampgrant-cluster"
 func newInitCommand() *cobra.Command {
 	var directory string
 	var stores, controllers, gateways, apis []string
+	var options pki.LeafOptions
 	command := &cobra.Command{
 		Use:   "init --stores NAME=HOST:PORT,...",
 		Short: "Create the credentials, tokens and store data of a new cluster",
@@ -40,6 +38,9 @@ store that has lost its disk starts with an empty directory and --peers.`,
 			nodes = appendNodeSpecs(nodes, pki.RoleController, controllers)
 			nodes = appendNodeSpecs(nodes, pki.RoleGateway, gateways)
 			nodes = appendNodeSpecs(nodes, pki.RoleAPI, apis)
+			for index := range nodes {
+				nodes[index].Certificate = options
+			}
 			if err := provision.Create(provision.Directory(directory), nodes); err != nil {
 				return err
 			}
@@ -52,12 +53,16 @@ store that has lost its disk starts with an empty directory and --peers.`,
 	flags.StringSliceVar(&controllers, "controllers", []string{"controller-1", "controller-2"}, "`names` of the controllers")
 	flags.StringSliceVar(&gateways, "gateways", []string{"gateway-1", "gateway-2"}, "`names` of the gateways")
 	flags.StringSliceVar(&apis, "apis", []string{"api-1"}, "`names` of the api nodes")
-	command.AddCommand(newInitNodeCommand(&directory), newInitChargerCommand(&directory))
+	addValidityFlag(command, &options)
+	addGatewayHostsFlag(command, &options)
+	command.AddCommand(newInitNodeCommand(&directory), newInitChargerCommand(&directory), newInitChargersCommand(&directory),
+		newInitRenewCommand(&directory), newInitRotateCommand(&directory))
 	return command
 }
 
 func newInitNodeCommand(directory *string) *cobra.Command {
-	return &cobra.Command{
+	var options pki.LeafOptions
+	command := &cobra.Command{
 		Use:   "node ROLE NAME",
 		Short: "Issue the credentials of a further store, controller, gateway or api node",
 		Long: `Issue the credentials of a further node, with the authority in --output-dir.
@@ -67,51 +72,16 @@ A further store gets no data directory. It joins through "ampgrant cluster".`,
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			files, role, name := provision.Directory(*directory), pki.Role(arguments[0]), arguments[1]
-			if err := provision.AddNode(files, role, name); err != nil {
+			if err := provision.AddNode(files, role, name, options); err != nil {
 				return err
 			}
 			_, err := fmt.Fprintf(command.OutOrStdout(), "Copy %s to the host of %s, and pass it as --credentials.\n", files.GetCredentialsPath(name), name)
 			return err
 		},
 	}
-}
-
-func newInitChargerCommand(directory *string) *cobra.Command {
-	return &cobra.Command{
-		Use:   "charger ID FILE",
-		Short: "Issue a charger's certificate for a key generated on the device",
-		Long: `Print a PEM certificate that lets one device authenticate as the charger ID.
-
-FILE is the device's Ed25519 public key or certificate signing request, in PEM.
-The private key stays on the device. The command needs only the subdirectory
-charger-issuer of --output-dir, whose node-ca.crt the device must trust.`,
-		Example: `  openssl genpkey -algorithm ed25519 -out device.key      # on the device
-  openssl pkey -in device.key -pubout -out device.pub     # on the device
-  ampgrant init charger north-001 device.pub > device.crt`,
-		Args: cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			certificate, err := issueChargerCertificate(provision.Directory(*directory), arguments[0], arguments[1])
-			if err != nil {
-				return err
-			}
-			_, err = command.OutOrStdout().Write(certificate)
-			return err
-		},
-	}
-}
-
-func issueChargerCertificate(directory provision.Directory, chargerID, requestFile string) ([]byte, error) {
-	idErr := topology.ValidateID("charger id", chargerID)
-	request, readErr := os.ReadFile(requestFile)
-	issuer, loadErr := pki.LoadChargerIssuer(directory.GetChargerIssuerPath())
-	if err := errors.Join(idErr, readErr, loadErr); err != nil {
-		return nil, err
-	}
-	certificate, err := issuer.IssuePEM(chargerID, request)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", requestFile, err)
-	}
-	return certificate, nil
+	addValidityFlag(command, &options)
+	addGatewayHostsFlag(command, &options)
+	return command
 }
 
 func parseStoreSpecs(stores []string) ([]provision.NodeSpec, error) {
@@ -144,6 +114,6 @@ func printInitSummary(output io.Writer, directory provision.Directory, nodes []p
 	}
 	fmt.Fprintf(table, "%s\tthe clients\tbearer tokens, one for each role\n", directory.GetTokensPath())
 	fmt.Fprintf(table, "%s\twhere chargers are provisioned\tinput of \"ampgrant init charger\", or ampgrant sim --credentials\n", directory.GetChargerIssuerPath())
-	fmt.Fprintf(table, "%s\toffline storage\tinput of \"ampgrant init node\"\n", directory.GetAuthorityPath())
+	fmt.Fprintf(table, "%s\toffline storage\tinput of \"ampgrant init node\", \"renew\" and \"rotate\"\n", directory.GetAuthorityPath())
 	return table.Flush()
 }

@@ -66,7 +66,7 @@ func newAcceptor(g *gateway) *acceptor {
 	return &acceptor{
 		gateway:    g,
 		tlsConfig:  tlsConfig,
-		ticketKeys: ticketKeyRotator{secret: g.node.Credentials.TicketSecret, tlsConfig: tlsConfig},
+		ticketKeys: ticketKeyRotator{tlsConfig: tlsConfig},
 		admission:  newAdmission(getWorkerCount(1)),
 	}
 }
@@ -80,7 +80,7 @@ func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
 		tcpConnection, err := listener.AcceptTCP()
 		switch {
 		case err == nil && a.gateway.socketPermits.TryAcquire(1):
-			a.ticketKeys.updateKeys(time.Now())
+			a.ticketKeys.updateKeys(a.gateway.node.Credentials.GetTicketSecret(), time.Now())
 			handshakes.Go(func() { a.serve(ctx, tcpConnection) })
 		case err == nil:
 			// Closing sends the charger to another gateway sooner than a full backlog would.
@@ -99,7 +99,7 @@ func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn) {
 		tcpConnection.Close()
 		a.gateway.socketPermits.Release(1)
 		a.gateway.metrics.failedHandshakes.Inc()
-		a.gateway.logger.Debug("handshake failed", "address", tcpConnection.RemoteAddr(), "error", err)
+		a.gateway.node.LogHandshakeFailure(tcpConnection.RemoteAddr().String(), err)
 	}
 }
 

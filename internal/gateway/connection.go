@@ -17,6 +17,8 @@ type connection struct {
 	// partialFrame is the start of a frame whose end has not arrived. Only the
 	// goroutine that reads the connection uses it.
 	partialFrame []byte
+	// stopTrustWatch is set before the connection is in connectionsByID.
+	stopTrustWatch func()
 
 	// mutex guards the fields below. It is never held with the gateway's mutex.
 	mutex  sync.Mutex
@@ -32,6 +34,8 @@ func (g *gateway) addConnection(added *connection, peer pki.Peer) {
 	added.descriptor = added.socket.GetDescriptor()
 	g.mutex.Lock()
 	added.id = g.router.Connect(peer.Name, peer.DeviceID)
+	// The goroutine is needed because the call may come at once, under the mutex.
+	added.stopTrustWatch = g.node.Credentials.AfterDistrust(peer, func(cause error) { go g.closeDistrusted(added.id, cause) })
 	g.connectionsByID[added.id] = added
 	g.unlockAndSignal()
 
@@ -40,6 +44,12 @@ func (g *gateway) addConnection(added *connection, peer pki.Peer) {
 	if g.watchConnection(added) != nil {
 		g.closeConnection(added, routing.ReasonDisconnected)
 	}
+}
+
+func (g *gateway) closeDistrusted(id routing.ConnectionID, cause error) {
+	g.mutex.Lock()
+	g.router.Close(id, routing.ReasonRevoked, cause.Error())
+	g.unlockAndSignal()
 }
 
 // watchConnection hands c to the shared reader. It fails if c is closed.
@@ -65,6 +75,7 @@ func (g *gateway) closeConnection(c *connection, reason routing.CloseReason) {
 	delete(g.connectionsByID, c.id)
 	delete(g.connectionsByDescriptor, c.descriptor)
 	g.unlockAndSignal()
+	c.stopTrustWatch()
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

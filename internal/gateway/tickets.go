@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
@@ -24,12 +25,12 @@ type ticketKeyRotator struct {
 	periodStart time.Time
 }
 
-// updateKeys installs the keys for now, unless they are installed already.
-func (r *ticketKeyRotator) updateKeys(now time.Time) {
-	if now.Truncate(ticketKeyPeriod).Equal(r.periodStart) {
+// updateKeys installs the keys for secret and now, unless they are installed already.
+func (r *ticketKeyRotator) updateKeys(secret []byte, now time.Time) {
+	if now.Truncate(ticketKeyPeriod).Equal(r.periodStart) && bytes.Equal(secret, r.secret) {
 		return
 	}
-	r.periodStart = now.Truncate(ticketKeyPeriod)
+	r.secret, r.periodStart = secret, now.Truncate(ticketKeyPeriod)
 	// The first key encrypts. The next period's key serves a gateway whose clock is ahead.
 	keys := [][32]byte{r.deriveKey(0), r.deriveKey(1)}
 	for age := 1; age <= pastTicketKeyCount; age++ {

@@ -37,18 +37,18 @@ func TestTicketKeysRotate(t *testing.T) {
 	credentials := authority.NewCredentials(pki.RoleGateway, "gateway")
 	issuedAt := time.Now()
 	newServerConfig := func(secret []byte, ageDays int) *tls.Config {
-		rotator := ticketKeyRotator{secret: secret, tlsConfig: credentials.ServerConfig(pki.RoleCharger)}
-		rotator.updateKeys(issuedAt)
-		rotator.updateKeys(issuedAt.Add(time.Duration(ageDays) * ticketKeyPeriod))
+		rotator := ticketKeyRotator{tlsConfig: credentials.ServerConfig(pki.RoleCharger)}
+		rotator.updateKeys(credentials.GetTicketSecret(), issuedAt)
+		rotator.updateKeys(secret, issuedAt.Add(time.Duration(ageDays)*ticketKeyPeriod))
 		return rotator.tlsConfig
 	}
 	isResumedBy := func(serverConfig *tls.Config) bool {
 		clientConfig := authority.NewChargerConfig("a")
-		require.False(t, runHandshake(t, newServerConfig(credentials.TicketSecret, 0), clientConfig))
+		require.False(t, runHandshake(t, newServerConfig(credentials.GetTicketSecret(), 0), clientConfig))
 		return runHandshake(t, serverConfig, clientConfig)
 	}
 	for ageDays, expected := range map[int]bool{-2: false, -1: true, 0: true, 7: true, 8: false} {
-		require.Equal(t, expected, isResumedBy(newServerConfig(credentials.TicketSecret, ageDays)), "age of %d days", ageDays)
+		require.Equal(t, expected, isResumedBy(newServerConfig(credentials.GetTicketSecret(), ageDays)), "age of %d days", ageDays)
 	}
 	require.False(t, isResumedBy(newServerConfig([]byte("another cluster's secret"), 0)))
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
@@ -39,7 +40,7 @@ var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multipli
 // Its Stop waits for running handlers.
 func (n *Node) NewGRPCServer(allowed ...pki.Role) *grpc.Server {
 	return grpc.NewServer(
-		grpc.Creds(newTransportCredentials(n.Credentials.ServerConfig(allowed...))),
+		grpc.Creds(n.newTransportCredentials(func() *tls.Config { return n.Credentials.ServerConfig(allowed...) })),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -62,10 +63,9 @@ func handleQuery(ctx context.Context, request any, _ *grpc.UnaryServerInfo, hand
 // It connects in the background, at once, and reconnects when next used. The
 // caller closes it.
 func (n *Node) Dial(address string, server pki.Role) (*grpc.ClientConn, error) {
-	config := n.Credentials.ClientConfig(server)
 	// The passthrough scheme leaves name resolution to each dial.
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(newTransportCredentials(config)),
+		grpc.WithTransportCredentials(n.newTransportCredentials(func() *tls.Config { return n.Credentials.ClientConfig(server) })),
 		grpc.WithContextDialer(n.DialTCP),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),

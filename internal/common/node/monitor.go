@@ -31,8 +31,11 @@ func (n *Node) SetReadinessCheck(check func() error) {
 	n.readinessCheck.Store(&check)
 }
 
-// CheckReadiness returns the result of the readiness check.
+// CheckReadiness returns the result of the readiness check, unless a certificate is invalid.
 func (n *Node) CheckReadiness() error {
+	if err := n.CheckCertificates(); err != nil {
+		return err
+	}
 	check := n.readinessCheck.Load()
 	if check == nil {
 		return errors.New("node is starting")

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -63,6 +62,8 @@ type Node struct {
 	dialer         net.Dialer
 	monitor        *monitor
 	readinessCheck atomic.Pointer[func() error]
+	certificates   certificateWatcher
+	handshakeLog   handshakeLog
 }
 
 // Start loads the credentials and starts the monitoring endpoints. The node
@@ -92,6 +93,9 @@ func Start(options Options) (*Node, error) {
 			return nil, fmt.Errorf("--metrics-listen %q: %w", options.MetricsAddress, err)
 		}
 	}
+	if n.Credentials != nil {
+		n.watchCredentials()
+	}
 	return n, nil
 }
 
@@ -118,15 +122,12 @@ func (n *Node) loadCredentials(directory string) error {
 		return fmt.Errorf("--name %q differs from the name %q in the certificate in %q", n.Name, credentials.Name, directory)
 	}
 	n.Name, n.Credentials = credentials.Name, credentials
-	promauto.With(n.Registry).NewGauge(prometheus.GaugeOpts{
-		Name: "ampgrant_certificate_expiry_timestamp_seconds",
-		Help: "Unix time at which the first of this node's and the CAs' certificates expires.",
-	}).Set(float64(credentials.GetExpiryTime().Unix()))
 	return nil
 }
 
 // Close stops what Start has started.
 func (n *Node) Close() {
+	n.certificates.stop()
 	if n.stopGovernor != nil {
 		n.stopGovernor()
 	}

@@ -3,99 +3,275 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// Credentials identify one node and let it verify its peers.
+// Credentials identify one node and let it verify its peers. They are safe for
+// concurrent use, and all but Role and Name can change while the node runs.
 type Credentials struct {
 	Role Role
 	Name string
-	// TicketSecret is 32 random bytes that all gateways share, from which they
-	// derive the keys of TLS session tickets. It is nil for other roles.
-	TicketSecret []byte
 
-	keyPair   keyPair
-	nodeCA    *x509.Certificate
-	chargerCA *x509.Certificate
+	current     atomic.Pointer[parsedCredentials]
+	revokedKeys atomic.Pointer[map[KeyID]bool]
+	reloader    reloader
+
+	// mutex guards watches.
+	mutex   sync.Mutex
+	watches map[*peerWatch]struct{}
 }
 
-// GetExpiryTime returns when the first of the node's and the CAs' certificates expires.
-func (c *Credentials) GetExpiryTime() time.Time {
-	return slices.MinFunc([]time.Time{c.keyPair.certificate.NotAfter, c.nodeCA.NotAfter, c.chargerCA.NotAfter}, time.Time.Compare)
+// parsedCredentials is one immutable version of a credentials directory.
+type parsedCredentials struct {
+	files    fileSet
+	identity Peer
+	node     tls.Certificate
+	// forChargers is in order of preference, and p256 is nil in credentials of the first release.
+	forChargers []tls.Certificate
+	p256        *tls.Certificate
+	// required lists the certificates without which the node cannot work.
+	required                       []*x509.Certificate
+	nodePool, chargerPool, allPool *x509.CertPool
+	// isPreviousCA has an entry for each trusted CA.
+	isPreviousCA map[KeyID]bool
+	ticketSecret []byte
 }
 
 // Load reads the credentials that Save wrote, and verifies that the certificate
 // is valid now.
 func Load(directory string) (*Credentials, error) {
-	credentials, err := readCredentials(directory)
+	var c *Credentials
+	files, err := readFileSet(directory)
+	if err == nil {
+		c, err = newCredentials(files)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %q: %w", directory, err)
 	}
-	return credentials, nil
+	c.reloader = reloader{read: func() (fileSet, error) { return readFileSet(directory) }, install: c.installFiles, installed: files}
+	return c, nil
 }
 
-func readCredentials(directory string) (*Credentials, error) {
-	var c Credentials
-	var err error
-	if c.keyPair, err = readKeyPair(directory, nodeFile); err != nil {
-		return nil, err
-	}
-	if c.nodeCA, err = readCertificate(directory, nodeCAFile); err != nil {
-		return nil, err
-	}
-	if c.chargerCA, err = readCertificate(directory, chargerCAFile); err != nil {
-		return nil, err
-	}
-	chains, err := c.keyPair.certificate.Verify(x509.VerifyOptions{Roots: newPool(c.nodeCA)})
+func newCredentials(files fileSet) (*Credentials, error) {
+	parsed, err := parseCredentials(files)
 	if err != nil {
 		return nil, err
 	}
-	identity, err := getIdentity(chains[0])
+	c := &Credentials{Role: parsed.identity.Role, Name: parsed.identity.Name, watches: map[*peerWatch]struct{}{}}
+	c.current.Store(parsed)
+	c.revokedKeys.Store(&map[KeyID]bool{})
+	return c, nil
+}
+
+func parseCredentials(files fileSet) (*parsedCredentials, error) {
+	parser := fileParser{files: files}
+	node := parser.parseKeyPair(nodeFile)
+	nodeCAs, chargerCAs := parser.parseCertificates(nodeCAFile), parser.parseCertificates(chargerCAFile)
+	if parser.err != nil {
+		return nil, parser.err
+	}
+	allCAs := slices.Concat(nodeCAs, chargerCAs)
+	p := &parsedCredentials{
+		files: files, node: node.getTLSCertificate(), isPreviousCA: map[KeyID]bool{},
+		nodePool: newPool(nodeCAs...), chargerPool: newPool(chargerCAs...), allPool: newPool(allCAs...),
+	}
+	for _, ca := range allCAs {
+		p.isPreviousCA[getKeyID(ca)] = false
+	}
+	chains, err := node.certificate.Verify(x509.VerifyOptions{Roots: p.nodePool})
 	if err != nil {
 		return nil, err
 	}
-	c.Role, c.Name = identity.Role, identity.Name
-	if c.Role == RoleGateway {
-		c.TicketSecret, err = readTicketSecret(directory)
+	if p.identity, err = getIdentity(chains[0]); err != nil {
+		return nil, err
 	}
-	return &c, err
+	// During a rotation, the last charger CA is the newest.
+	p.required = slices.Concat(chains[0], chargerCAs[len(chargerCAs)-1:])
+	if p.identity.Role == RoleGateway {
+		p.parseGatewayFiles(&parser)
+	}
+	return p, parser.err
+}
+
+func (p *parsedCredentials) parseGatewayFiles(parser *fileParser) {
+	p.ticketSecret = parser.parseTicketSecret()
+	p.forChargers = []tls.Certificate{p.node}
+	if previous := parser.parseOptionalKeyPair(previousNodeFile); previous != nil && p.isTrusted(previous.certificate) {
+		p.forChargers[0] = previous.getTLSCertificate()
+		p.required = append(p.required, previous.certificate)
+	}
+	if pair := parser.parseOptionalKeyPair(gatewayFile); pair != nil {
+		p.p256 = new(pair.getTLSCertificate())
+		p.forChargers = append(p.forChargers, *p.p256)
+		p.required = append(p.required, pair.certificate)
+	}
+	for _, ca := range parser.parseOptionalCertificates(previousChargerCAFile) {
+		if _, exists := p.isPreviousCA[getKeyID(ca)]; exists {
+			p.isPreviousCA[getKeyID(ca)] = true
+		}
+	}
+}
+
+// isTrusted is false for a previous-node.crt that remains from a finished
+// rotation, because copying a directory over another one deletes no file.
+func (p *parsedCredentials) isTrusted(certificate *x509.Certificate) bool {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: p.nodePool})
+	return err == nil
 }
 
 // Save writes the credentials to directory. It overwrites no file.
 func (c *Credentials) Save(directory string) error {
-	files := fileSet{}
-	files.addKeyPair(nodeFile, c.keyPair)
-	files.addCertificate(nodeCAFile, c.nodeCA)
-	files.addCertificate(chargerCAFile, c.chargerCA)
-	if c.Role == RoleGateway {
-		files.addTicketSecret(c.TicketSecret)
+	return c.current.Load().files.create(directory)
+}
+
+// Reload installs the files of the directory once they have changed and two consecutive
+// calls have read the same. After an error, the earlier credentials stay in use. Only
+// one goroutine may call it, and only for credentials from Load.
+func (c *Credentials) Reload() (isChanged bool, err error) {
+	return c.reloader.reload()
+}
+
+func (c *Credentials) installFiles(files fileSet) error {
+	parsed, err := parseCredentials(files)
+	if err != nil {
+		return err
 	}
-	return files.write(directory)
+	if identity := parsed.identity; identity.Role != c.Role || identity.Name != c.Name {
+		return fmt.Errorf("node.crt is for %s %q, expected %s %q", identity.Role, identity.Name, c.Role, c.Name)
+	}
+	if err := c.CheckPeer(Peer{Name: c.Name, DeviceID: parsed.identity.DeviceID}); err != nil {
+		return err
+	}
+	c.current.Store(parsed)
+	c.notifyDistrustedPeers()
+	return nil
+}
+
+// GetKeyID identifies the node's current key.
+func (c *Credentials) GetKeyID() KeyID {
+	return KeyID(c.current.Load().identity.DeviceID)
+}
+
+// GetTicketSecret returns the 32 random bytes that all gateways share, from which
+// they derive the keys of TLS session tickets. It is nil for other roles.
+func (c *Credentials) GetTicketSecret() []byte {
+	return c.current.Load().ticketSecret
+}
+
+// GetExpiryTime returns when the first of the node's and the CAs' certificates expires.
+func (c *Credentials) GetExpiryTime() time.Time {
+	return slices.MinFunc(c.current.Load().required, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// CheckValidity returns why peers refuse the node's new connections at now, or nil.
+func (c *Credentials) CheckValidity(now time.Time) error {
+	current := c.current.Load()
+	return errors.Join(checkValidity(now, current.required...), c.CheckPeer(current.identity))
 }
 
 // ServerConfig returns a TLS 1.3 configuration that accepts only clients with
 // one of the allowed roles. It issues session tickets only if chargers are
 // allowed, since links between nodes are few and long-lived.
 func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
-	config := newConfig(allowed...)
-	config.Certificates = []tls.Certificate{c.keyPair.getTLSCertificate()}
+	allowsChargers := slices.Contains(allowed, RoleCharger)
+	config := newConfig(c.newPeerVerifier(allowed...))
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = x509.NewCertPool()
-	for _, role := range allowed {
-		if role == RoleCharger {
-			config.ClientCAs.AddCert(c.chargerCA)
-		} else {
-			config.ClientCAs.AddCert(c.nodeCA)
+	config.SessionTicketsDisabled = !allowsChargers
+	c.configureEachHandshake(config, func(config *tls.Config, current *parsedCredentials) {
+		config.Certificates, config.ClientCAs = []tls.Certificate{current.node}, current.nodePool
+		if !allowsChargers {
+			return
 		}
-	}
-	config.SessionTicketsDisabled = !slices.Contains(allowed, RoleCharger)
+		config.ClientCAs = current.chargerPool
+		if len(allowed) > 1 {
+			config.ClientCAs = current.allPool
+		}
+		if current.forChargers != nil {
+			config.Certificates = current.forChargers
+		}
+	})
 	return config
 }
 
-// ClientConfig returns a TLS 1.3 configuration that accepts any node with the
-// role server, whatever its host name.
+// OCPPServerConfig returns a gateway's configuration for OCPP's security profiles 2 and
+// 3: TLS 1.2 or later, the P-256 certificate, and an optional charger's certificate.
+// If certificate is not nil, the gateway shows it instead of its own.
+func (c *Credentials) OCPPServerConfig(certificate *KeyPairFiles) (*tls.Config, error) {
+	if certificate == nil && c.current.Load().p256 == nil {
+		return nil, fmt.Errorf(`the credentials of %q have no P-256 certificate; run "ampgrant init renew %s" and install them`, c.Name, c.Name)
+	}
+	verifyCharger := c.newPeerVerifier(RoleCharger)
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		ClientAuth: tls.VerifyClientCertIfGiven,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil
+			}
+			return verifyCharger(state)
+		},
+	}
+	c.configureEachHandshake(config, func(config *tls.Config, current *parsedCredentials) {
+		config.ClientCAs = current.chargerPool
+		if certificate != nil {
+			config.GetCertificate = certificate.GetCertificate
+		} else if current.p256 != nil {
+			config.Certificates = []tls.Certificate{*current.p256}
+		}
+	})
+	return config, nil
+}
+
+// configureEachHandshake gives each handshake a copy of base, with any settings that the
+// caller adds to it later, and lets configure add the current certificates.
+func (c *Credentials) configureEachHandshake(base *tls.Config, configure func(*tls.Config, *parsedCredentials)) {
+	base.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config := base.Clone()
+		configure(config, c.current.Load())
+		return config, nil
+	}
+}
+
+// ClientConfig returns a TLS 1.3 configuration that accepts any node with the role
+// server, whatever its host name. It does not follow a reload, so get one for each connection.
 func (c *Credentials) ClientConfig(server Role) *tls.Config {
-	return newClientConfig(c.keyPair.getTLSCertificate(), newPool(c.nodeCA), server)
+	current := c.current.Load()
+	config := newClientConfig(current.node, current.nodePool, server)
+	config.VerifyConnection = c.newPeerVerifier(server)
+	return config
+}
+
+func (c *Credentials) newPeerVerifier(allowed ...Role) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		peer, err := getPeerWithRole(state, allowed...)
+		if err != nil {
+			return err
+		}
+		return c.CheckPeer(peer)
+	}
+}
+
+// ReadNodeCertificate returns the PEM certificate in a credentials directory, and its
+// subject. It verifies nothing, so it also reads an expired one.
+func ReadNodeCertificate(directory string) (Peer, []byte, error) {
+	path := filepath.Join(directory, nodeFile+".crt")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Peer{}, nil, err
+	}
+	parser := fileParser{files: fileSet{nodeFile + ".crt": content}}
+	certificates := parser.parseCertificates(nodeFile)
+	if parser.err != nil {
+		return Peer{}, nil, fmt.Errorf("read credentials in %q: %w", directory, parser.err)
+	}
+	role, name, err := parseSubject(certificates[0])
+	keyID := getKeyID(certificates[0])
+	return Peer{Role: role, Name: name, DeviceID: keyID[:]}, content, err
 }

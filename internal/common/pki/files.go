@@ -1,23 +1,32 @@
 package pki
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
-// File names. All but ticketSecretFile take the extension .crt or .key.
+// File names without the extension .crt or .key. docs/credentials.md describes the files.
 const (
-	nodeFile         = "node"
-	nodeCAFile       = "node-ca"
-	chargerCAFile    = "charger-ca"
-	ticketSecretFile = "ticket-secret.key"
+	nodeFile              = "node"
+	nodeCAFile            = "node-ca"
+	chargerCAFile         = "charger-ca"
+	chargerP256CAFile     = "charger-p256-ca"
+	gatewayFile           = "gateway"
+	gatewayCAFile         = "gateway-ca"
+	previousNodeFile      = "previous-node"
+	previousChargerCAFile = "previous-charger-ca"
 )
+
+const ticketSecretFile = "ticket-secret.key"
 
 // PEM block types.
 const (
@@ -33,16 +42,48 @@ const ticketSecretBytes = 32
 // fileSet maps file names to their contents.
 type fileSet map[string][]byte
 
-func (s fileSet) addCertificate(name string, certificate *x509.Certificate) {
-	s[name+".crt"] = encodePEM(certificateBlock, certificate.Raw)
+// listKnownFiles returns every name that a fileSet of a directory can have.
+func listKnownFiles() []string {
+	names := []string{ticketSecretFile}
+	for _, name := range []string{
+		nodeFile, nodeCAFile, chargerCAFile, chargerP256CAFile, gatewayFile, gatewayCAFile, previousNodeFile, previousChargerCAFile,
+	} {
+		names = append(names, name+".crt", name+".key")
+	}
+	return names
 }
 
-func (s fileSet) addKeyPair(name string, pair keyPair) {
+// readFileSet skips absent files, which the getters report if they are needed.
+func readFileSet(directory string) (fileSet, error) {
+	files := fileSet{}
+	for _, name := range listKnownFiles() {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if err == nil {
+			files[name] = content
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// addCertificates appends to the file, and adds none for an empty list.
+func (s fileSet) addCertificates(name string, certificates ...*x509.Certificate) {
+	for _, certificate := range certificates {
+		s[name+".crt"] = append(s[name+".crt"], encodePEM(certificateBlock, certificate.Raw)...)
+	}
+}
+
+// addKeyPair adds nothing for a nil pair.
+func (s fileSet) addKeyPair(name string, pair *keyPair) {
+	if pair == nil {
+		return
+	}
 	der, err := x509.MarshalPKCS8PrivateKey(pair.key)
 	if err != nil {
-		panic(fmt.Sprintf("marshal Ed25519 key %q: %v", name, err))
+		panic(fmt.Sprintf("marshal key %q of type %T: %v", name, pair.key, err))
 	}
-	s.addCertificate(name, pair.certificate)
+	s.addCertificates(name, pair.certificate)
 	s[name+".key"] = encodePEM(privateKeyBlock, der)
 }
 
@@ -50,12 +91,31 @@ func (s fileSet) addTicketSecret(secret []byte) {
 	s[ticketSecretFile] = encodePEM(ticketSecretBlock, secret)
 }
 
-func (s fileSet) write(directory string) error {
+// create writes the files to directory, and overwrites none.
+func (s fileSet) create(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	for name, content := range s {
 		if err := WriteSecretFile(filepath.Join(directory, name), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replace makes the files the only known ones in directory.
+func (s fileSet) replace(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for _, name := range listKnownFiles() {
+		path := filepath.Join(directory, name)
+		if content, exists := s[name]; exists {
+			if err := renameio.WriteFile(path, content, 0o600); err != nil {
+				return err
+			}
+		} else if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -77,44 +137,95 @@ func encodePEM(blockType string, content []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})
 }
 
-func readPEM(path, blockType string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(content)
-	if block == nil || block.Type != blockType {
-		return nil, fmt.Errorf("%s does not start with a PEM block of type %q", path, blockType)
-	}
-	return block.Bytes, nil
+// fileParser parses the files of a set, and keeps the first error.
+type fileParser struct {
+	files fileSet
+	err   error
 }
 
-func readCertificate(directory, name string) (*x509.Certificate, error) {
-	der, err := readPEM(filepath.Join(directory, name+".crt"), certificateBlock)
-	if err != nil {
-		return nil, err
+func (p *fileParser) recordError(format string, arguments ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf(format, arguments...)
 	}
-	return x509.ParseCertificate(der)
 }
 
-func readKeyPair(directory, name string) (keyPair, error) {
-	path := filepath.Join(directory, name)
-	pair, err := tls.LoadX509KeyPair(path+".crt", path+".key")
-	if err != nil {
-		return keyPair{}, err
-	}
-	key, ok := pair.PrivateKey.(ed25519.PrivateKey)
-	if !ok {
-		return keyPair{}, fmt.Errorf("%s.key has type %T, expected Ed25519", path, pair.PrivateKey)
-	}
-	return keyPair{certificate: pair.Leaf, key: key}, nil
+func (p *fileParser) hasCertificate(name string) bool {
+	_, exists := p.files[name+".crt"]
+	return exists
 }
 
-func readTicketSecret(directory string) ([]byte, error) {
-	path := filepath.Join(directory, ticketSecretFile)
-	secret, err := readPEM(path, ticketSecretBlock)
-	if err == nil && len(secret) != ticketSecretBytes {
-		return nil, fmt.Errorf("%s holds %d bytes, expected %d", path, len(secret), ticketSecretBytes)
+func (p *fileParser) getContent(fileName string) []byte {
+	content, exists := p.files[fileName]
+	if !exists {
+		p.recordError("%s: no such file", fileName)
 	}
-	return secret, err
+	return content
+}
+
+func (p *fileParser) parseBlocks(fileName, blockType string) (blocks [][]byte) {
+	block, rest := pem.Decode(p.getContent(fileName))
+	for ; block != nil && block.Type == blockType; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
+	}
+	if len(blocks) == 0 {
+		p.recordError("%s does not start with a PEM block of type %q", fileName, blockType)
+	}
+	return blocks
+}
+
+func (p *fileParser) parseCertificates(name string) (certificates []*x509.Certificate) {
+	for _, der := range p.parseBlocks(name+".crt", certificateBlock) {
+		certificate, err := x509.ParseCertificate(der)
+		if err != nil {
+			p.recordError("%s.crt: %w", name, err)
+			return nil
+		}
+		certificates = append(certificates, certificate)
+	}
+	return certificates
+}
+
+func (p *fileParser) parseOptionalCertificates(name string) []*x509.Certificate {
+	if !p.hasCertificate(name) {
+		return nil
+	}
+	return p.parseCertificates(name)
+}
+
+func (p *fileParser) parseKeyPair(name string) *keyPair {
+	pair, err := tls.X509KeyPair(p.getContent(name+".crt"), p.getContent(name+".key"))
+	if err != nil {
+		p.recordError("%s.crt and %s.key: %w", name, name, err)
+		return nil
+	}
+	return &keyPair{certificate: pair.Leaf, key: pair.PrivateKey.(crypto.Signer)}
+}
+
+func (p *fileParser) parseOptionalKeyPair(name string) *keyPair {
+	if !p.hasCertificate(name) {
+		return nil
+	}
+	return p.parseKeyPair(name)
+}
+
+func (p *fileParser) parseTicketSecret() []byte {
+	blocks := p.parseBlocks(ticketSecretFile, ticketSecretBlock)
+	if len(blocks) == 0 {
+		return nil
+	}
+	if len(blocks[0]) != ticketSecretBytes {
+		p.recordError("%s holds %d bytes, expected %d", ticketSecretFile, len(blocks[0]), ticketSecretBytes)
+	}
+	return blocks[0]
+}
+
+// parseDirectory passes the files of directory to parse, and returns the first error.
+func parseDirectory(directory string, parse func(*fileParser)) error {
+	files, err := readFileSet(directory)
+	if err != nil {
+		return err
+	}
+	parser := fileParser{files: files}
+	parse(&parser)
+	return parser.err
 }

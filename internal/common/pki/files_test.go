@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -46,15 +47,15 @@ func TestSavedCredentialsWorkAndHoldOnlyTheirOwnSecrets(t *testing.T) {
 	storeDirectory := saveToNewDirectory(t, issueNode(t, authority, RoleStore).Save)
 	issuerDirectory := saveToNewDirectory(t, original.GetChargerIssuer().Save)
 
-	assert.Equal(t, []string{"charger-ca.crt", "node-ca.crt", "node.crt", "node.key", "ticket-secret.key"}, listFiles(t, gatewayDirectory))
+	assert.Equal(t, []string{"charger-ca.crt", "gateway.crt", "gateway.key", "node-ca.crt", "node.crt", "node.key", "ticket-secret.key"}, listFiles(t, gatewayDirectory))
 	assert.Equal(t, []string{"charger-ca.crt", "node-ca.crt", "node.crt", "node.key"}, listFiles(t, storeDirectory))
-	assert.Equal(t, []string{"charger-ca.crt", "charger-ca.key", "node-ca.crt"}, listFiles(t, issuerDirectory))
+	assert.Equal(t, []string{"charger-ca.crt", "charger-ca.key", "charger-p256-ca.crt", "charger-p256-ca.key", "gateway-ca.crt", "node-ca.crt"}, listFiles(t, issuerDirectory))
 
 	gateway, err := Load(gatewayDirectory)
 	require.NoError(t, err)
 	assert.Equal(t, RoleGateway, gateway.Role)
 	assert.Equal(t, "gateway-1", gateway.Name)
-	assert.Equal(t, original.ticketSecret, gateway.TicketSecret)
+	assert.Equal(t, original.ticketSecret, gateway.GetTicketSecret())
 	issuer, err := LoadChargerIssuer(issuerDirectory)
 	require.NoError(t, err)
 	_, err = connect(t, issuer.ClientConfig(signAnyRole(t, issuer.chargerCA, RoleCharger, "c1")), gateway.ServerConfig(RoleCharger))
@@ -93,9 +94,9 @@ func TestLoadRefusesInconsistentFiles(t *testing.T) {
 
 func TestIssueNodeRefusesOtherRolesAndEmptyNames(t *testing.T) {
 	authority := newTestAuthority(t)
-	_, err := authority.IssueNode(RoleCharger, "c1")
+	_, err := authority.IssueNode(RoleCharger, "c1", LeafOptions{})
 	assert.ErrorContains(t, err, `role "charger" is not one of`)
-	_, err = authority.IssueNode(RoleStore, "")
+	_, err = authority.IssueNode(RoleStore, "", LeafOptions{})
 	assert.ErrorContains(t, err, "name must not be empty")
 }
 
@@ -112,9 +113,21 @@ func TestIssuePEM(t *testing.T) {
 	requestDER, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: requestedIdentity}, key)
 	require.NoError(t, err)
 
+	issuePEM := func(request []byte) ([]byte, error) {
+		publicKey, err := ParsePublicKey(request)
+		if err != nil {
+			return nil, err
+		}
+		return issuer.IssuePEM("north-001", publicKey, LeafOptions{})
+	}
+
 	t.Run("uses only the public key of a request", func(t *testing.T) {
-		for _, request := range [][]byte{encodePEM(publicKeyBlock, publicKeyDER), encodePEM(signingRequestBlock, requestDER)} {
-			certificatePEM, err := issuer.IssuePEM("north-001", request)
+		for _, request := range [][]byte{
+			encodePEM(publicKeyBlock, publicKeyDER),
+			encodePEM(signingRequestBlock, requestDER),
+			append([]byte("\uFEFF"), bytes.ReplaceAll(encodePEM(signingRequestBlock, requestDER), []byte("\n"), []byte("\r\n"))...),
+		} {
+			certificatePEM, err := issuePEM(request)
 			require.NoError(t, err)
 			certificate, err := tls.X509KeyPair(certificatePEM, encodePEM(privateKeyBlock, keyDER))
 			require.NoError(t, err)
@@ -127,7 +140,7 @@ func TestIssuePEM(t *testing.T) {
 	})
 
 	t.Run("refuses bad requests", func(t *testing.T) {
-		ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		ecdsaKey, err := ecdsa.GenerateKey(elliptic.P224(), rand.Reader)
 		require.NoError(t, err)
 		ecdsaDER, err := x509.MarshalPKIXPublicKey(ecdsaKey.Public())
 		require.NoError(t, err)
@@ -135,10 +148,10 @@ func TestIssuePEM(t *testing.T) {
 		for expectedError, request := range map[string][]byte{
 			"no PEM block":           publicKeyDER,
 			`has type "PRIVATE KEY"`: encodePEM(privateKeyBlock, keyDER),
-			"expected Ed25519":       encodePEM(publicKeyBlock, ecdsaDER),
+			"expected P-256":         encodePEM(publicKeyBlock, ecdsaDER),
 			"verification failure":   encodePEM(signingRequestBlock, requestDER),
 		} {
-			_, err := issuer.IssuePEM("north-001", request)
+			_, err := issuePEM(request)
 			assert.ErrorContains(t, err, expectedError)
 		}
 	})

@@ -1,15 +1,14 @@
 // Package pki issues and loads the TLS credentials of nodes and chargers.
 //
-// A cluster has two certificate authorities (CAs), one for nodes and one for
-// chargers. Each signs leaf certificates directly, so a full handshake verifies
-// a single certificate signature. All keys are Ed25519. A leaf's subject holds
-// the role (organizational unit) and the name (common name). A role is valid
-// only under its own CA, so whoever holds the charger CA's key cannot create a
-// node.
+// A cluster has an Ed25519 certificate authority (CA) for nodes and one for chargers.
+// For chargers without Ed25519, it has a P-256 CA for gateways and one for chargers.
+// Each signs leaf certificates directly, so a full handshake verifies a single
+// certificate signature. A leaf's subject holds the role (organizational unit) and
+// the name (common name). A role is valid only under its own CA, so whoever holds
+// a charger CA's key cannot create a node.
 package pki
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -32,10 +31,11 @@ const (
 // NodeRoles lists the roles that the node CA issues.
 var NodeRoles = []Role{RoleStore, RoleController, RoleGateway, RoleAPI}
 
-// The common names of the two CAs.
+// The common names of the CAs.
 const (
 	nodeCAName    = "ampgrant node CA"
 	chargerCAName = "ampgrant charger CA"
+	gatewayCAName = "ampgrant gateway CA"
 )
 
 // getServerName returns the DNS name in the certificates of all nodes with this
@@ -63,8 +63,11 @@ type Peer struct {
 	Role Role
 	// Name is the node's name or the charger's id.
 	Name string
-	// DeviceID is the SHA-256 of the certificate's SubjectPublicKeyInfo (S12).
+	// DeviceID is the KeyID of the certificate's key (S12).
 	DeviceID []byte
+
+	// caKeyID is zero for a peer that has authenticated without a certificate.
+	caKeyID KeyID
 }
 
 // GetPeer returns the identity that a full or a resumed handshake has verified.
@@ -78,16 +81,31 @@ func GetPeer(state tls.ConnectionState) (Peer, error) {
 // getIdentity reads the identity in a verified chain, which ends at its CA.
 func getIdentity(chain []*x509.Certificate) (Peer, error) {
 	leaf, ca := chain[0], chain[len(chain)-1]
-	name, units := leaf.Subject.CommonName, leaf.Subject.OrganizationalUnit
-	if name == "" || len(units) != 1 {
-		return Peer{}, fmt.Errorf("certificate subject %q must have a name and exactly one role", leaf.Subject)
+	role, name, err := parseSubject(leaf)
+	if err != nil {
+		return Peer{}, err
 	}
-	role := Role(units[0])
 	if role.getCAName() != ca.Subject.CommonName {
 		return Peer{}, fmt.Errorf("certificate of %q has role %q, which %q may not issue", name, role, ca.Subject.CommonName)
 	}
-	deviceID := sha256.Sum256(leaf.RawSubjectPublicKeyInfo)
-	return Peer{Role: role, Name: name, DeviceID: deviceID[:]}, nil
+	deviceID := getKeyID(leaf)
+	return Peer{Role: role, Name: name, DeviceID: deviceID[:], caKeyID: getKeyID(ca)}, nil
+}
+
+func parseSubject(leaf *x509.Certificate) (role Role, name string, err error) {
+	name, units := leaf.Subject.CommonName, leaf.Subject.OrganizationalUnit
+	if name == "" || len(units) != 1 {
+		return "", "", fmt.Errorf("certificate subject %q must have a name and exactly one role", leaf.Subject)
+	}
+	return Role(units[0]), name, nil
+}
+
+func getPeerWithRole(state tls.ConnectionState, allowed ...Role) (Peer, error) {
+	peer, err := GetPeer(state)
+	if err != nil {
+		return Peer{}, err
+	}
+	return peer, peer.CheckRole(allowed...)
 }
 
 // CheckRole returns an error unless the peer has one of the allowed roles.

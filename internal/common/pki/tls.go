@@ -6,7 +6,7 @@ import (
 )
 
 // newConfig returns the settings that both ends of every link share.
-func newConfig(peerRoles ...Role) *tls.Config {
+func newConfig(verifyPeer func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// The default also offers ML-KEM, which costs CPU and a kilobyte each
@@ -15,18 +15,15 @@ func newConfig(peerRoles ...Role) *tls.Config {
 		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256},
 		DynamicRecordSizingDisabled: true,
 		// Unlike VerifyPeerCertificate, this also runs for resumed sessions.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := GetPeer(state)
-			if err != nil {
-				return err
-			}
-			return peer.CheckRole(peerRoles...)
-		},
+		VerifyConnection: verifyPeer,
 	}
 }
 
 func newClientConfig(certificate tls.Certificate, nodeCAs *x509.CertPool, server Role) *tls.Config {
-	config := newConfig(server)
+	config := newConfig(func(state tls.ConnectionState) error {
+		_, err := getPeerWithRole(state, server)
+		return err
+	})
 	config.RootCAs = nodeCAs
 	config.ServerName = server.getServerName()
 	// Config.Certificates would parse the leaf in every handshake to select it.
@@ -36,8 +33,10 @@ func newClientConfig(certificate tls.Certificate, nodeCAs *x509.CertPool, server
 	return config
 }
 
-func newPool(certificate *x509.Certificate) *x509.CertPool {
+func newPool(certificates ...*x509.Certificate) *x509.CertPool {
 	pool := x509.NewCertPool()
-	pool.AddCert(certificate)
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
 	return pool
 }

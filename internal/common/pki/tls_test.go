@@ -21,24 +21,24 @@ func newTestAuthority(t testing.TB) *Authority {
 
 func issueNode(t testing.TB, authority *Authority, role Role) *Credentials {
 	t.Helper()
-	credentials, err := authority.IssueNode(role, string(role)+"-1")
+	credentials, err := authority.IssueNode(role, string(role)+"-1", LeafOptions{})
 	require.NoError(t, err)
 	return credentials
 }
 
 // signAnyRole signs a leaf with ca, whether or not ca may issue the role.
-func signAnyRole(t testing.TB, ca keyPair, role Role, name string) tls.Certificate {
+func signAnyRole(t testing.TB, ca *keyPair, role Role, name string) tls.Certificate {
 	t.Helper()
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	der, err := ca.signLeaf(role, name, publicKey)
+	der, err := ca.signLeaf(role, name, publicKey, LeafOptions{})
 	require.NoError(t, err)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
 }
 
 func newChargerConfig(t testing.TB, authority *Authority, chargerID string) *tls.Config {
 	t.Helper()
-	return authority.GetChargerIssuer().ClientConfig(signAnyRole(t, authority.chargerCA, RoleCharger, chargerID))
+	return authority.GetChargerIssuer().ClientConfig(signAnyRole(t, authority.latest.charger, RoleCharger, chargerID))
 }
 
 // connect runs a handshake over loopback and returns the server's state. The
@@ -97,27 +97,27 @@ func TestGatewayAcceptsEitherCurveWithoutAFurtherRoundTrip(t *testing.T) {
 func TestHandshakeGuards(t *testing.T) {
 	authority, otherAuthority := newTestAuthority(t), newTestAuthority(t)
 	gateway := issueNode(t, authority, RoleGateway)
-	nodeCAs := newPool(authority.nodeCA.certificate)
-	newClient := func(ca keyPair, role Role) *tls.Config {
+	nodeCAs := newPool(authority.latest.node.certificate)
+	newClient := func(ca *keyPair, role Role) *tls.Config {
 		return newClientConfig(signAnyRole(t, ca, role, "name"), nodeCAs, RoleGateway)
 	}
 	anonymousClient := newClientConfig(tls.Certificate{}, nodeCAs, RoleGateway)
 	oldClient := newChargerConfig(t, authority, "c1")
 	oldClient.MinVersion, oldClient.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
-	serverSignedByChargerCA := gateway.ServerConfig(RoleCharger)
-	serverSignedByChargerCA.Certificates = []tls.Certificate{signAnyRole(t, authority.chargerCA, RoleGateway, "gateway-1")}
+	serverSignedByChargerCA := &tls.Config{}
+	serverSignedByChargerCA.Certificates = []tls.Certificate{signAnyRole(t, authority.latest.charger, RoleGateway, "gateway-1")}
 
 	for name, test := range map[string]struct {
 		client, server *tls.Config
 		expectedError  string
 	}{
 		"charger at a listener for nodes":    {newChargerConfig(t, authority, "c1"), gateway.ServerConfig(NodeRoles...), "unknown authority"},
-		"node at a listener for chargers":    {newClient(authority.nodeCA, RoleAPI), gateway.ServerConfig(RoleCharger), "unknown authority"},
-		"node role signed by the charger CA": {newClient(authority.chargerCA, RoleAPI), gateway.ServerConfig(RoleCharger, RoleAPI), "may not issue"},
-		"charger role signed by the node CA": {newClient(authority.nodeCA, RoleCharger), gateway.ServerConfig(RoleCharger, RoleAPI), "may not issue"},
-		"unknown role":                       {newClient(authority.nodeCA, "root"), gateway.ServerConfig("root"), "may not issue"},
-		"charger of another cluster":         {newClient(otherAuthority.chargerCA, RoleCharger), gateway.ServerConfig(RoleCharger), "unknown authority"},
-		"node of another cluster":            {newClient(otherAuthority.nodeCA, RoleAPI), gateway.ServerConfig(RoleAPI), "unknown authority"},
+		"node at a listener for chargers":    {newClient(authority.latest.node, RoleAPI), gateway.ServerConfig(RoleCharger), "unknown authority"},
+		"node role signed by the charger CA": {newClient(authority.latest.charger, RoleAPI), gateway.ServerConfig(RoleCharger, RoleAPI), "may not issue"},
+		"charger role signed by the node CA": {newClient(authority.latest.node, RoleCharger), gateway.ServerConfig(RoleCharger, RoleAPI), "may not issue"},
+		"unknown role":                       {newClient(authority.latest.node, "root"), gateway.ServerConfig("root"), "may not issue"},
+		"charger of another cluster":         {newClient(otherAuthority.latest.charger, RoleCharger), gateway.ServerConfig(RoleCharger), "unknown authority"},
+		"node of another cluster":            {newClient(otherAuthority.latest.node, RoleAPI), gateway.ServerConfig(RoleAPI), "unknown authority"},
 		"client without a certificate":       {anonymousClient, gateway.ServerConfig(RoleCharger), "didn't provide a certificate"},
 		"TLS 1.2":                            {oldClient, gateway.ServerConfig(RoleCharger), "unsupported versions"},
 		"server with another role":           {newChargerConfig(t, authority, "c1"), issueNode(t, authority, RoleAPI).ServerConfig(RoleCharger), "not gateway.ampgrant"},
@@ -134,7 +134,7 @@ func TestHandshakeGuards(t *testing.T) {
 func newGatewayConfig(t testing.TB, authority *Authority, allowed ...Role) *tls.Config {
 	credentials := issueNode(t, authority, RoleGateway)
 	config := credentials.ServerConfig(allowed...)
-	config.SetSessionTicketKeys([][32]byte{[32]byte(credentials.TicketSecret)})
+	config.SetSessionTicketKeys([][32]byte{[32]byte(credentials.GetTicketSecret())})
 	return config
 }
 
@@ -153,7 +153,7 @@ func TestSessionResumedAtAnotherGatewayYieldsTheSamePeer(t *testing.T) {
 	actual, err := GetPeer(resumedState)
 	require.NoError(t, err)
 	assert.Equal(t, expected, actual)
-	assert.Equal(t, Peer{Role: RoleCharger, Name: "north-001", DeviceID: expected.DeviceID}, actual)
+	assert.Equal(t, Peer{Role: RoleCharger, Name: "north-001", DeviceID: expected.DeviceID, caKeyID: getKeyID(authority.latest.charger.certificate)}, actual)
 }
 
 func TestSessionTicketDoesNotBypassTheRoleCheck(t *testing.T) {

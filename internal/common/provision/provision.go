@@ -34,6 +34,8 @@ type NodeSpec struct {
 	Name string
 	// Address is where other nodes reach a store. Other roles have none.
 	Address string
+	// Certificate.Hosts applies only to a gateway.
+	Certificate pki.LeafOptions
 }
 
 // Create writes a new cluster to directory, which must be empty or absent. If it
@@ -57,7 +59,7 @@ func Create(directory Directory, nodes []NodeSpec) error {
 
 // AddNode issues the credentials of a further node. It creates no store data,
 // since a further store gets its data from the running cluster.
-func AddNode(directory Directory, role pki.Role, name string) error {
+func AddNode(directory Directory, role pki.Role, name string, options pki.LeafOptions) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
@@ -65,7 +67,7 @@ func AddNode(directory Directory, role pki.Role, name string) error {
 	if err != nil {
 		return err
 	}
-	return writeCredentials(directory, authority, role, name)
+	return writeCredentials(directory, authority, role, name, options)
 }
 
 func validateName(name string) error {
@@ -128,7 +130,7 @@ func writeCluster(directory Directory, nodes []NodeSpec) error {
 	}
 	members := map[string]string{}
 	for _, node := range nodes {
-		if err := writeCredentials(directory, authority, node.Role, node.Name); err != nil {
+		if err := writeCredentials(directory, authority, node.Role, node.Name, node.Certificate); err != nil {
 			return err
 		}
 		if node.Role == pki.RoleStore {
@@ -144,14 +146,14 @@ func writeCluster(directory Directory, nodes []NodeSpec) error {
 	return nil
 }
 
-func writeCredentials(directory Directory, authority *pki.Authority, role pki.Role, name string) error {
-	credentials, err := authority.IssueNode(role, name)
+func writeCredentials(directory Directory, authority *pki.Authority, role pki.Role, name string, options pki.LeafOptions) error {
+	credentials, err := authority.IssueNode(role, name, options)
 	if err != nil {
 		return err
 	}
 	path := directory.GetCredentialsPath(name)
 	if _, err := os.Stat(path); err == nil {
-		return fmt.Errorf("node %q already has credentials in %q; refusing to overwrite them", name, path)
+		return fmt.Errorf("node %q already has credentials in %q; \"ampgrant init renew\" replaces them", name, path)
 	}
 	return credentials.Save(path)
 }

@@ -67,17 +67,17 @@ func TestNothingIsOverwritten(t *testing.T) {
 	directory := createCluster(t)
 	expected := readFiles(t, directory)
 	assert.ErrorContains(t, Create(directory, validNodes), "is not empty")
-	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "gateway-1"), "already has credentials")
+	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "gateway-1", pki.LeafOptions{}), "already has credentials")
 	assert.Equal(t, expected, readFiles(t, directory))
 }
 
 func TestAddNodeCreatesNoStoreData(t *testing.T) {
 	directory := createCluster(t)
-	require.NoError(t, AddNode(directory, pki.RoleStore, "store-2"))
+	require.NoError(t, AddNode(directory, pki.RoleStore, "store-2", pki.LeafOptions{}))
 	_, err := pki.Load(directory.GetCredentialsPath("store-2"))
 	assert.NoError(t, err)
 	assert.NoDirExists(t, directory.GetDataPath("store-2"))
-	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "../api"), `node name "../api"`)
+	assert.ErrorContains(t, AddNode(directory, pki.RoleAPI, "../api", pki.LeafOptions{}), `node name "../api"`)
 }
 
 func TestCreateRefusesBadNodesAndLeavesNoFile(t *testing.T) {

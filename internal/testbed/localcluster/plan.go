@@ -126,5 +126,5 @@ func (c *Cluster) prepareNode(node *Node) error {
 	if _, err := os.Stat(c.files.GetCredentialsPath(node.Name)); err == nil || node.Role == RoleSimulator {
 		return nil
 	}
-	return provision.AddNode(c.files, pki.Role(node.Role), node.Name)
+	return provision.AddNode(c.files, pki.Role(node.Role), node.Name, pki.LeafOptions{Hosts: []string{"localhost", "127.0.0.1"}})
 }

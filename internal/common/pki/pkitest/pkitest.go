@@ -28,7 +28,7 @@ func New(t testing.TB) *Authority {
 // NewCredentials issues the credentials of a node.
 func (a *Authority) NewCredentials(role pki.Role, name string) *pki.Credentials {
 	a.t.Helper()
-	credentials, err := a.IssueNode(role, name)
+	credentials, err := a.IssueNode(role, name, pki.LeafOptions{Hosts: []string{"localhost", "127.0.0.1"}})
 	require.NoError(a.t, err)
 	return credentials
 }

@@ -18,6 +18,7 @@ const (
 	ReasonOwnerUnreachable
 	ReasonClosedByOwner
 	ReasonDraining
+	ReasonRevoked
 	CloseReasonCount
 )
 
@@ -39,6 +40,7 @@ var reasons = [CloseReasonCount]struct {
 	ReasonOwnerUnreachable:   {"owner_unreachable", false},
 	ReasonClosedByOwner:      {"closed_by_owner", false},
 	ReasonDraining:           {"draining", false},
+	ReasonRevoked:            {"revoked", true},
 }
 
 // String returns the reason's name in metrics and Close frames.

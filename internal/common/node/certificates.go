@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+)
+
+const (
+	// Polling sees every way of replacing a file, also a symbolic link that is switched.
+	certificatePollInterval = 500 * time.Millisecond
+	// certificateLogInterval spaces the repetitions of an unchanged problem.
+	certificateLogInterval = time.Minute
+	maxLoggedChargerCount  = 20
+)
+
+// CertificateSource is a set of files that a node reloads: a *pki.Credentials or a *pki.KeyPairFiles.
+type CertificateSource interface {
+	Reload() (isChanged bool, err error)
+	GetExpiryTime() time.Time
+	CheckValidity(now time.Time) error
+}
+
+// certificateWatcher holds a node's sources.
+type certificateWatcher struct {
+	mutex   sync.Mutex
+	sources map[string]CertificateSource
+	stops   []func()
+	running sync.WaitGroup
+}
+
+// WatchCertificates reloads source until Close, exports its expiry time with the label
+// certificate=name, and makes the node unready while it is invalid.
+func (n *Node) WatchCertificates(name string, source CertificateSource) {
+	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"certificate": name}, n.Registry))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ampgrant_certificate_expiry_timestamp_seconds",
+		Help: "Unix time at which a certificate of this node, or its CA's, expires.",
+	}, func() float64 { return float64(source.GetExpiryTime().Unix()) })
+	reloadFailed := factory.NewGauge(prometheus.GaugeOpts{
+		Name: "ampgrant_certificate_reload_failed",
+		Help: "1 while the files on disk cannot be loaded, so that the node uses earlier ones and could not restart.",
+	})
+	ctx, stop := context.WithCancel(context.Background())
+	w := &n.certificates
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.sources == nil {
+		w.sources = map[string]CertificateSource{}
+	}
+	w.sources[name], w.stops = source, append(w.stops, stop)
+	w.running.Go(func() { n.pollCertificates(ctx, name, source, reloadFailed) })
+}
+
+func (n *Node) pollCertificates(ctx context.Context, name string, source CertificateSource, reloadFailed prometheus.Gauge) {
+	logger := n.Logger.With("certificate", name)
+	var reloadProblem, validityProblem, rotationProblem repetitionFilter
+	for ticks := time.Tick(certificatePollInterval); ; {
+		var now time.Time
+		select {
+		case <-ctx.Done():
+			return
+		case now = <-ticks:
+		}
+		isChanged, err := source.Reload()
+		if isChanged {
+			logger.Info("certificates reloaded", "expiry_time", source.GetExpiryTime())
+		}
+		if err == nil {
+			reloadFailed.Set(0)
+		} else {
+			reloadFailed.Set(1)
+		}
+		if reloadProblem.isDue(err != nil, now) {
+			logger.Error("cannot reload certificates; the earlier ones stay in use", "error", err)
+		}
+		if err := source.CheckValidity(now); validityProblem.isDue(err != nil, now) {
+			logger.Error("peers refuse this node's certificate", "error", err)
+		}
+		if credentials, ok := source.(*pki.Credentials); ok && rotationProblem.isDue(!isChanged, now) {
+			n.logPreviousCAChargers(credentials.ListPreviousCAChargers())
+		}
+	}
+}
+
+func (n *Node) logPreviousCAChargers(chargerIDs []string) {
+	if len(chargerIDs) > 0 {
+		n.Logger.Info("chargers still use the previous CA", "count", len(chargerIDs), "first_ids", chargerIDs[:min(len(chargerIDs), maxLoggedChargerCount)])
+	}
+}
+
+// repetitionFilter passes a condition when it begins, and then once in certificateLogInterval.
+type repetitionFilter struct {
+	lastTime time.Time
+}
+
+func (f *repetitionFilter) isDue(isPresent bool, now time.Time) bool {
+	if !isPresent {
+		f.lastTime = time.Time{}
+		return false
+	}
+	if now.Sub(f.lastTime) < certificateLogInterval {
+		return false
+	}
+	f.lastTime = now
+	return true
+}
+
+// CheckCertificates returns why peers refuse one of the node's certificates, or nil.
+func (n *Node) CheckCertificates() error {
+	n.certificates.mutex.Lock()
+	defer n.certificates.mutex.Unlock()
+	var errs []error
+	for name, source := range n.certificates.sources {
+		if err := source.CheckValidity(time.Now()); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// watchCredentials starts what every node with credentials has.
+func (n *Node) watchCredentials() {
+	n.handshakeLog.registerMetrics(n.Registry)
+	if n.Credentials.Role == pki.RoleGateway {
+		promauto.With(n.Registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "ampgrant_gateway_previous_ca_connections",
+			Help: "Connections of chargers whose certificates the last step of a CA rotation would invalidate.",
+		}, func() float64 { return float64(len(n.Credentials.ListPreviousCAChargers())) })
+	}
+	n.WatchCertificates("credentials", n.Credentials)
+}
+
+func (w *certificateWatcher) stop() {
+	w.mutex.Lock()
+	for _, stop := range w.stops {
+		stop()
+	}
+	w.mutex.Unlock()
+	w.running.Wait()
+}

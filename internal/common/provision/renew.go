@@ -1,0 +1,138 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+)
+
+// Renewal is the result of Renew or Rotate.
+type Renewal struct {
+	// ReplacedKeys maps the name of each node that has a new key to the id of its old one.
+	ReplacedKeys map[string]pki.KeyID
+	// ChangedNodes lists the nodes whose credentials must be installed again.
+	ChangedNodes []string
+	// IsIssuerChanged is set if the charger issuer was written too.
+	IsIssuerChanged bool
+}
+
+// Renew gives the named nodes new keys and certificates. If one is a gateway, the other
+// gateways get the new ticket secret.
+func Renew(directory Directory, names []string, options pki.LeafOptions) (*Renewal, error) {
+	authority, nodes, err := loadAuthorityAndNodes(directory)
+	if err != nil {
+		return nil, err
+	}
+	includesGateway := false
+	for _, name := range names {
+		index := slices.IndexFunc(nodes, func(node issuedNode) bool { return node.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf(`node %q has no certificate in %q; issue one with "ampgrant init node"`, name, directory.GetCredentialsPath(name))
+		}
+		includesGateway = includesGateway || nodes[index].Role == pki.RoleGateway
+	}
+	renewal := &Renewal{ReplacedKeys: map[string]pki.KeyID{}}
+	if includesGateway {
+		if err := authority.PrepareGatewayRenewal(); err != nil {
+			return nil, err
+		}
+		if err := renewal.saveAuthority(directory, authority); err != nil {
+			return nil, err
+		}
+	}
+	for _, node := range nodes {
+		if slices.Contains(names, node.Name) {
+			err = renewal.reissueNode(directory, authority, node, false, options)
+		} else if includesGateway && node.Role == pki.RoleGateway {
+			err = renewal.reissueNode(directory, authority, node, true, pki.LeafOptions{})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return renewal, nil
+}
+
+// Rotate takes a step in the replacement of the CAs, and rewrites all credentials. The
+// nodes get new keys with their first certificates from the new CA.
+func Rotate(directory Directory, step pki.RotationStep) (*Renewal, error) {
+	authority, nodes, err := loadAuthorityAndNodes(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := authority.Rotate(step); err != nil {
+		return nil, err
+	}
+	renewal := &Renewal{ReplacedKeys: map[string]pki.KeyID{}}
+	if err := renewal.saveAuthority(directory, authority); err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		if err := renewal.reissueNode(directory, authority, node, step != pki.StepIssue, pki.LeafOptions{}); err != nil {
+			return nil, err
+		}
+	}
+	return renewal, nil
+}
+
+func (r *Renewal) saveAuthority(directory Directory, authority *pki.Authority) error {
+	if err := authority.Update(directory.GetAuthorityPath()); err != nil {
+		return err
+	}
+	r.IsIssuerChanged = true
+	return authority.GetChargerIssuer().Save(directory.GetChargerIssuerPath())
+}
+
+// reissueNode first saves a certificate whose key it replaces, for a later revocation.
+func (r *Renewal) reissueNode(directory Directory, authority *pki.Authority, node issuedNode, keepKey bool, options pki.LeafOptions) error {
+	if !keepKey {
+		keyID := pki.KeyID(node.DeviceID)
+		path := filepath.Join(directory.GetNodePath(node.Name), "replaced-"+keyID.String()+".crt")
+		if err := os.WriteFile(path, node.certificate, 0o600); err != nil {
+			return err
+		}
+		r.ReplacedKeys[node.Name] = keyID
+	}
+	r.ChangedNodes = append(r.ChangedNodes, node.Name)
+	return authority.ReissueNode(directory.GetCredentialsPath(node.Name), keepKey, options)
+}
+
+// issuedNode is a node whose credentials are in the directory.
+type issuedNode struct {
+	pki.Peer
+	certificate []byte
+}
+
+func loadAuthorityAndNodes(directory Directory) (*pki.Authority, []issuedNode, error) {
+	authority, err := pki.LoadAuthority(directory.GetAuthorityPath())
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, err := os.ReadDir(string(directory))
+	if err != nil {
+		return nil, nil, err
+	}
+	var nodes []issuedNode
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
+		peer, certificate, err := pki.ReadNodeCertificate(directory.GetCredentialsPath(entry.Name()))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		// A copy such as gateway-1.old is not a node.
+		if peer.Name == entry.Name() {
+			nodes = append(nodes, issuedNode{peer, certificate})
+		}
+	}
+	return authority, nodes, nil
+}
