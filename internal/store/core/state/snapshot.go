@@ -46,6 +46,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			UnixMicros:       s.clock.unixMicros,
 			Tokens:           getSortedValues(s.tokens),
 			Controllers:      s.ListControllers(),
+			Nodes:            s.ListExpectedNodes(),
 			AuditNumber:      s.audit.latestNumber,
 		},
 		depots:                     make([]depot, len(s.sortedDepots)),

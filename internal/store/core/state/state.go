@@ -29,12 +29,13 @@ type State struct {
 	sortedDepots []*depot
 	chargers     chargerTable
 
-	rules       ruleSet
-	timers      ruleTimers
-	controllers map[string]*controller
-	tokens      map[string]*wire.Token
-	clients     clientTable
-	idempotency idempotencyTable
+	rules         ruleSet
+	timers        ruleTimers
+	controllers   map[string]*controller
+	expectedNodes map[string]*wire.ExpectedNode
+	tokens        map[string]*wire.Token
+	clients       clientTable
+	idempotency   idempotencyTable
 	// criticalIdempotency repeats the keys of safety and admin tokens.
 	criticalIdempotency idempotencyTable
 	audit               auditTrail
@@ -53,6 +54,7 @@ func New(tokens []*wire.Token) *State {
 		chargers:            newChargerTable(),
 		timers:              newRuleTimers(),
 		controllers:         map[string]*controller{},
+		expectedNodes:       map[string]*wire.ExpectedNode{},
 		tokens:              map[string]*wire.Token{},
 		clients:             clientTable{clients: map[uint64]*client{}},
 		idempotency:         newIdempotencyTable(RetainedKeyCount),
@@ -66,9 +68,9 @@ func New(tokens []*wire.Token) *State {
 }
 
 // Apply applies one committed entry and takes ownership of it. It fails, without
-// any change, only for an unknown format version.
+// any change, only for an entry that this build does not know.
 func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
-	if err := checkVersion("log entry", entry.FormatVersion); err != nil {
+	if err := checkEntry(entry); err != nil {
 		return nil, err
 	}
 	effects := &Effects{Results: make([]*wire.WriteResult, len(entry.Writes))}
@@ -84,6 +86,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	for _, command := range entry.ControllerCommands {
 		s.applyControllerCommand(command)
 	}
+	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision

@@ -1,6 +1,11 @@
 package state
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // Cluster versions. Each entry carries, as its format version, the cluster version
 // at which the leader proposed it, and the first entry with a higher version raises
@@ -11,7 +16,7 @@ const (
 	// Version2 is the behaviour of the second release.
 	Version2 uint32 = 2
 	// FormatVersion is the highest cluster version that this build supports.
-	FormatVersion = Version2
+	FormatVersion = wire.Version
 )
 
 // GetClusterVersion is read-only.
@@ -35,6 +40,28 @@ func (s *State) raiseClusterVersion(version uint32) {
 func checkVersion(subject string, version uint32) error {
 	if version < Version1 || version > FormatVersion {
 		return fmt.Errorf("%s has format version %d; this build reads versions %d to %d", subject, version, Version1, FormatVersion)
+	}
+	return nil
+}
+
+// checkEntry refuses an entry with a part that only a later build knows. To skip
+// that part, or to answer it with a refusal, would make this member diverge.
+func checkEntry(entry *wire.Entry) error {
+	if err := checkVersion("log entry", entry.FormatVersion); err != nil {
+		return err
+	}
+	if len(entry.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("log entry has a field that this build does not know")
+	}
+	for index, write := range entry.Writes {
+		if write.GetWrite().GetChange() == nil {
+			return fmt.Errorf("writes[%d] of the log entry is of a kind that this build does not know", index)
+		}
+	}
+	for index, command := range entry.ControllerCommands {
+		if _, isKnown := wire.ControllerCommand_Action_name[int32(command.Action)]; !isKnown {
+			return fmt.Errorf("controller_commands[%d] of the log entry has action %d, which this build does not know", index, command.Action)
+		}
 	}
 	return nil
 }

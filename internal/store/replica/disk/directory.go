@@ -31,7 +31,9 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 has the layout of version 1. It keeps the first release, which
+	// would misread later log entries, from opening the directory.
+	formatVersion = 2
 	// recordOverheadBytes covers an entry's framing and a hard state after it.
 	recordOverheadBytes = 64
 
@@ -201,7 +203,7 @@ func (d *Directory) readIdentity() (*replicapb.Identity, error) {
 		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, d.getPath(identityName), err)
 	}
 	if identity.GetFormatVersion() > formatVersion {
-		return nil, fmt.Errorf("%s has format_version %d; this program reads version %d", d.getPath(identityName), identity.GetFormatVersion(), formatVersion)
+		return nil, fmt.Errorf("%s has format_version %d; this program reads up to version %d", d.getPath(identityName), identity.GetFormatVersion(), formatVersion)
 	}
 	if identity.GetFormatVersion() == 0 || identity.GetClusterId() == "" || identity.GetName() == "" || identity.GetRaftId() == 0 {
 		return nil, fmt.Errorf("%w: %s lacks a field", ErrCorrupt, d.getPath(identityName))

@@ -51,12 +51,17 @@ func (d *Directory) Read() (consensus.Stored, error) {
 	return consensus.Stored{Identity: identity}, nil
 }
 
-// Load is like Read, and also prepares the directory for Write: it cuts off a
-// torn write and deletes whatever is not part of the result.
+// Load is like Read, and also prepares the directory for Write: it raises the
+// format version, cuts off a torn write and deletes whatever is not part of the result.
 func (d *Directory) Load() (consensus.Stored, error) {
 	stored, err := d.Read()
 	if err != nil {
 		return stored, err
+	}
+	if stored.Identity != nil && stored.Identity.GetFormatVersion() < formatVersion {
+		if err := d.writeIdentity(stored.Identity); err != nil {
+			return stored, err
+		}
 	}
 	index := stored.Snapshot.GetLast().GetIndex()
 	if stored.Snapshot != nil {
@@ -94,6 +99,9 @@ func (d *Directory) repairAndOpenWAL(stored consensus.Stored) (*wal.WAL, error) 
 func (d *Directory) readCheckpoint(index uint64) (stored consensus.Stored, err error) {
 	if stored.Snapshot, err = verifySnapshot(d.getSnapshotPath(index)); err != nil {
 		return stored, err
+	}
+	if err := verifyRecordTypes(d.getWALPath(index)); err != nil {
+		return stored, fmt.Errorf("read %s: %w", d.getWALPath(index), err)
 	}
 	log, err := wal.OpenForRead(zap.NewNop(), d.getWALPath(index), getWALStart(stored.Snapshot.GetLast()))
 	if err != nil {

@@ -12,7 +12,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
-const bootIDPath = "/proc/sys/kernel/random/boot_id"
+const (
+	bootIDPath        = "/proc/sys/kernel/random/boot_id"
+	markFormatVersion = 1
+)
 
 // MarkFile holds a node's high-water mark: a CRC-32C and a length-prefixed Mark.
 // It is never synced, since it only has to outlive the process.
@@ -46,7 +49,7 @@ func (m *MarkFile) Read() *replicapb.Mark {
 	data, length := protowire.ConsumeBytes(record[crc32.Size:])
 	mark := &replicapb.Mark{}
 	if length < 0 || crc32.Checksum(data, checksumTable) != binary.BigEndian.Uint32(record) || mark.UnmarshalVT(data) != nil ||
-		mark.GetFormatVersion() != formatVersion || mark.GetBootId() != m.bootID {
+		mark.GetFormatVersion() != markFormatVersion || mark.GetBootId() != m.bootID {
 		return nil
 	}
 	return mark
@@ -59,7 +62,7 @@ func (m *MarkFile) Write(mark *replicapb.Mark) error {
 		return nil
 	}
 	mark = mark.CloneVT()
-	mark.FormatVersion, mark.BootId = formatVersion, m.bootID
+	mark.FormatVersion, mark.BootId = markFormatVersion, m.bootID
 	data, err := mark.MarshalVT()
 	if err != nil {
 		return err

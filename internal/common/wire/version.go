@@ -1,0 +1,11 @@
+package wire
+
+// Version is the one rising number by which nodes know what their peers can do, and
+// the highest cluster version that this build supports.
+//
+//   - 1: the first release. It exchanges no version.
+//   - 2: the version exchange, and all that CHANGELOG.md lists for the second release.
+const Version uint32 = 2
+
+// MinPeerVersion is the lowest Version of a node that this build connects to.
+const MinPeerVersion uint32 = 2

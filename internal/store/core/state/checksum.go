@@ -1,0 +1,93 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"hash"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// ComputeChecksum returns the SHA-256 of the encoded snapshot with the entries of each
+// protobuf map sorted, since the generated encoder writes them in random order. It
+// follows the schema, so it covers a new field without a change here, unless that is
+// a bytes field with an encoded map inside. It may run concurrently with any method
+// of the State.
+func (s *Snapshot) ComputeChecksum() ([]byte, error) {
+	writer := &checksumWriter{hash: sha256.New(), maps: findMaps(new(wire.Snapshot).ProtoReflect().Descriptor())}
+	if err := s.Encode(writer); err != nil {
+		return nil, err
+	}
+	return writer.hash.Sum(nil), nil
+}
+
+// mapIndex has those fields of a message type that are maps, with the value nil, or
+// that contain one.
+type mapIndex map[protowire.Number]mapIndex
+
+// findMaps requires that no message type contains itself.
+func findMaps(message protoreflect.MessageDescriptor) mapIndex {
+	index := mapIndex{}
+	for position := range message.Fields().Len() {
+		field := message.Fields().Get(position)
+		if field.IsMap() {
+			index[field.Number()] = nil
+		} else if field.Message() != nil {
+			if nested := findMaps(field.Message()); len(nested) > 0 {
+				index[field.Number()] = nested
+			}
+		}
+	}
+	return index
+}
+
+// checksumWriter hashes an encoded message, and buffers only its incomplete last field.
+type checksumWriter struct {
+	hash    hash.Hash
+	maps    mapIndex
+	pending []byte
+}
+
+func (w *checksumWriter) Write(data []byte) (int, error) {
+	w.pending = append(w.pending, data...)
+	if hashedBytes := w.hashFields(w.pending, w.maps); hashedBytes > 0 {
+		w.pending = append(w.pending[:0], w.pending[hashedBytes:]...)
+	}
+	return len(data), nil
+}
+
+// hashFields hashes the complete fields at the start of data, and returns their size.
+func (w *checksumWriter) hashFields(data []byte, maps mapIndex) int {
+	var mapEntries [][]byte
+	// The fields from plainStart to offset contain no map, and are hashed at once.
+	plainStart, offset := 0, 0
+	for offset < len(data) {
+		number, _, fieldBytes := protowire.ConsumeField(data[offset:])
+		if fieldBytes < 0 {
+			break
+		}
+		field := data[offset : offset+fieldBytes]
+		if nested, hasMap := maps[number]; hasMap {
+			w.hash.Write(data[plainStart:offset])
+			plainStart = offset + fieldBytes
+			if nested == nil {
+				mapEntries = append(mapEntries, field)
+			} else {
+				content, _ := protowire.ConsumeBytes(field[protowire.SizeTag(number):])
+				w.hash.Write(field[:fieldBytes-len(content)])
+				w.hashFields(content, nested)
+			}
+		}
+		offset += fieldBytes
+	}
+	w.hash.Write(data[plainStart:offset])
+	slices.SortFunc(mapEntries, bytes.Compare)
+	for _, entry := range mapEntries {
+		w.hash.Write(entry)
+	}
+	return offset
+}

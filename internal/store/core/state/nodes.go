@@ -1,0 +1,20 @@
+package state
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// ListExpectedNodes returns, in name order, the controllers, gateways and api nodes
+// that have joined the cluster and that no admin has forgotten. It is read-only.
+func (s *State) ListExpectedNodes() []*wire.ExpectedNode {
+	return getSortedValues(s.expectedNodes)
+}
+
+func (s *State) updateExpectedNodes(put []*wire.ExpectedNode, forgottenNames []string) {
+	for _, node := range put {
+		s.expectedNodes[node.Name] = node
+	}
+	for _, name := range forgottenNames {
+		delete(s.expectedNodes, name)
+	}
+}
