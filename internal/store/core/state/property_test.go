@@ -182,7 +182,7 @@ func getLocations(assignment *wire.Assignment) map[string]chargerLocation {
 func (m *model) checkInvariants(t *rapid.T) {
 	require.True(t, m.expectedSnapshot.EqualVT(decodeSnapshot(t, m.snapshot)), "later entries changed a snapshot")
 	require.True(t, decodeSnapshot(t, restoreCopy(t, m.replica.TakeSnapshot()).TakeSnapshot()).EqualVT(decodeSnapshot(t, m.replica.TakeSnapshot())))
-	require.Equal(t, m.state.GetRevision(), m.replica.GetRevision())
+	require.Equal(t, computeChecksum(t, m.state), computeChecksum(t, m.replica), "the restored replica has diverged")
 	require.True(t, m.state.BuildDirectory(true).EqualVT(m.replica.BuildDirectory(true)))
 
 	actualLocations := map[string]chargerLocation{}
