@@ -223,8 +223,10 @@ type Status struct {
 	// 0 if the vehicle is unplugged or full.
 	DemandMaxAmps   int32 `protobuf:"varint,9,opt,name=demand_max_amps,json=demandMaxAmps,proto3" json:"demand_max_amps,omitempty"`
 	SessionEnergyWh int64 `protobuf:"varint,10,opt,name=session_energy_wh,json=sessionEnergyWh,proto3" json:"session_energy_wh,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by a gateway for an OCPP charger. Firmware never sets it.
+	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -327,6 +329,13 @@ func (x *Status) GetSessionEnergyWh() int64 {
 	return 0
 }
 
+func (x *Status) GetOcpp() *OcppStatus {
+	if x != nil {
+		return x.Ocpp
+	}
+	return nil
+}
+
 // Grant is a leased limit.
 type Grant struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -340,7 +349,9 @@ type Grant struct {
 	// Microseconds on the charger's clock.
 	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The clock of the newest Status that the owner had received.
-	SeenClock     int64 `protobuf:"varint,8,opt,name=seen_clock,json=seenClock,proto3" json:"seen_clock,omitempty"`
+	SeenClock int64 `protobuf:"varint,8,opt,name=seen_clock,json=seenClock,proto3" json:"seen_clock,omitempty"`
+	// Set for an OCPP charger. Firmware never receives it.
+	Ocpp          *OcppGrant `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +440,13 @@ func (x *Grant) GetSeenClock() int64 {
 		return x.SeenClock
 	}
 	return 0
+}
+
+func (x *Grant) GetOcpp() *OcppGrant {
+	if x != nil {
+		return x.Ocpp
+	}
+	return nil
 }
 
 // Fence makes the charger discard grants of lower epochs. It changes no limit.
@@ -571,7 +589,7 @@ var File_ampgrant_charger_v1_charger_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\n" +
-	"!ampgrant/charger/v1/charger.proto\x12\x13ampgrant.charger.v1\"o\n" +
+	"!ampgrant/charger/v1/charger.proto\x12\x13ampgrant.charger.v1\x1a\x1eampgrant/charger/v1/ocpp.proto\"o\n" +
 	"\x06Uplink\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1a.ampgrant.charger.v1.HelloR\x05hello\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xde\x01\n" +
@@ -583,7 +601,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
-	"charger_id\x18\x02 \x01(\tR\tchargerId\"\xcc\x02\n" +
+	"charger_id\x18\x02 \x01(\tR\tchargerId\"\x81\x03\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -596,7 +614,8 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x0fdemand_min_amps\x18\b \x01(\x05R\rdemandMinAmps\x12&\n" +
 	"\x0fdemand_max_amps\x18\t \x01(\x05R\rdemandMaxAmps\x12*\n" +
 	"\x11session_energy_wh\x18\n" +
-	" \x01(\x03R\x0fsessionEnergyWh\"\xf7\x01\n" +
+	" \x01(\x03R\x0fsessionEnergyWh\x123\n" +
+	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocpp\"\xab\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -608,7 +627,8 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"seen_clock\x18\b \x01(\x03R\tseenClock\"\x1d\n" +
+	"seen_clock\x18\b \x01(\x03R\tseenClock\x122\n" +
+	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"\x1d\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\v\n" +
 	"\tHeartbeat\"9\n" +
@@ -630,14 +650,16 @@ func file_ampgrant_charger_v1_charger_proto_rawDescGZIP() []byte {
 
 var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
-	(*Uplink)(nil),    // 0: ampgrant.charger.v1.Uplink
-	(*Downlink)(nil),  // 1: ampgrant.charger.v1.Downlink
-	(*Hello)(nil),     // 2: ampgrant.charger.v1.Hello
-	(*Status)(nil),    // 3: ampgrant.charger.v1.Status
-	(*Grant)(nil),     // 4: ampgrant.charger.v1.Grant
-	(*Fence)(nil),     // 5: ampgrant.charger.v1.Fence
-	(*Heartbeat)(nil), // 6: ampgrant.charger.v1.Heartbeat
-	(*Close)(nil),     // 7: ampgrant.charger.v1.Close
+	(*Uplink)(nil),     // 0: ampgrant.charger.v1.Uplink
+	(*Downlink)(nil),   // 1: ampgrant.charger.v1.Downlink
+	(*Hello)(nil),      // 2: ampgrant.charger.v1.Hello
+	(*Status)(nil),     // 3: ampgrant.charger.v1.Status
+	(*Grant)(nil),      // 4: ampgrant.charger.v1.Grant
+	(*Fence)(nil),      // 5: ampgrant.charger.v1.Fence
+	(*Heartbeat)(nil),  // 6: ampgrant.charger.v1.Heartbeat
+	(*Close)(nil),      // 7: ampgrant.charger.v1.Close
+	(*OcppStatus)(nil), // 8: ampgrant.charger.v1.OcppStatus
+	(*OcppGrant)(nil),  // 9: ampgrant.charger.v1.OcppGrant
 }
 var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	2, // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
@@ -646,11 +668,13 @@ var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	5, // 3: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
 	6, // 4: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
 	7, // 5: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 6: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	9, // 7: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }
@@ -658,6 +682,7 @@ func file_ampgrant_charger_v1_charger_proto_init() {
 	if File_ampgrant_charger_v1_charger_proto != nil {
 		return
 	}
+	file_ampgrant_charger_v1_ocpp_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -90,6 +90,7 @@ func (m *Status) CloneVT() *Status {
 	r.DemandMinAmps = m.DemandMinAmps
 	r.DemandMaxAmps = m.DemandMaxAmps
 	r.SessionEnergyWh = m.SessionEnergyWh
+	r.Ocpp = m.Ocpp.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -114,6 +115,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.BootId = m.BootId
 	r.ExpiresAt = m.ExpiresAt
 	r.SeenClock = m.SeenClock
+	r.Ocpp = m.Ocpp.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -284,6 +286,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.SessionEnergyWh != that.SessionEnergyWh {
 		return false
 	}
+	if !this.Ocpp.EqualVT(that.Ocpp) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -322,6 +327,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.SeenClock != that.SeenClock {
+		return false
+	}
+	if !this.Ocpp.EqualVT(that.Ocpp) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -592,6 +600,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ocpp != nil {
+		size, err := m.Ocpp.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.SessionEnergyWh != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionEnergyWh))
 		i--
@@ -674,6 +694,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ocpp != nil {
+		size, err := m.Ocpp.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.SeenClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenClock))
@@ -936,6 +968,10 @@ func (m *Status) SizeVT() (n int) {
 	if m.SessionEnergyWh != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionEnergyWh))
 	}
+	if m.Ocpp != nil {
+		l = m.Ocpp.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -969,6 +1005,10 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.SeenClock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenClock))
+	}
+	if m.Ocpp != nil {
+		l = m.Ocpp.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1653,6 +1693,42 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ocpp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ocpp == nil {
+				m.Ocpp = &OcppStatus{}
+			}
+			if err := m.Ocpp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1856,6 +1932,42 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ocpp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ocpp == nil {
+				m.Ocpp = &OcppGrant{}
+			}
+			if err := m.Ocpp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -198,6 +198,9 @@ type Charger struct {
 	Protocol        string `protobuf:"bytes,7,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	SettleSeconds   int32  `protobuf:"varint,8,opt,name=settle_seconds,json=settleSeconds,proto3" json:"settle_seconds,omitempty"`
 	MinPauseSeconds int32  `protobuf:"varint,9,opt,name=min_pause_seconds,json=minPauseSeconds,proto3" json:"min_pause_seconds,omitempty"`
+	// The next two are set if and only if protocol is ocpp.
+	HardwareMaxAmps int32      `protobuf:"varint,20,opt,name=hardware_max_amps,json=hardwareMaxAmps,proto3" json:"hardware_max_amps,omitempty"`
+	Ocpp            *OcppModel `protobuf:"bytes,21,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -295,6 +298,121 @@ func (x *Charger) GetMinPauseSeconds() int32 {
 	return 0
 }
 
+func (x *Charger) GetHardwareMaxAmps() int32 {
+	if x != nil {
+		return x.HardwareMaxAmps
+	}
+	return 0
+}
+
+func (x *Charger) GetOcpp() *OcppModel {
+	if x != nil {
+		return x.Ocpp
+	}
+	return nil
+}
+
+// OcppModel has every default filled in.
+type OcppModel struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Trust               string                 `protobuf:"bytes,1,opt,name=trust,proto3" json:"trust,omitempty"`
+	LeaseSeconds        int32                  `protobuf:"varint,2,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
+	ReplyTimeoutSeconds int32                  `protobuf:"varint,3,opt,name=reply_timeout_seconds,json=replyTimeoutSeconds,proto3" json:"reply_timeout_seconds,omitempty"`
+	Unit                string                 `protobuf:"bytes,4,opt,name=unit,proto3" json:"unit,omitempty"`
+	EfficiencyPercent   int32                  `protobuf:"varint,5,opt,name=efficiency_percent,json=efficiencyPercent,proto3" json:"efficiency_percent,omitempty"`
+	Connectors          int32                  `protobuf:"varint,6,opt,name=connectors,proto3" json:"connectors,omitempty"`
+	LimitMode           string                 `protobuf:"bytes,7,opt,name=limit_mode,json=limitMode,proto3" json:"limit_mode,omitempty"`
+	FirmwareVersion     string                 `protobuf:"bytes,8,opt,name=firmware_version,json=firmwareVersion,proto3" json:"firmware_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *OcppModel) Reset() {
+	*x = OcppModel{}
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppModel) ProtoMessage() {}
+
+func (x *OcppModel) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppModel.ProtoReflect.Descriptor instead.
+func (*OcppModel) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OcppModel) GetTrust() string {
+	if x != nil {
+		return x.Trust
+	}
+	return ""
+}
+
+func (x *OcppModel) GetLeaseSeconds() int32 {
+	if x != nil {
+		return x.LeaseSeconds
+	}
+	return 0
+}
+
+func (x *OcppModel) GetReplyTimeoutSeconds() int32 {
+	if x != nil {
+		return x.ReplyTimeoutSeconds
+	}
+	return 0
+}
+
+func (x *OcppModel) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+func (x *OcppModel) GetEfficiencyPercent() int32 {
+	if x != nil {
+		return x.EfficiencyPercent
+	}
+	return 0
+}
+
+func (x *OcppModel) GetConnectors() int32 {
+	if x != nil {
+		return x.Connectors
+	}
+	return 0
+}
+
+func (x *OcppModel) GetLimitMode() string {
+	if x != nil {
+		return x.LimitMode
+	}
+	return ""
+}
+
+func (x *OcppModel) GetFirmwareVersion() string {
+	if x != nil {
+		return x.FirmwareVersion
+	}
+	return ""
+}
+
 type Rule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -317,7 +435,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +447,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +460,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rule) GetId() string {
@@ -449,7 +567,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +579,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +592,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Scope) GetFleet() bool {
@@ -524,7 +642,7 @@ type DailyWindow struct {
 
 func (x *DailyWindow) Reset() {
 	*x = DailyWindow{}
-	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +654,7 @@ func (x *DailyWindow) String() string {
 func (*DailyWindow) ProtoMessage() {}
 
 func (x *DailyWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +667,7 @@ func (x *DailyWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyWindow.ProtoReflect.Descriptor instead.
 func (*DailyWindow) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DailyWindow) GetStart() string {
@@ -594,7 +712,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
 	"\vrating_amps\x18\x03 \x01(\x05R\n" +
 	"ratingAmps\x12+\n" +
-	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\x9c\x02\n" +
+	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\xf9\x02\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -605,7 +723,21 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"phase_mask\x18\x06 \x01(\rR\tphaseMask\x12\x1a\n" +
 	"\bprotocol\x18\a \x01(\tR\bprotocol\x12%\n" +
 	"\x0esettle_seconds\x18\b \x01(\x05R\rsettleSeconds\x12*\n" +
-	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\"\xd0\x04\n" +
+	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\x12*\n" +
+	"\x11hardware_max_amps\x18\x14 \x01(\x05R\x0fhardwareMaxAmps\x12/\n" +
+	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xa7\x02\n" +
+	"\tOcppModel\x12\x14\n" +
+	"\x05trust\x18\x01 \x01(\tR\x05trust\x12#\n" +
+	"\rlease_seconds\x18\x02 \x01(\x05R\fleaseSeconds\x122\n" +
+	"\x15reply_timeout_seconds\x18\x03 \x01(\x05R\x13replyTimeoutSeconds\x12\x12\n" +
+	"\x04unit\x18\x04 \x01(\tR\x04unit\x12-\n" +
+	"\x12efficiency_percent\x18\x05 \x01(\x05R\x11efficiencyPercent\x12\x1e\n" +
+	"\n" +
+	"connectors\x18\x06 \x01(\x05R\n" +
+	"connectors\x12\x1d\n" +
+	"\n" +
+	"limit_mode\x18\a \x01(\tR\tlimitMode\x12)\n" +
+	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\"\xd0\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -656,29 +788,31 @@ func file_ampgrant_wire_v1_model_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_model_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_wire_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ampgrant_wire_v1_model_proto_goTypes = []any{
 	(*Depot)(nil),       // 0: ampgrant.wire.v1.Depot
 	(*Circuit)(nil),     // 1: ampgrant.wire.v1.Circuit
 	(*Charger)(nil),     // 2: ampgrant.wire.v1.Charger
-	(*Rule)(nil),        // 3: ampgrant.wire.v1.Rule
-	(*Scope)(nil),       // 4: ampgrant.wire.v1.Scope
-	(*DailyWindow)(nil), // 5: ampgrant.wire.v1.DailyWindow
-	nil,                 // 6: ampgrant.wire.v1.Depot.LabelsEntry
-	nil,                 // 7: ampgrant.wire.v1.Scope.LabelsEntry
+	(*OcppModel)(nil),   // 3: ampgrant.wire.v1.OcppModel
+	(*Rule)(nil),        // 4: ampgrant.wire.v1.Rule
+	(*Scope)(nil),       // 5: ampgrant.wire.v1.Scope
+	(*DailyWindow)(nil), // 6: ampgrant.wire.v1.DailyWindow
+	nil,                 // 7: ampgrant.wire.v1.Depot.LabelsEntry
+	nil,                 // 8: ampgrant.wire.v1.Scope.LabelsEntry
 }
 var file_ampgrant_wire_v1_model_proto_depIdxs = []int32{
-	6, // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
+	7, // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
 	1, // 1: ampgrant.wire.v1.Depot.circuits:type_name -> ampgrant.wire.v1.Circuit
 	2, // 2: ampgrant.wire.v1.Depot.chargers:type_name -> ampgrant.wire.v1.Charger
-	4, // 3: ampgrant.wire.v1.Rule.scope:type_name -> ampgrant.wire.v1.Scope
-	5, // 4: ampgrant.wire.v1.Rule.daily:type_name -> ampgrant.wire.v1.DailyWindow
-	7, // 5: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 3: ampgrant.wire.v1.Charger.ocpp:type_name -> ampgrant.wire.v1.OcppModel
+	5, // 4: ampgrant.wire.v1.Rule.scope:type_name -> ampgrant.wire.v1.Scope
+	6, // 5: ampgrant.wire.v1.Rule.daily:type_name -> ampgrant.wire.v1.DailyWindow
+	8, // 6: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_model_proto_init() }
@@ -686,14 +820,14 @@ func file_ampgrant_wire_v1_model_proto_init() {
 	if File_ampgrant_wire_v1_model_proto != nil {
 		return
 	}
-	file_ampgrant_wire_v1_model_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_model_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_model_proto_rawDesc), len(file_ampgrant_wire_v1_model_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

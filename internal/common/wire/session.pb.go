@@ -557,8 +557,10 @@ type ChargerRecord struct {
 	DeviceId []byte `protobuf:"bytes,9,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	// Devices that may not bind again. Ignored in a DepotWrite.
 	RetiredDeviceIds [][]byte `protobuf:"bytes,10,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The bound OCPP device holds the guard profile (O6).
+	IsConfigured  bool `protobuf:"varint,20,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChargerRecord) Reset() {
@@ -659,6 +661,13 @@ func (x *ChargerRecord) GetRetiredDeviceIds() [][]byte {
 		return x.RetiredDeviceIds
 	}
 	return nil
+}
+
+func (x *ChargerRecord) GetIsConfigured() bool {
+	if x != nil {
+		return x.IsConfigured
+	}
+	return false
 }
 
 // DepotWrite replaces some records. The store ignores it unless epoch is
@@ -843,7 +852,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\x8f\x03\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xb4\x03\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -858,7 +867,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"responsive\x12\x1b\n" +
 	"\tdevice_id\x18\t \x01(\fR\bdeviceId\x12,\n" +
 	"\x12retired_device_ids\x18\n" +
-	" \x03(\fR\x10retiredDeviceIds\"\x90\x01\n" +
+	" \x03(\fR\x10retiredDeviceIds\x12#\n" +
+	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\"\x90\x01\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +

@@ -203,6 +203,7 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.DemandMaxAmps = m.DemandMaxAmps
 	r.SessionEnergyWh = m.SessionEnergyWh
 	r.Responsive = m.Responsive
+	r.IsConfigured = m.IsConfigured
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -607,6 +608,9 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IsConfigured != that.IsConfigured {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1191,6 +1195,18 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsConfigured {
+		i--
+		if m.IsConfigured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RetiredDeviceIds) > 0 {
 		for iNdEx := len(m.RetiredDeviceIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RetiredDeviceIds[iNdEx])
@@ -1597,6 +1613,9 @@ func (m *ChargerRecord) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsConfigured {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3042,6 +3061,26 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 			m.RetiredDeviceIds = append(m.RetiredDeviceIds, make([]byte, postIndex-iNdEx))
 			copy(m.RetiredDeviceIds[len(m.RetiredDeviceIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfigured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfigured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,6 +42,9 @@ func encodeCharger(charger *topology.Charger) *Charger {
 	if charger.Protocol != topology.ProtocolNative {
 		encoded.Protocol = string(charger.Protocol)
 	}
+	if charger.Protocol == topology.ProtocolOCPP {
+		encoded.HardwareMaxAmps, encoded.Ocpp = charger.GetHardwareMaxAmps(), encodeOCPPModel(charger.GetOCPPModel())
+	}
 	return encoded
 }
 
@@ -87,6 +90,12 @@ func (c *Charger) Decode() topology.Charger {
 	}
 	if c.MinPauseSeconds != charger.GetMinPauseSeconds() {
 		charger.MinPauseSeconds = new(c.MinPauseSeconds)
+	}
+	if c.HardwareMaxAmps != c.MaxAmps {
+		charger.HardwareMaxAmps = c.HardwareMaxAmps
+	}
+	if c.Ocpp != nil {
+		charger.OCPP = c.Ocpp.Decode().OmitDefaults()
 	}
 	return charger
 }

@@ -88,6 +88,10 @@ type Charger struct {
 	// MinPauseSeconds is the least time for which a paused vehicle stays paused. It
 	// is nil for the protocol's default.
 	MinPauseSeconds *int32 `json:"min_pause_seconds,omitempty"`
+	// HardwareMaxAmps is what an OCPP charger can draw without any profile. It is 0 for MaxAmps.
+	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty"`
+	// OCPP describes the model of an OCPP charger. It is nil for the defaults.
+	OCPP *OCPPModel `json:"ocpp,omitempty"`
 }
 
 // GetMinAmps returns MinAmps or its default.

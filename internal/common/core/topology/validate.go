@@ -188,6 +188,7 @@ func (c *Charger) validate() error {
 		invalid.CheckRange("settle_seconds", c.GetSettleSeconds(), 0, MaxSettleSeconds),
 		invalid.CheckRange("min_pause_seconds", c.GetMinPauseSeconds(), 0, MaxMinPauseSeconds),
 		c.validatePhases(),
+		c.validateOCPP(),
 	)
 	switch {
 	case err != nil:
@@ -224,7 +225,7 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 		for circuit := circuitIndexes[charger.Circuit]; circuit != noParent; circuit = parents[circuit] {
 			for bit := range PhaseCount {
 				if mask&(1<<bit) != 0 {
-					sums[circuit][bit] += charger.FallbackAmps
+					sums[circuit][bit] += charger.getUnleasedAmps()
 				}
 			}
 		}
@@ -233,12 +234,12 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 		for bit, sum := range sums[index] {
 			if sum > circuit.RatingAmps {
 				return invalid.PrefixElement("circuits", index, invalid.Errorf("rating_amps", circuit.RatingAmps,
-					"is below the sum of fallback_amps under circuit %s, which is %d A on phase %d", circuit.ID, sum, bit+1))
+					"is below the sum of fallback_amps under circuit %s, which is %d A on phase %d%s", circuit.ID, sum, bit+1, d.describeUncontrolled()))
 			}
 			if sum+circuit.MaxBaseLoadAmps > circuit.RatingAmps {
 				return invalid.PrefixElement("circuits", index, invalid.Errorf("max_base_load_amps", circuit.MaxBaseLoadAmps,
-					"leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d",
-					circuit.RatingAmps-circuit.MaxBaseLoadAmps, circuit.ID, sum, bit+1))
+					"leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d%s",
+					circuit.RatingAmps-circuit.MaxBaseLoadAmps, circuit.ID, sum, bit+1, d.describeUncontrolled()))
 			}
 		}
 	}

@@ -54,6 +54,9 @@ type Charger struct {
 	Settle time.Duration
 	// MinPause is the least time for which a paused vehicle stays paused.
 	MinPause time.Duration
+	// HardwareMaxAmps and OCPP are set for ProtocolOCPP, with every default filled in.
+	HardwareMaxAmps int32
+	OCPP            *topology.OCPPModel
 	// Draining chargers get a target of 0 and count where they were (S13).
 	Draining bool
 	// RecordIndex is the charger's index in wire.Assignment.Records.
@@ -149,18 +152,20 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 		}
 	}
 	l.Chargers = append(l.Chargers, Charger{
-		ID:           config.Id,
-		CircuitID:    config.Circuit,
-		MaxAmps:      config.MaxAmps,
-		MinAmps:      config.MinAmps,
-		FallbackAmps: config.FallbackAmps,
-		Protocol:     config.ResolveProtocol(),
-		Settle:       time.Duration(config.SettleSeconds) * time.Second,
-		MinPause:     time.Duration(config.MinPauseSeconds) * time.Second,
-		Draining:     draining,
-		RecordIndex:  len(l.Chargers),
-		Path:         path,
-		Counters:     counters,
+		ID:              config.Id,
+		CircuitID:       config.Circuit,
+		MaxAmps:         config.MaxAmps,
+		MinAmps:         config.MinAmps,
+		FallbackAmps:    config.FallbackAmps,
+		Protocol:        config.ResolveProtocol(),
+		Settle:          time.Duration(config.SettleSeconds) * time.Second,
+		MinPause:        time.Duration(config.MinPauseSeconds) * time.Second,
+		HardwareMaxAmps: config.HardwareMaxAmps,
+		OCPP:            config.Ocpp.Decode(),
+		Draining:        draining,
+		RecordIndex:     len(l.Chargers),
+		Path:            path,
+		Counters:        counters,
 	})
 }
 
