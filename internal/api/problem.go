@@ -47,6 +47,11 @@ func newFieldProblem(status int, field string, value any, format string, argumen
 func convertFieldError(status int, err *invalid.Error) *problem {
 	p := newProblem(status, err.Error())
 	p.Field, p.Value, p.Line = err.Field, err.Value, err.Line
+	if all := err.ListAll(); len(all) > 1 {
+		p.Errors = convertAll(all, func(each *invalid.Error) client.FieldError {
+			return client.FieldError{Field: each.Field, Value: each.Value, Line: each.Line, Detail: each.Message}
+		})
+	}
 	return p
 }
 
@@ -107,12 +112,18 @@ func (s *server) convertError(operationID string, err error) *problem {
 	return newProblem(http.StatusInternalServerError, "internal error; see the log of "+s.node.Name)
 }
 
-// convertHumaError reports the first of the errors that huma finds in parameters.
+// convertHumaError reports the errors that huma finds in parameters.
 func convertHumaError(status int, message string, errs ...error) huma.StatusError {
-	if detail, ok := errors.AsType[*huma.ErrorDetail](errors.Join(errs...)); ok {
-		// A location is, for example, "query.limit".
-		_, field, _ := strings.Cut(detail.Location, ".")
-		return newFieldProblem(status, field, detail.Value, "%s", detail.Message)
+	var fieldErrors invalid.List
+	for _, err := range errs {
+		if detail, ok := errors.AsType[*huma.ErrorDetail](err); ok {
+			// A location is, for example, "query.limit".
+			_, field, _ := strings.Cut(detail.Location, ".")
+			fieldErrors.Add(invalid.Errorf(field, detail.Value, "%s", detail.Message))
+		}
+	}
+	if first, ok := errors.AsType[*invalid.Error](fieldErrors.Err()); ok {
+		return convertFieldError(status, first)
 	}
 	return newProblem(status, message)
 }

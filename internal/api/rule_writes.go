@@ -41,7 +41,7 @@ type ruleWriteOutput struct {
 }
 
 func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRuleInput) (*ruleWriteOutput, error) {
-	operation, err := input.decodeOperation()
+	operation, notices, err := input.decodeOperation()
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{operation})
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{operation}, notices)
 	if err != nil || input.DryRun || input.Wait == "" {
 		return response, err
 	}
@@ -60,22 +60,22 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	return response, nil
 }
 
-func (input *putRuleInput) decodeOperation() (*wire.RuleOperation, error) {
+func (input *putRuleInput) decodeOperation() (operation *wire.RuleOperation, notices []string, err error) {
 	var body ruleBody
-	if err := document.DecodeJSON(input.RawBody, &body); err != nil {
-		return nil, err
-	}
-	ifVersion, err := input.getVersion()
-	if err := cmp.Or(err, validatePathID(input.ID, body.ID), body.Validate()); err != nil {
-		return nil, err
+	notices, err = document.ParseJSON(input.RawBody, &body, func() error {
+		return invalid.Join(validatePathID(input.ID, body.ID), body.Validate())
+	})
+	ifVersion, versionErr := input.getVersion()
+	if err := cmp.Or(err, versionErr); err != nil {
+		return nil, nil, err
 	}
 	if input.IfNoneMatch != "" {
 		if ifVersion != nil {
-			return nil, invalid.Errorf("If-None-Match", input.IfNoneMatch, "cannot be combined with If-Match")
+			return nil, nil, invalid.Errorf("If-None-Match", input.IfNoneMatch, "cannot be combined with If-Match")
 		}
 		ifVersion = new(uint64)
 	}
-	return &wire.RuleOperation{Id: input.ID, Rule: wire.EncodeRule(input.ID, &body.Rule), IfVersion: ifVersion}, nil
+	return &wire.RuleOperation{Id: input.ID, Rule: wire.EncodeRule(input.ID, &body.Rule), IfVersion: ifVersion}, notices, nil
 }
 
 // validatePathID checks the id in the path, and that the body has no other.
@@ -97,7 +97,7 @@ func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *dele
 	if err := cmp.Or(err, topology.ValidateID("id", input.ID)); err != nil {
 		return nil, err
 	}
-	return s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{{Id: input.ID, IfVersion: ifVersion}})
+	return s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{{Id: input.ID, IfVersion: ifVersion}}, nil)
 }
 
 type ruleBatchInput struct {
@@ -108,8 +108,9 @@ type ruleBatchInput struct {
 func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {
 	var batch client.RuleBatch
 	var operations []*wire.RuleOperation
+	var notices []string
 	err := s.admission.runDecoder(caller, len(input.RawBody), func() (err error) {
-		if err = document.DecodeJSON(input.RawBody, &batch); err == nil {
+		if notices, err = document.ParseJSON(input.RawBody, &batch, func() error { return validateBatch(&batch) }); err == nil {
 			operations, err = encodeBatch(&batch)
 		}
 		return err
@@ -117,31 +118,33 @@ func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, operations)
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, operations, notices)
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		locateInBatch(refusal.Refusal, operations, len(batch.Put))
 	}
 	return response, err
 }
 
-// encodeBatch validates batch and returns its puts followed by its deletes.
+func validateBatch(batch *client.RuleBatch) error {
+	if len(batch.Put)+len(batch.Delete) == 0 {
+		return invalid.Errorf("put", "", "a batch needs at least one put or delete")
+	}
+	var errs invalid.List
+	errs.Add(rules.ValidateEntries("put", batch.Put))
+	for index, id := range batch.Delete {
+		errs.AddElement("delete", index, topology.ValidateID("", id))
+	}
+	return errs.Err()
+}
+
+// encodeBatch returns the puts of a valid batch, followed by its deletes.
 func encodeBatch(batch *client.RuleBatch) ([]*wire.RuleOperation, error) {
-	operationCount := len(batch.Put) + len(batch.Delete)
-	if operationCount == 0 {
-		return nil, invalid.Errorf("put", "", "a batch needs at least one put or delete")
-	}
-	if err := rules.ValidateEntries("put", batch.Put); err != nil {
-		return nil, err
-	}
-	operations := make([]*wire.RuleOperation, 0, operationCount)
+	operations := make([]*wire.RuleOperation, 0, len(batch.Put)+len(batch.Delete))
 	for index := range batch.Put {
 		entry := &batch.Put[index]
 		operations = append(operations, &wire.RuleOperation{Id: entry.ID, Rule: wire.EncodeRule(entry.ID, &entry.Rule)})
 	}
-	for index, id := range batch.Delete {
-		if err := topology.ValidateID("", id); err != nil {
-			return nil, invalid.PrefixElement("delete", index, err)
-		}
+	for _, id := range batch.Delete {
 		operations = append(operations, &wire.RuleOperation{Id: id})
 	}
 	for _, operation := range operations {
@@ -171,7 +174,7 @@ func locateInBatch(refusal *wire.Refusal, operations []*wire.RuleOperation, putC
 	}
 }
 
-func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, operations []*wire.RuleOperation) (*ruleWriteOutput, error) {
+func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, operations []*wire.RuleOperation, notices []string) (*ruleWriteOutput, error) {
 	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{
 		Change:     &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}},
 		SafetyLane: caller.Role == token.RoleSafety,
@@ -180,11 +183,13 @@ func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters 
 		return nil, err
 	}
 	if !parameters.DryRun {
-		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version}}, nil
+		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version, Notices: notices}}, nil
 	}
 	changes, err := s.previewTargets(ctx, result.Previews)
 	if err != nil {
 		return nil, err
 	}
-	return &ruleWriteOutput{Status: http.StatusOK, Body: newPreviewResult(changes)}, nil
+	preview := newPreviewResult(changes)
+	preview.Notices = notices
+	return &ruleWriteOutput{Status: http.StatusOK, Body: preview}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -100,6 +101,7 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input 
 		return nil, err
 	}
 	change, summary := diffTopology(current.Depots, fleet)
+	summary.Notices = fleet.Notices
 	if ids := change.DeletedDepotIds; len(ids) > 0 && !input.AllowRemoval {
 		return nil, newFieldProblem(http.StatusConflict, "depots", ids[0],
 			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
@@ -157,18 +159,19 @@ type putDepotInput struct {
 
 func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDepotInput) (*output[client.WriteResult], error) {
 	var body depotBody
-	err := document.Parse(input.RawBody, &body, func() error {
+	notices, err := document.Parse(input.RawBody, &body, func() error {
 		body.Depot.ID = input.ID
-		if err := cmp.Or(validatePathID(input.ID, body.ID), body.Validate()); err != nil {
-			return err
-		}
-		return body.CheckTimeZone()
+		return invalid.Join(validatePathID(input.ID, body.ID), body.Validate(), body.CheckTimeZone())
 	})
 	if err != nil {
 		return nil, err
 	}
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
-	return s.changeTopology(ctx, caller, input.WriteParameters, input.VersionParameters, change)
+	response, err := s.changeTopology(ctx, caller, input.WriteParameters, input.VersionParameters, change)
+	if err == nil {
+		response.Body.Notices = notices
+	}
+	return response, err
 }
 
 func (s *server) deleteDepot(ctx context.Context, caller *wire.Token, input *deleteInput) (*output[client.WriteResult], error) {
@@ -188,7 +191,7 @@ func (s *server) changeTopology(ctx context.Context, caller *wire.Token, paramet
 
 // actionInput is the input of a write that consists of an id.
 type actionInput struct {
-	ID string `path:"id" pattern:"^[A-Za-z0-9._:-]{1,128}$" patternDescription:"an id"`
+	ID string `path:"id" pattern:"^[A-Za-z0-9._:*#+-]{1,128}$" patternDescription:"an id"`
 	WriteParameters
 }
 

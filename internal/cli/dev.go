@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -104,7 +105,7 @@ func printDevSummary(output io.Writer, cluster *localcluster.Cluster, config loc
 		fmt.Fprintf(output, "\nCap depot %s at a quarter of its rating, and see the chargers' limits:\n", depotID)
 		fmt.Fprintf(output, "  %s -X PUT '%s/v1/rules/demo?wait=enforced' -H 'Content-Type: application/json' -d '%s'\n",
 			curl, cluster.APIURL, fmt.Sprintf(`{"tier": "operator", "scope": {"depot": %q}, "max_percent": 25}`, depotID))
-		fmt.Fprintf(output, "  %s %s/v1/depots/%s/status\n", curl, cluster.APIURL, depotID)
+		fmt.Fprintf(output, "  %s %s/v1/depots/%s/status\n", curl, cluster.APIURL, url.PathEscape(depotID))
 	}
 	fmt.Fprintln(output, "\nThe cluster is ready. Press Ctrl-C to stop it.")
 }

@@ -28,7 +28,7 @@ const DefaultMaxAttempts = 4
 
 const (
 	initialRetryInterval = 200 * time.Millisecond
-	maxProblemBytes      = 64 << 10
+	maxProblemBytes      = 8 << 20
 )
 
 // Client calls one api node. It is safe for concurrent use. The context of a

@@ -26,8 +26,19 @@ type Problem struct {
 	Value string `json:"value,omitempty"`
 	// Line is the line of the request body, if it is known.
 	Line int `json:"line,omitempty"`
+	// Errors lists every error if there are several. Field, Value and Line are those
+	// of the first, and Detail has a line for each.
+	Errors []FieldError `json:"errors,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
+}
+
+// FieldError is one of the errors of a request.
+type FieldError struct {
+	Field  string `json:"field,omitempty"`
+	Value  string `json:"value,omitempty"`
+	Line   int    `json:"line,omitempty"`
+	Detail string `json:"detail"`
 }
 
 func (p *Problem) Error() string {

@@ -38,6 +38,8 @@ type WriteResult struct {
 	TargetChanges []TargetChange `json:"target_changes,omitzero"`
 	// PausedCount counts the TargetChanges that would pause a vehicle.
 	PausedCount int `json:"paused_count,omitempty"`
+	// Notices has a line for each number of the request that was rounded.
+	Notices []string `json:"notices,omitempty"`
 	// The ids of the depots that a write of the whole topology affects.
 	AddedDepots   []string `json:"added_depots,omitempty"`
 	ChangedDepots []string `json:"changed_depots,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ const (
 // GetChargerURL returns the URL of a charger of Config.Fleet in its simulator's
 // control API.
 func (c *Cluster) GetChargerURL(chargerID string) string {
-	return c.SimulatorURLs[c.simulatorIndexes[chargerID]] + "/v1/chargers/" + chargerID
+	return c.SimulatorURLs[c.simulatorIndexes[chargerID]] + "/v1/chargers/" + url.PathEscape(chargerID)
 }
 
 // assignSimulators maps each charger id to the index of its simulator.

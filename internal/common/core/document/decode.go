@@ -1,12 +1,12 @@
 package document
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"go.yaml.in/yaml/v4"
 
@@ -20,13 +20,66 @@ const (
 )
 
 // decoder copies a tree of nodes into a Go value. The Go type drives the
-// recursion, so an alias cycle cannot make it endless.
+// recursion, so an alias cycle cannot make it endless. After an error in a value it
+// continues with the next one.
 type decoder struct {
 	// remainingValues bounds the expansion of aliases.
 	remainingValues int
+	// path leads to the current value.
+	path    []pathStep
+	errors  invalid.List
+	notices invalid.List
 }
 
-func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value) error {
+// pathStep is the key of a mapping, or else the index of a list.
+type pathStep struct {
+	key   string
+	index int
+}
+
+const noIndex = -1
+
+// errTooManyErrors ends the decoding of a document that is wrong throughout.
+var errTooManyErrors = errors.New("too many errors")
+
+// record adds err, whose field is relative to the current value, to list.
+func (d *decoder) record(list *invalid.List, err error) {
+	if err == nil {
+		return
+	}
+	for _, step := range slices.Backward(d.path) {
+		if step.index == noIndex {
+			err = invalid.PrefixField(step.key, err)
+		} else {
+			err = invalid.PrefixElement("", step.index, err)
+		}
+	}
+	list.Add(err)
+}
+
+// decodeChild returns an error only if decoding cannot continue.
+func (d *decoder) decodeChild(step pathStep, node *yaml.Node, target reflect.Value, rounding Rounding) error {
+	d.path = append(d.path, step)
+	err := d.decodeValue(node, target, rounding)
+	isExhausted := d.remainingValues < 0
+	if !isExhausted && !errors.Is(err, errTooManyErrors) {
+		d.record(&d.errors, err)
+	}
+	d.path = d.path[:len(d.path)-1]
+	if isExhausted {
+		return err
+	}
+	return d.checkErrorCount()
+}
+
+func (d *decoder) checkErrorCount() error {
+	if d.errors.IsTruncated() {
+		return errTooManyErrors
+	}
+	return nil
+}
+
+func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, rounding Rounding) error {
 	node = resolveAlias(node)
 	if err := d.countValue(node); err != nil {
 		return err
@@ -41,9 +94,11 @@ func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value) error {
 	case target.Kind() == reflect.Struct:
 		return d.decodeStruct(node, target)
 	case target.Kind() == reflect.Slice:
-		return d.decodeList(node, target)
+		return d.decodeList(node, target, rounding)
 	case target.Kind() == reflect.Map:
 		return d.decodeMap(node, target)
+	case target.CanInt():
+		return d.decodeInteger(node, target, rounding)
 	default:
 		return decodeScalar(node, target)
 	}
@@ -63,22 +118,21 @@ func (d *decoder) decodeStruct(node *yaml.Node, target reflect.Value) error {
 		index := slices.IndexFunc(fields, func(f field) bool { return f.name == key.Value })
 		switch {
 		case index < 0:
-			return newKeyError(key, value, "unknown field; the fields here are %s", listNames(fields))
+			d.record(&d.errors, newKeyError(key, value, "unknown field; the fields here are %s", listNames(fields)))
 		case presentMask&(1<<index) == 0:
 			presentMask |= 1 << index
-			return invalid.PrefixField(key.Value, d.decodeField(value, &fields[index], target))
-		case merged:
-			return nil
-		default:
-			return newKeyError(key, value, "duplicate key")
+			return d.decodeField(value, &fields[index], target)
+		case !merged:
+			d.record(&d.errors, newKeyError(key, value, "duplicate key"))
 		}
+		return d.checkErrorCount()
 	})
 	if err != nil {
 		return err
 	}
 	for index := range fields {
 		if fields[index].required && presentMask&(1<<index) == 0 {
-			return invalid.PrefixField(fields[index].name, newError(node, "is required"))
+			d.record(&d.errors, invalid.PrefixField(fields[index].name, newError(node, "is required")))
 		}
 	}
 	return nil
@@ -89,19 +143,20 @@ func (d *decoder) decodeField(node *yaml.Node, f *field, parent reflect.Value) e
 		return nil
 	}
 	if f.nonEmpty && node.Kind == yaml.ScalarNode && node.Value == "" {
-		return newError(node, "must not be empty")
+		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "must not be empty")))
+		return nil
 	}
-	return d.decodeValue(node, parent.FieldByIndex(f.index))
+	return d.decodeChild(pathStep{f.name, noIndex}, node, parent.FieldByIndex(f.index), f.rounding)
 }
 
-func (d *decoder) decodeList(node *yaml.Node, target reflect.Value) error {
+func (d *decoder) decodeList(node *yaml.Node, target reflect.Value, rounding Rounding) error {
 	if node.Kind != yaml.SequenceNode {
 		return newError(node, "must be a list")
 	}
 	target.Set(reflect.MakeSlice(target.Type(), len(node.Content), len(node.Content)))
 	for index, element := range node.Content {
-		if err := d.decodeValue(element, target.Index(index)); err != nil {
-			return invalid.PrefixElement("", index, err)
+		if err := d.decodeChild(pathStep{index: index}, element, target.Index(index), rounding); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -112,17 +167,15 @@ func (d *decoder) decodeMap(node *yaml.Node, target reflect.Value) error {
 	return d.visitEntries(node, 0, func(key, value *yaml.Node, merged bool) error {
 		name := reflect.ValueOf(key.Value)
 		if target.MapIndex(name).IsValid() {
-			if merged {
-				return nil
+			if !merged {
+				d.record(&d.errors, newKeyError(key, value, "duplicate key"))
 			}
-			return newKeyError(key, value, "duplicate key")
+			return d.checkErrorCount()
 		}
 		element := reflect.New(target.Type().Elem()).Elem()
-		if err := d.decodeValue(value, element); err != nil {
-			return invalid.PrefixField(key.Value, err)
-		}
+		err := d.decodeChild(pathStep{key.Value, noIndex}, value, element, RoundNever)
 		target.SetMapIndex(name, element)
-		return nil
+		return err
 	})
 }
 
@@ -162,13 +215,33 @@ func (d *decoder) visitEntries(node *yaml.Node, depth int, visit func(key, value
 	return nil
 }
 
-func decodeScalar(node *yaml.Node, target reflect.Value) error {
-	// literal is the text of a scalar that is not a string. Numbers are decimal
-	// even with a leading zero, which YAML 1.1 would read as octal.
-	literal := node.Value
+// getLiteral returns the text of a scalar that is not a string.
+func getLiteral(node *yaml.Node) string {
 	if node.Tag == stringTag {
-		literal = ""
+		return ""
 	}
+	return node.Value
+}
+
+func (d *decoder) decodeInteger(node *yaml.Node, target reflect.Value, rounding Rounding) error {
+	parse := parseJSONInteger
+	// Only the YAML parser tags numbers.
+	if node.Tag != "" {
+		parse = ParseInteger
+	}
+	number, notice, err := parse(getLiteral(node), target.Type().Bits(), rounding)
+	if err != nil {
+		return newError(node, "%v", err)
+	}
+	if notice != "" {
+		d.record(&d.notices, newError(node, "%s", notice))
+	}
+	target.SetInt(number)
+	return nil
+}
+
+func decodeScalar(node *yaml.Node, target reflect.Value) error {
+	literal := getLiteral(node)
 	switch {
 	case target.Kind() == reflect.String:
 		if node.Kind != yaml.ScalarNode || isNull(node) {
@@ -180,14 +253,8 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 			return newError(node, "must be true or false")
 		}
 		target.SetBool(strings.EqualFold(literal, "true"))
-	case target.CanInt():
-		number, err := strconv.ParseInt(literal, 10, target.Type().Bits())
-		if err != nil {
-			return newError(node, "must be a %d-bit integer, without quotes", target.Type().Bits())
-		}
-		target.SetInt(number)
 	case target.CanUint():
-		number, err := strconv.ParseUint(literal, 10, target.Type().Bits())
+		number, err := strconv.ParseUint(strings.TrimSuffix(literal, ".0"), 10, target.Type().Bits())
 		if err != nil {
 			return newError(node, "must be a non-negative integer, without quotes")
 		}
@@ -199,10 +266,9 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 }
 
 func decodeTime(node *yaml.Node, target reflect.Value) error {
-	// RFC 3339 permits a space in place of the T.
-	instant, err := time.Parse(time.RFC3339, strings.Replace(node.Value, " ", "T", 1))
+	instant, err := ParseTime(node.Value)
 	if err != nil {
-		return newError(node, "must be an RFC 3339 time with an offset, such as 2027-03-01T22:00:00+01:00")
+		return newError(node, "%v", err)
 	}
 	target.Set(reflect.ValueOf(instant))
 	return nil

@@ -6,7 +6,9 @@
 // duplicate keys are refused. A field without omitempty is required. A number
 // or a boolean is never null, and a string tagged `minLength:"1"` is never null
 // or empty. A string field takes any scalar as written, so the id 007 stays
-// "007". Every error is an *invalid.Error with the field's path and line.
+// "007". An integer may be written 16.0, and may have a fraction if its field has a
+// `round` tag. The error is an *invalid.Error that lists every fault with its path
+// and line.
 package document
 
 import (
@@ -38,14 +40,15 @@ const (
 )
 
 // Parse decodes a YAML or JSON file into the struct that target points to and
-// then calls validate. The file is UTF-8, or UTF-16 with a byte order mark.
-func Parse(data []byte, target any, validate func() error) error {
+// then calls validate, also if some values could not be decoded. The file is UTF-8,
+// or UTF-16 with a byte order mark. notices has a line for each rounded number.
+func Parse(data []byte, target any, validate func() error) (notices []string, err error) {
 	if len(data) > MaxBytes {
-		return invalid.Errorf("", "", "the document has %d bytes; the limit is %d", len(data), MaxBytes)
+		return nil, invalid.Errorf("", "", "the document has %d bytes; the limit is %d", len(data), MaxBytes)
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
-		return invalid.Errorf("", "", "the document is not UTF-8 or UTF-16: %v", err)
+		return nil, invalid.Errorf("", "", "the document is not UTF-8 or UTF-16: %v", err)
 	}
 	// JSON is not quite a subset of YAML: surrogate pair escapes differ.
 	read := readYAML
@@ -54,35 +57,70 @@ func Parse(data []byte, target any, validate func() error) error {
 	}
 	root, err := read(text)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := decodeTree(root, target, len(text)); err != nil {
-		return err
-	}
-	err = validate()
-	if fieldError, ok := errors.AsType[*invalid.Error](err); ok {
-		fieldError.Line = findLine(root, fieldError.Field)
-	}
-	return err
+	return decodeTree(root, target, len(text), validate)
 }
 
-// DecodeJSON decodes JSON, and only JSON, into the struct that target points to.
-func DecodeJSON(data []byte, target any) error {
+// ParseJSON is Parse for JSON, and only JSON.
+func ParseJSON(data []byte, target any, validate func() error) (notices []string, err error) {
 	reader := jsonReaders.Get().(*jsonReader)
 	if len(data) <= maxPooledBytes {
 		defer jsonReaders.Put(reader)
 	}
 	root, err := reader.readDocument(data)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return decodeTree(root, target, len(data))
+	return decodeTree(root, target, len(data), validate)
 }
 
-func decodeTree(root *yaml.Node, target any, byteCount int) error {
+// DecodeJSON is ParseJSON without validation and notices.
+func DecodeJSON(data []byte, target any) error {
+	_, err := ParseJSON(data, target, func() error { return nil })
+	return err
+}
+
+func decodeTree(root *yaml.Node, target any, byteCount int, validate func() error) (notices []string, err error) {
 	// Without aliases, a document has fewer values than bytes.
 	d := decoder{remainingValues: byteCount + maxAliasedValues}
-	return d.decodeValue(root, reflect.ValueOf(target).Elem())
+	switch err := d.decodeValue(root, reflect.ValueOf(target).Elem(), RoundNever); {
+	case errors.Is(err, errTooManyErrors):
+		return nil, d.errors.Err()
+	case err != nil:
+		return nil, err
+	}
+	decodeErr := d.errors.Err()
+	if err := invalid.Join(decodeErr, locateErrors(root, validate(), decodeErr)); err != nil {
+		return nil, err
+	}
+	if rounded := d.notices.Err(); rounded != nil {
+		notices = strings.Split(rounded.Error(), "\n")
+	}
+	return notices, nil
+}
+
+// locateErrors gives the errors of validation their lines. It drops those about a
+// value that could not be decoded, because validation saw a zero in its place.
+func locateErrors(root *yaml.Node, validationErr, decodeErr error) error {
+	if validationErr == nil {
+		return nil
+	}
+	undecodedPaths := map[string]bool{}
+	if first, ok := errors.AsType[*invalid.Error](decodeErr); ok {
+		for _, each := range first.ListAll() {
+			undecodedPaths[each.Field] = true
+		}
+	}
+	return invalid.DeleteFunc(validationErr, func(each *invalid.Error) bool {
+		each.Line = findLine(root, each.Field)
+		for path := each.Field; path != ""; path = path[:max(0, strings.LastIndexAny(path, ".["))] {
+			if undecodedPaths[path] {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 func readYAML(text []byte) (*yaml.Node, error) {

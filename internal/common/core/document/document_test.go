@@ -18,7 +18,7 @@ type sample struct {
 
 func parseSample(text string) (sample, error) {
 	var result sample
-	err := document.Parse([]byte(text), &result, func() error { return nil })
+	_, err := document.Parse([]byte(text), &result, func() error { return nil })
 	return result, err
 }
 

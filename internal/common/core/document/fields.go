@@ -21,6 +21,7 @@ type field struct {
 	nonEmpty bool
 	// nullable means that null is the same as an absent key.
 	nullable bool
+	rounding Rounding
 }
 
 // fieldsByType caches getFields. It maps reflect.Type to []field.
@@ -34,7 +35,7 @@ func getFields(structType reflect.Type) []field {
 	var fields []field
 	for _, structField := range reflect.VisibleFields(structType) {
 		name, options, _ := strings.Cut(structField.Tag.Get("json"), ",")
-		if name == "" {
+		if name == "" || name == "-" {
 			continue
 		}
 		f := field{
@@ -42,6 +43,7 @@ func getFields(structType reflect.Type) []field {
 			index:    structField.Index,
 			required: options == "",
 			nonEmpty: structField.Tag.Get("minLength") == "1",
+			rounding: Rounding(structField.Tag.Get("round")),
 		}
 		f.nullable = !f.required && !f.nonEmpty && !isNumberOrBoolean(structField.Type)
 		fields = append(fields, f)

@@ -10,7 +10,8 @@ import (
 // maxValueBytes bounds how much of a refused value an error repeats.
 const maxValueBytes = 160
 
-// Error names the field and the value that were refused.
+// Error names the field and the value that were refused. If an input has several
+// errors, the first one carries the others.
 type Error struct {
 	// Field is a path such as "depots[0].chargers[3].max_amps". It is empty if
 	// the error concerns the whole input.
@@ -20,6 +21,15 @@ type Error struct {
 	Message string
 	// Line is the 1-based line in the input file, or 0 if there is no file.
 	Line int
+	// OmittedCount is the number of errors that were found beyond MaxErrorCount.
+	OmittedCount int
+
+	others []*Error
+}
+
+// ListAll returns e and then the other errors of its input.
+func (e *Error) ListAll() []*Error {
+	return append([]*Error{e}, e.others...)
 }
 
 // Errorf returns an *Error for field and value with a formatted message.
@@ -27,8 +37,21 @@ func Errorf(field string, value any, format string, arguments ...any) *Error {
 	return &Error{Field: shorten(field), Value: shorten(fmt.Sprint(value)), Message: fmt.Sprintf(format, arguments...)}
 }
 
-// Error returns, for example, `line 7: circuits[2].parent "x": no such circuit`.
+// Error returns one line for each error of the input.
 func (e *Error) Error() string {
+	var lines []string
+	for _, each := range e.ListAll() {
+		lines = append(lines, each.Describe())
+	}
+	if e.OmittedCount > 0 {
+		lines = append(lines, fmt.Sprintf("and at least %d more", e.OmittedCount))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Describe returns this error alone, for example
+// `line 7: circuits[2].parent "x": no such circuit`.
+func (e *Error) Describe() string {
 	subject := e.Field
 	if e.Value != "" {
 		subject = strings.TrimSpace(fmt.Sprintf("%s %q", e.Field, e.Value))
@@ -43,14 +66,17 @@ func (e *Error) Error() string {
 	return text
 }
 
-// PrefixField prepends parent to the field path of the *Error in err, if there
-// is one, and returns err.
+// PrefixField prepends parent to the field path of each *Error in err, and returns err.
 func PrefixField(parent string, err error) error {
-	if fieldError, ok := errors.AsType[*Error](err); ok {
-		if fieldError.Field != "" && fieldError.Field[0] != '[' {
-			parent += "."
+	first, ok := errors.AsType[*Error](err)
+	if !ok {
+		return err
+	}
+	for _, each := range first.ListAll() {
+		if each.Field != "" && each.Field[0] != '[' {
+			each.Field = "." + each.Field
 		}
-		fieldError.Field = parent + fieldError.Field
+		each.Field = shorten(parent) + each.Field
 	}
 	return err
 }

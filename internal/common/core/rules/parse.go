@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"cmp"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -11,6 +9,8 @@ import (
 // File is the content of a rule file.
 type File struct {
 	Rules []Entry `json:"rules"`
+	// Notices has a line for each number that Parse rounded.
+	Notices []string `json:"-"`
 }
 
 // Entry is a rule with its id, as files and the REST API list it.
@@ -26,9 +26,11 @@ type Entry struct {
 // *invalid.Error with the line.
 func Parse(data []byte) (*File, error) {
 	file := new(File)
-	if err := document.Parse(data, file, func() error { return ValidateEntries("rules", file.Rules) }); err != nil {
+	notices, err := document.Parse(data, file, func() error { return ValidateEntries("rules", file.Rules) })
+	if err != nil {
 		return nil, err
 	}
+	file.Notices = notices
 	return file, nil
 }
 
@@ -36,16 +38,15 @@ func Parse(data []byte) (*File, error) {
 // error names an element of field.
 func ValidateEntries(field string, entries []Entry) error {
 	ids := make(map[string]bool, len(entries))
+	var errs invalid.List
 	for index := range entries {
 		entry := &entries[index]
-		err := cmp.Or(topology.ValidateID("id", entry.ID), entry.Validate())
-		if ids[entry.ID] {
-			err = invalid.Errorf("id", entry.ID, "duplicate rule id")
+		idErr := topology.ValidateID("id", entry.ID)
+		if idErr == nil && ids[entry.ID] {
+			idErr = invalid.Errorf("id", entry.ID, "duplicate rule id")
 		}
-		if err != nil {
-			return invalid.PrefixElement(field, index, err)
-		}
+		errs.AddElement(field, index, idErr, entry.Validate())
 		ids[entry.ID] = true
 	}
-	return nil
+	return errs.Err()
 }

@@ -20,15 +20,15 @@ type Rule struct {
 	Scope Scope `json:"scope"`
 
 	// MaxAmps caps the sum in the scope; for fleet and label scopes, in each depot.
-	MaxAmps *int32 `json:"max_amps,omitempty"`
+	MaxAmps *int32 `json:"max_amps,omitempty" round:"down"`
 	// MaxPercent is like MaxAmps, as a share of the rating, rounded down.
-	MaxPercent *int32 `json:"max_percent,omitempty"`
+	MaxPercent *int32 `json:"max_percent,omitempty" round:"down"`
 	// ChargerMaxAmps caps each charger in the scope.
-	ChargerMaxAmps *int32 `json:"charger_max_amps,omitempty"`
+	ChargerMaxAmps *int32 `json:"charger_max_amps,omitempty" round:"down"`
 	// Priority, from -100 to 100, orders the chargers. Operator tier only.
 	Priority *int32 `json:"priority,omitempty"`
 	// FloorAmps is given at admission, ahead of any fill. Operator tier only.
-	FloorAmps *int32 `json:"floor_amps,omitempty"`
+	FloorAmps *int32 `json:"floor_amps,omitempty" round:"down"`
 
 	StartTime *time.Time   `json:"start_time,omitempty"`
 	EndTime   *time.Time   `json:"end_time,omitempty"`

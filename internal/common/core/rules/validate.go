@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"cmp"
-	"fmt"
 	"time"
 	"unicode/utf8"
 
@@ -21,7 +19,7 @@ const (
 // The error is an *invalid.Error and depends on the rule alone, so a replicated
 // state machine may call it.
 func (r *Rule) Validate() error {
-	return cmp.Or(r.Tier.Validate(), r.Scope.validate(), r.validateEffects(), r.validateSchedule(), r.validateReason())
+	return invalid.Join(r.Tier.Validate(), r.Scope.validate(), r.validateEffects(), r.validateSchedule(), r.validateReason())
 }
 
 // Validate checks that the tier is one of the three.
@@ -45,7 +43,7 @@ func (s *Scope) validate() error {
 	case selectorCount != 1:
 		return invalid.Errorf("scope", "", "must set exactly one of fleet, labels, depot and charger, but sets %d", selectorCount)
 	case s.Circuit != "":
-		return cmp.Or(topology.ValidateID("scope.depot", s.Depot), topology.ValidateID("scope.circuit", s.Circuit))
+		return invalid.Join(topology.ValidateID("scope.depot", s.Depot), topology.ValidateID("scope.circuit", s.Circuit))
 	case s.Depot != "":
 		return topology.ValidateID("scope.depot", s.Depot)
 	case s.Charger != "":
@@ -67,36 +65,37 @@ func (r *Rule) validateEffects() error {
 		{"priority", r.Priority, -MaxPriority, MaxPriority, true},
 		{"floor_amps", r.FloorAmps, 0, topology.MaxChargerAmps, true},
 	}
+	var errs invalid.List
 	effectCount := 0
 	for _, effect := range effects {
 		if effect.value == nil {
 			continue
 		}
 		effectCount++
-		if effect.operatorOnly && r.Tier != TierOperator {
-			return invalid.Errorf(effect.field, *effect.value, "is allowed in the operator tier only")
+		// An invalid tier has its own error.
+		if effect.operatorOnly && (r.Tier == TierSafety || r.Tier == TierUtility) {
+			errs.Add(invalid.Errorf(effect.field, *effect.value, "is allowed in the operator tier only"))
 		}
-		if err := invalid.CheckRange(effect.field, *effect.value, effect.minimum, effect.maximum); err != nil {
-			return err
-		}
+		errs.Add(invalid.CheckRange(effect.field, *effect.value, effect.minimum, effect.maximum))
 	}
 	if effectCount == 0 {
 		return invalid.Errorf("max_amps", "", "a rule needs at least one of max_amps, max_percent, charger_max_amps, priority and floor_amps")
 	}
-	return nil
+	return errs.Err()
 }
 
 func (r *Rule) validateSchedule() error {
+	var errs invalid.List
 	if r.Daily != nil {
-		if err := r.Daily.validate(); err != nil {
-			return err
-		}
+		errs.Add(r.Daily.validate())
 	}
-	// The store keeps microseconds.
-	if r.StartTime != nil && r.EndTime != nil && r.EndTime.UnixMicro() <= r.StartTime.UnixMicro() {
-		return invalid.Errorf("end_time", formatTime(r.EndTime), "must be after start_time (%s)", formatTime(r.StartTime))
+	if err := invalid.Join(validateYear("start_time", r.StartTime), validateYear("end_time", r.EndTime)); err != nil {
+		errs.Add(err)
+	} else if r.StartTime != nil && r.EndTime != nil && r.EndTime.UnixMicro() <= r.StartTime.UnixMicro() {
+		// The store keeps microseconds.
+		errs.Add(invalid.Errorf("end_time", formatTime(r.EndTime), "must be after start_time (%s)", formatTime(r.StartTime)))
 	}
-	return cmp.Or(validateYear("start_time", r.StartTime), validateYear("end_time", r.EndTime))
+	return errs.Err()
 }
 
 func validateYear(field string, instant *time.Time) error {
@@ -112,22 +111,24 @@ func formatTime(instant *time.Time) string {
 
 func (w *DailyWindow) validate() error {
 	start, end := parseMinuteOfDay(w.Start), parseMinuteOfDay(w.End)
-	switch {
-	case start == invalidMinute || start == MinutesPerDay:
-		return newTimeOfDayError("daily.start", w.Start, "23:59")
-	case end == invalidMinute:
-		return newTimeOfDayError("daily.end", w.End, "24:00")
-	case start == end && len(w.Weekdays) == 0:
-		return invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active")
-	case w.Weekdays != nil && len(w.Weekdays) == 0:
-		return invalid.Errorf("daily.weekdays", "", "must not be empty; omit it for every day")
+	var errs invalid.List
+	if start == invalidMinute || start == MinutesPerDay {
+		errs.Add(newTimeOfDayError("daily.start", w.Start, "23:59"))
+	}
+	if end == invalidMinute {
+		errs.Add(newTimeOfDayError("daily.end", w.End, "24:00"))
+	} else if start == end && len(w.Weekdays) == 0 {
+		errs.Add(invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active"))
+	}
+	if w.Weekdays != nil && len(w.Weekdays) == 0 {
+		errs.Add(invalid.Errorf("daily.weekdays", "", "must not be empty; omit it for every day"))
 	}
 	for index, text := range w.Weekdays {
 		if parseWeekdays(text) == 0 {
-			return invalid.Errorf(fmt.Sprintf("daily.weekdays[%d]", index), text, "must be a day from mon to sun, or a range such as mon-fri")
+			errs.AddElement("daily.weekdays", index, invalid.Errorf("", text, "must be a day from mon to sun, or a range such as mon-fri"))
 		}
 	}
-	return nil
+	return errs.Err()
 }
 
 func newTimeOfDayError(field, text, latest string) error {

@@ -18,6 +18,9 @@ const (
 	MaxLabelValueBytes = 128
 )
 
+// idPunctuation includes what EVSE ids have, as in DE*VLT*E123#1 and +49*810*000*438.
+const idPunctuation = "._:-*#+"
+
 // timeZonePattern matches the form of IANA names. The capital letter excludes
 // files that only some hosts have, such as "localtime" and "posix/UTC".
 var timeZonePattern = regexp.MustCompile(`^[A-Z][A-Za-z0-9_+/-]{0,63}$`)
@@ -33,14 +36,14 @@ func ValidateID(field, id string) error {
 	case id == "." || id == "..":
 		return invalid.Errorf(field, id, "is not usable as a URL path segment")
 	case strings.ContainsFunc(id, func(r rune) bool { return !isIDCharacter(r) }):
-		return invalid.Errorf(field, id, "may contain only ASCII letters, digits and the characters ._:-")
+		return invalid.Errorf(field, id, "may contain only ASCII letters, digits and the characters %s", idPunctuation)
 	}
 	return nil
 }
 
 func isIDCharacter(r rune) bool {
 	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' ||
-		r == '.' || r == '_' || r == ':' || r == '-'
+		strings.ContainsRune(idPunctuation, r)
 }
 
 // ValidateLabels checks that keys are ids and that values are short text
@@ -49,22 +52,25 @@ func ValidateLabels(field string, labels map[string]string) error {
 	if len(labels) > MaxLabelCount {
 		return invalid.Errorf(field, "", "has %d labels; the limit is %d", len(labels), MaxLabelCount)
 	}
+	var errs invalid.List
 	// Sorted, so that every replica reports the same error.
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		if err := ValidateID(field, key); err != nil {
-			return err
-		}
+		errs.Add(ValidateID(field, key))
 		value := labels[key]
 		if len(value) > MaxLabelValueBytes || !utf8.ValidString(value) || strings.ContainsFunc(value, unicode.IsControl) {
-			return invalid.Errorf(field+"."+key, value,
-				"must be UTF-8 text of at most %d bytes without control characters", MaxLabelValueBytes)
+			errs.Add(invalid.Errorf(field+"."+key, value,
+				"must be UTF-8 text of at most %d bytes without control characters", MaxLabelValueBytes))
 		}
 	}
-	return nil
+	return errs.Err()
+}
+
+func isTimeZoneName(name string) bool {
+	return name != "Local" && timeZonePattern.MatchString(name)
 }
 
 func validateTimeZoneSyntax(name string) error {
-	if name != "" && (name == "Local" || !timeZonePattern.MatchString(name)) {
+	if name != "" && !isTimeZoneName(name) {
 		return newTimeZoneError(name)
 	}
 	return nil

@@ -12,26 +12,27 @@ import (
 // CheckTimeZone. The error is an *invalid.Error with the line.
 func Parse(data []byte) (*Fleet, error) {
 	fleet := new(Fleet)
-	err := document.Parse(data, fleet, func() error {
-		if err := fleet.Validate(); err != nil {
-			return err
+	notices, err := document.Parse(data, fleet, func() error {
+		var errs invalid.List
+		errs.Add(fleet.Validate())
+		for index := range fleet.Depots[:min(len(fleet.Depots), MaxDepotCount)] {
+			errs.AddElement("depots", index, fleet.Depots[index].CheckTimeZone())
 		}
-		for index := range fleet.Depots {
-			if err := fleet.Depots[index].CheckTimeZone(); err != nil {
-				return invalid.PrefixElement("depots", index, err)
-			}
-		}
-		return nil
+		return errs.Err()
 	})
 	if err != nil {
 		return nil, err
 	}
+	fleet.Notices = notices
 	return fleet, nil
 }
 
-// CheckTimeZone checks that the time zone of a valid depot exists. The answer
-// depends on the host, so a replicated state machine must not call it.
+// CheckTimeZone checks that the depot's time zone exists, unless Validate refuses
+// its form. The answer depends on the host, so a replicated state machine must not call it.
 func (d *Depot) CheckTimeZone() error {
+	if !isTimeZoneName(d.TimeZone) {
+		return nil
+	}
 	if _, err := time.LoadLocation(d.TimeZone); err != nil {
 		return newTimeZoneError(d.TimeZone)
 	}

@@ -71,7 +71,7 @@ func TestParseNamesFieldValueAndLine(t *testing.T) {
 	}{
 		{"missing rating", ", rating_amps: 0100", "", "circuits[0].rating_amps", "", 7, "is required"},
 		{"null rating", "0100", "null", "circuits[0].rating_amps", "null", 7, "integer"},
-		{"fractional rating", "0100", "99.5", "circuits[0].rating_amps", "99.5", 7, "integer"},
+		{"rating with a thousands point", "0100", "2.000", "circuits[0].rating_amps", "2.000", 7, "ambiguous"},
 		{"overflowing rating", "0100", "4294967396", "circuits[0].rating_amps", "4294967396", 7, "32-bit"},
 		{"negative rating", "0100", "-1", "circuits[0].rating_amps", "-1", 7, "from 0 to 100000"},
 		{"oversized charger", "max_amps: 32", "max_amps: 1001", "chargers[0].max_amps", "1001", 10, "from 0 to 1000"},
@@ -119,9 +119,9 @@ func TestFallbacksOnDifferentPhasesDoNotAddUp(t *testing.T) {
 
 func TestValidateRefusesIDsRepeatedAcrossDepots(t *testing.T) {
 	fleet := topology.Fleet{Depots: []topology.Depot{validFleet.Depots[0], validFleet.Depots[0]}}
-	assert.EqualError(t, fleet.Validate(), `depots[1].id "007": duplicate depot id`)
+	assert.ErrorContains(t, fleet.Validate(), `depots[1].id "007": duplicate depot id`)
 	fleet.Depots[1].ID = "south"
-	assert.EqualError(t, fleet.Validate(), `depots[1].chargers[0].id "a": duplicate charger id; it is already in depot 007`)
+	assert.ErrorContains(t, fleet.Validate(), `depots[1].chargers[0].id "a": duplicate charger id; it is already in depot 007`)
 }
 
 func TestValidateLimitsDepthAndSize(t *testing.T) {
@@ -178,4 +178,22 @@ func BenchmarkParse60000Chargers(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestParseListsAllErrorsAndAcceptsEVSEIDs(t *testing.T) {
+	file := strings.NewReplacer("id: a", "id: DE*VLT*E1#2", "0100", "100.5", "max_amps: 32", "max_amps: 32.0").Replace(validFile)
+	fleet, err := topology.Parse([]byte(file))
+	require.NoError(t, err)
+	assert.Equal(t, "DE*VLT*E1#2", fleet.Depots[0].Chargers[0].ID)
+	assert.Equal(t, []string{`line 7: depots[0].circuits[0].rating_amps "100.5": rounded down to 100`}, fleet.Notices)
+
+	file = strings.NewReplacer("Berlin", "Atlantis", "0100", "many", "parent: main", "parent: x", "id: a", "id: a/b", "[2]", "[0]").Replace(validFile)
+	_, err = topology.Parse([]byte(file))
+	var first *invalid.Error
+	require.ErrorAs(t, err, &first)
+	var fields []string
+	for _, each := range first.ListAll() {
+		fields = append(fields, strings.TrimPrefix(each.Field, "depots[0]."))
+	}
+	assert.ElementsMatch(t, []string{"time_zone", "circuits[0].rating_amps", "circuits[1].parent", "chargers[0].id", "chargers[1].phases"}, fields)
 }

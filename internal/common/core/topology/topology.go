@@ -37,6 +37,8 @@ const PhaseCount = 3
 // Fleet is the content of a topology file.
 type Fleet struct {
 	Depots []Depot `json:"depots"`
+	// Notices has a line for each number that Parse rounded.
+	Notices []string `json:"-"`
 }
 
 // Depot is one site. Its circuits form a tree with one root.
@@ -49,7 +51,7 @@ type Depot struct {
 	// more than their minimum.
 	ReserveStandby bool `json:"reserve_standby,omitempty"`
 	// Voltage is between phase and neutral. It is nil for DefaultVoltage.
-	Voltage  *int32    `json:"voltage,omitempty"`
+	Voltage  *int32    `json:"voltage,omitempty" round:"up"`
 	Circuits []Circuit `json:"circuits"`
 	Chargers []Charger `json:"chargers,omitempty"`
 }
@@ -64,32 +66,32 @@ type Circuit struct {
 	ID string `json:"id"`
 	// Parent is empty for the root.
 	Parent     string `json:"parent,omitempty"`
-	RatingAmps int32  `json:"rating_amps"`
+	RatingAmps int32  `json:"rating_amps" round:"down"`
 	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
-	MaxBaseLoadAmps int32 `json:"max_base_load_amps,omitempty"`
+	MaxBaseLoadAmps int32 `json:"max_base_load_amps,omitempty" round:"up"`
 }
 
 // Charger is a charge point. Its ID is unique in the fleet.
 type Charger struct {
 	ID      string `json:"id"`
 	Circuit string `json:"circuit"`
-	MaxAmps int32  `json:"max_amps"`
+	MaxAmps int32  `json:"max_amps" round:"down"`
 	// MinAmps is nil for DefaultMinAmps.
-	MinAmps *int32 `json:"min_amps,omitempty"`
+	MinAmps *int32 `json:"min_amps,omitempty" round:"up"`
 	// FallbackAmps is the highest limit that the charger keeps without a lease.
-	FallbackAmps int32 `json:"fallback_amps,omitempty"`
+	FallbackAmps int32 `json:"fallback_amps,omitempty" round:"down"`
 	// Phases lists the phases, 1 to 3, that the charger draws from. Nil means all.
 	Phases []int `json:"phases,omitempty"`
 	// Protocol is empty for ProtocolNative.
 	Protocol Protocol `json:"protocol,omitempty"`
 	// SettleSeconds is the time from an accepted decrease until the vehicle has
 	// followed it. It is nil for the protocol's default.
-	SettleSeconds *int32 `json:"settle_seconds,omitempty"`
+	SettleSeconds *int32 `json:"settle_seconds,omitempty" round:"up"`
 	// MinPauseSeconds is the least time for which a paused vehicle stays paused. It
 	// is nil for the protocol's default.
-	MinPauseSeconds *int32 `json:"min_pause_seconds,omitempty"`
+	MinPauseSeconds *int32 `json:"min_pause_seconds,omitempty" round:"up"`
 	// HardwareMaxAmps is what an OCPP charger can draw without any profile. It is 0 for MaxAmps.
-	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty"`
+	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty" round:"up"`
 	// OCPP describes the model of an OCPP charger. It is nil for the defaults.
 	OCPP *OCPPModel `json:"ocpp,omitempty"`
 }

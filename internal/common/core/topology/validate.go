@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -34,17 +33,16 @@ func (f *Fleet) Validate() error {
 	}
 	depotIDs := make(map[string]bool, len(f.Depots))
 	depotByCharger := make(map[string]string)
+	var errs invalid.List
 	for index := range f.Depots {
 		depot := &f.Depots[index]
 		if depotIDs[depot.ID] {
-			return invalid.PrefixElement("depots", index, invalid.Errorf("id", depot.ID, "duplicate depot id"))
+			errs.AddElement("depots", index, invalid.Errorf("id", depot.ID, "duplicate depot id"))
 		}
 		depotIDs[depot.ID] = true
-		if err := depot.validate(depotByCharger); err != nil {
-			return invalid.PrefixElement("depots", index, err)
-		}
+		errs.AddElement("depots", index, depot.validate(depotByCharger))
 	}
-	return nil
+	return errs.Err()
 }
 
 // Validate checks the depot. The error is an *invalid.Error and depends on the
@@ -56,26 +54,22 @@ func (d *Depot) Validate() error {
 
 // validate adds the depot's chargers to depotByCharger.
 func (d *Depot) validate(depotByCharger map[string]string) error {
-	err := cmp.Or(ValidateID("id", d.ID), validateTimeZoneSyntax(d.TimeZone), ValidateLabels("labels", d.Labels),
-		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage), d.validateSize())
-	if err != nil {
+	err := invalid.Join(ValidateID("id", d.ID), validateTimeZoneSyntax(d.TimeZone), ValidateLabels("labels", d.Labels),
+		invalid.CheckRange("voltage", d.GetVoltage(), MinVoltage, MaxVoltage))
+	if sizeErr := d.validateSize(); sizeErr != nil {
+		return invalid.Join(err, sizeErr)
+	}
+	circuitIndexes, circuitErr := d.indexCircuits()
+	parents, treeErr := d.resolveParents(circuitIndexes)
+	if treeErr == nil {
+		treeErr = d.validateDepth(parents)
+	}
+	err = invalid.Join(err, circuitErr, treeErr, d.validateChargers(circuitIndexes, depotByCharger))
+	// Sums exist only in a tree.
+	if treeErr != nil {
 		return err
 	}
-	circuitIndexes, err := d.indexCircuits()
-	if err != nil {
-		return err
-	}
-	parents, err := d.resolveParents(circuitIndexes)
-	if err != nil {
-		return err
-	}
-	if err := d.validateDepth(parents); err != nil {
-		return err
-	}
-	if err := d.validateChargers(circuitIndexes, depotByCharger); err != nil {
-		return err
-	}
-	return d.validateFallbackSums(circuitIndexes, parents)
+	return invalid.Join(err, d.validateFallbackSums(circuitIndexes, parents))
 }
 
 func (d *Depot) validateSize() error {
@@ -92,40 +86,46 @@ func (d *Depot) validateSize() error {
 
 func (d *Depot) indexCircuits() (map[string]int, error) {
 	indexes := make(map[string]int, len(d.Circuits))
+	var errs invalid.List
 	for index, circuit := range d.Circuits {
-		err := cmp.Or(ValidateID("id", circuit.ID), invalid.CheckRange("rating_amps", circuit.RatingAmps, 0, MaxCircuitAmps),
-			invalid.CheckRange("max_base_load_amps", circuit.MaxBaseLoadAmps, 0, circuit.RatingAmps))
+		errs.AddElement("circuits", index, circuit.validate())
 		if _, exists := indexes[circuit.ID]; exists {
-			err = invalid.Errorf("id", circuit.ID, "duplicate circuit id")
+			errs.AddElement("circuits", index, invalid.Errorf("id", circuit.ID, "duplicate circuit id"))
+		} else if circuit.ID != "" {
+			indexes[circuit.ID] = index
 		}
-		if err != nil {
-			return nil, invalid.PrefixElement("circuits", index, err)
-		}
-		indexes[circuit.ID] = index
 	}
-	return indexes, nil
+	return indexes, errs.Err()
+}
+
+func (c *Circuit) validate() error {
+	err := invalid.CheckRange("rating_amps", c.RatingAmps, 0, MaxCircuitAmps)
+	if err == nil {
+		err = invalid.CheckRange("max_base_load_amps", c.MaxBaseLoadAmps, 0, c.RatingAmps)
+	}
+	return invalid.Join(ValidateID("id", c.ID), err)
 }
 
 // resolveParents returns the index of each circuit's parent.
 func (d *Depot) resolveParents(circuitIndexes map[string]int) ([]int, error) {
 	parents := make([]int, len(d.Circuits))
 	rootID := ""
+	var errs invalid.List
 	for index, circuit := range d.Circuits {
 		parent, exists := circuitIndexes[circuit.Parent]
 		switch {
 		case exists:
 			parents[index] = parent
 		case circuit.Parent != "":
-			return nil, invalid.PrefixElement("circuits", index,
-				invalid.Errorf("parent", circuit.Parent, "depot %s has no such circuit", d.ID))
+			errs.AddElement("circuits", index, invalid.Errorf("parent", circuit.Parent, "depot %s has no such circuit", d.ID))
 		case rootID != "":
-			return nil, invalid.PrefixElement("circuits", index,
+			errs.AddElement("circuits", index,
 				invalid.Errorf("id", circuit.ID, "has no parent, but a depot has one root and that is circuit %s", rootID))
 		default:
 			rootID, parents[index] = circuit.ID, noParent
 		}
 	}
-	return parents, nil
+	return parents, errs.Err()
 }
 
 // validateDepth checks that every circuit reaches the root within MaxDepth
@@ -163,42 +163,51 @@ func findCycle(parents []int, start int) int {
 }
 
 func (d *Depot) validateChargers(circuitIndexes map[string]int, depotByCharger map[string]string) error {
+	var errs invalid.List
 	for index := range d.Chargers {
 		charger := &d.Chargers[index]
-		err := charger.validate()
 		if otherDepotID, exists := depotByCharger[charger.ID]; exists {
-			err = invalid.Errorf("id", charger.ID, "duplicate charger id; it is already in depot %s", otherDepotID)
-		} else if _, exists := circuitIndexes[charger.Circuit]; !exists {
-			err = invalid.Errorf("circuit", charger.Circuit, "depot %s has no such circuit", d.ID)
+			errs.AddElement("chargers", index, invalid.Errorf("id", charger.ID, "duplicate charger id; it is already in depot %s", otherDepotID))
+		} else {
+			depotByCharger[charger.ID] = d.ID
 		}
-		if err != nil {
-			return invalid.PrefixElement("chargers", index, err)
+		if _, exists := circuitIndexes[charger.Circuit]; !exists {
+			errs.AddElement("chargers", index, invalid.Errorf("circuit", charger.Circuit, "depot %s has no such circuit", d.ID))
 		}
-		depotByCharger[charger.ID] = d.ID
+		errs.AddElement("chargers", index, charger.validate())
 	}
-	return nil
+	return errs.Err()
 }
 
 func (c *Charger) validate() error {
-	minAmps := c.GetMinAmps()
-	err := cmp.Or(
+	return invalid.Join(
 		ValidateID("id", c.ID),
-		invalid.CheckRange("max_amps", c.MaxAmps, 0, MaxChargerAmps),
-		invalid.CheckRange("min_amps", minAmps, 0, MaxChargerAmps),
+		c.validateCurrents(),
+		c.validatePhases(),
+		c.validateProtocol(),
 		invalid.CheckRange("settle_seconds", c.GetSettleSeconds(), 0, MaxSettleSeconds),
 		invalid.CheckRange("min_pause_seconds", c.GetMinPauseSeconds(), 0, MaxMinPauseSeconds),
-		c.validatePhases(),
 		c.validateOCPP(),
 	)
+}
+
+func (c *Charger) validateCurrents() error {
+	minAmps := c.GetMinAmps()
+	err := invalid.Join(invalid.CheckRange("max_amps", c.MaxAmps, 0, MaxChargerAmps), invalid.CheckRange("min_amps", minAmps, 0, MaxChargerAmps))
 	switch {
 	case err != nil:
 		return err
-	case c.GetProtocol() != ProtocolNative && c.Protocol != ProtocolOCPP:
-		return invalid.Errorf("protocol", c.Protocol, "must be %s or %s", ProtocolNative, ProtocolOCPP)
 	case c.MaxAmps < minAmps:
 		return invalid.Errorf("max_amps", c.MaxAmps, "is below min_amps (%d)", minAmps)
 	case c.FallbackAmps != 0 && (c.FallbackAmps < minAmps || c.FallbackAmps > c.MaxAmps):
 		return invalid.Errorf("fallback_amps", c.FallbackAmps, "must be 0, or from min_amps (%d) to max_amps (%d)", minAmps, c.MaxAmps)
+	}
+	return nil
+}
+
+func (c *Charger) validateProtocol() error {
+	if c.GetProtocol() != ProtocolNative && c.Protocol != ProtocolOCPP {
+		return invalid.Errorf("protocol", c.Protocol, "must be %s or %s", ProtocolNative, ProtocolOCPP)
 	}
 	return nil
 }
@@ -221,8 +230,12 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 	sums := make([][PhaseCount]int32, len(d.Circuits))
 	for index := range d.Chargers {
 		charger := &d.Chargers[index]
+		circuit, exists := circuitIndexes[charger.Circuit]
+		if !exists || charger.validate() != nil {
+			continue
+		}
 		mask := charger.GetPhaseMask()
-		for circuit := circuitIndexes[charger.Circuit]; circuit != noParent; circuit = parents[circuit] {
+		for ; circuit != noParent; circuit = parents[circuit] {
 			for bit := range PhaseCount {
 				if mask&(1<<bit) != 0 {
 					sums[circuit][bit] += charger.getUnleasedAmps()
@@ -230,18 +243,26 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 			}
 		}
 	}
+	var errs invalid.List
 	for index, circuit := range d.Circuits {
-		for bit, sum := range sums[index] {
-			if sum > circuit.RatingAmps {
-				return invalid.PrefixElement("circuits", index, invalid.Errorf("rating_amps", circuit.RatingAmps,
-					"is below the sum of fallback_amps under circuit %s, which is %d A on phase %d%s", circuit.ID, sum, bit+1, d.describeUncontrolled()))
-			}
-			if sum+circuit.MaxBaseLoadAmps > circuit.RatingAmps {
-				return invalid.PrefixElement("circuits", index, invalid.Errorf("max_base_load_amps", circuit.MaxBaseLoadAmps,
-					"leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d%s",
-					circuit.RatingAmps-circuit.MaxBaseLoadAmps, circuit.ID, sum, bit+1, d.describeUncontrolled()))
-			}
+		if circuit.validate() == nil {
+			errs.AddElement("circuits", index, d.validateFallbackSum(&circuit, sums[index]))
 		}
+	}
+	return errs.Err()
+}
+
+// validateFallbackSum takes the sum of each phase, and names the highest.
+func (d *Depot) validateFallbackSum(c *Circuit, sums [PhaseCount]int32) error {
+	sum := slices.Max(sums[:])
+	phase := slices.Index(sums[:], sum) + 1
+	if sum > c.RatingAmps {
+		return invalid.Errorf("rating_amps", c.RatingAmps, "is below the sum of fallback_amps under circuit %s, which is %d A on phase %d%s",
+			c.ID, sum, phase, d.describeUncontrolled())
+	}
+	if sum+c.MaxBaseLoadAmps > c.RatingAmps {
+		return invalid.Errorf("max_base_load_amps", c.MaxBaseLoadAmps, "leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d%s",
+			c.RatingAmps-c.MaxBaseLoadAmps, c.ID, sum, phase, d.describeUncontrolled())
 	}
 	return nil
 }
