@@ -2,6 +2,8 @@ module github.com/veltra-depots/ampgrant
 
 go 1.26.8
 
+toolchain go1.26.12
+
 require (
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/cenkalti/backoff/v5 v5.0.3

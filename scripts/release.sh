@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds the archives of the current commit and their SHA256SUMS. The version is
-# the commit's vX.Y.Z tag, or else Go's pseudo-version. The same commit and Go
-# version give the same bytes.
+# the commit's vX.Y.Z tag, or else Go's pseudo-version. The same commit gives the
+# same bytes.
 #
 # usage: scripts/release.sh [OUTPUT_DIRECTORY]    (default: dist in the checkout)
 set -euo pipefail
@@ -15,6 +15,10 @@ if [[ -n $(git status --porcelain) ]]; then
   echo "release.sh: $root_directory has uncommitted changes; see git status" >&2
   exit 1
 fi
+
+# go.mod names the patched Go. A host with GOTOOLCHAIN=local would ignore that line.
+GOTOOLCHAIN="$(awk '$1 == "toolchain" { print $2 }' go.mod)"
+export GOTOOLCHAIN
 
 staging_directory="$(mktemp -d)"
 trap 'rm -rf "$staging_directory"' EXIT
