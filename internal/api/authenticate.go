@@ -50,6 +50,9 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 		return nil, newProblem(http.StatusServiceUnavailable, "the node has not yet reached a store leader, so it cannot check tokens")
 	case !token.Matches(current.tokens[id], secret):
 		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token is unknown or revoked")
+	case current.tokens[id].HasExpired(time.Now().UnixMicro()):
+		expiryTime := time.UnixMicro(current.tokens[id].ExpiresUnixMicros).UTC()
+		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token expired at %s", expiryTime.Format(time.RFC3339))
 	}
 	return current.tokens[id], nil
 }

@@ -65,6 +65,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerTopologyOperations(router)
 	s.registerStatusOperations(router)
 	s.registerTokenOperations(router)
+	s.registerKeyOperations(router)
 	s.registerClusterOperations(router)
 	registerFallbacks(mux)
 	dashboard.Register(mux)
@@ -160,5 +161,5 @@ func (s *server) checkReadiness() error {
 	case !s.store.IsDirectoryFresh():
 		return errors.New("the node has received no message from a store leader in the last 2 s")
 	}
-	return nil
+	return s.node.CheckCertificates()
 }

@@ -43,11 +43,14 @@ func (s *server) createToken(ctx context.Context, caller *wire.Token, input *bod
 	if err := document.DecodeJSON(input.RawBody, &spec); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(topology.ValidateID("id", spec.ID), validateTokenLimits(&spec)); err != nil {
+	if err := cmp.Or(topology.ValidateID("id", spec.ID), validateTokenLimits(&spec), validateTokenExpiry(spec.ExpiresAt)); err != nil {
 		return nil, err
 	}
 	bearer, record := token.Generate(spec.ID, spec.Role)
 	record.DepotIds, record.Labels = spec.Depots, spec.Labels
+	if spec.ExpiresAt != nil {
+		record.ExpiresUnixMicros = spec.ExpiresAt.UnixMicro()
+	}
 	if _, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}}); err != nil {
 		return nil, err
 	}
@@ -63,6 +66,13 @@ func validateTokenLimits(spec *client.TokenSpec) error {
 		return invalid.Errorf("depots", "", message)
 	case spec.Labels != nil && len(spec.Labels) == 0:
 		return invalid.Errorf("labels", "", message)
+	}
+	return nil
+}
+
+func validateTokenExpiry(expiresAt *time.Time) error {
+	if expiresAt != nil && !expiresAt.After(time.Now()) {
+		return invalid.Errorf("expires_at", expiresAt.Format(time.RFC3339), "is in the past")
 	}
 	return nil
 }
@@ -96,6 +106,9 @@ func convertToken(record *wire.Token) client.Token {
 	converted := client.Token{TokenSpec: client.TokenSpec{ID: record.Id, Role: record.Role, Depots: record.DepotIds, Labels: record.Labels}}
 	if record.CreatedUnixMicros != 0 {
 		converted.CreatedAt = time.UnixMicro(record.CreatedUnixMicros).UTC()
+	}
+	if record.ExpiresUnixMicros != 0 {
+		converted.ExpiresAt = new(time.UnixMicro(record.ExpiresUnixMicros).UTC())
 	}
 	return converted
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -94,6 +95,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		defer func() { err = errors.Join(err, c.history.Close()) }()
 	}
+	// The session has all else that a controller needs, but not the revoked keys.
+	watchContext, stopWatch := context.WithCancel(context.WithoutCancel(ctx))
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer stopWatch()
+	watcher.Go(func() { store.WatchDirectory(watchContext, func(*wire.Directory) {}) })
 	return c.serve(ctx, listener)
 }
 

@@ -126,6 +126,7 @@ func (m *machine) Restore(input io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = restored
+	notifyChange(&m.directoryChanged)
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 // WatchDirectory confirms its leadership before each message, so a client never
 // gets an older directory than it has, nor heartbeats from a deposed leader.
 func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_WatchDirectoryServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleAPI, pki.RoleGateway)
+	term, err := s.requireLeader(stream.Context(), pki.RoleAPI, pki.RoleGateway, pki.RoleController)
 	if err != nil {
 		return err
 	}

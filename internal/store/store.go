@@ -90,6 +90,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return nil
 	})
+	group.Go(func() error { s.followRevocations(groupCtx); return nil })
 	group.Go(func() error {
 		defer grpcServer.Stop()
 		defer s.handleLeadership(replica.Leadership{})

@@ -141,7 +141,7 @@ func TestMethodsCheckTheCallersRole(t *testing.T) {
 		if role != pki.RoleController {
 			errs = append(errs, getFirstError(client.Session(ctx, wait)))
 		}
-		if role != pki.RoleAPI && role != pki.RoleGateway {
+		if role == pki.RoleStore {
 			errs = append(errs, getFirstError(client.WatchDirectory(ctx, &wire.WatchDirectoryRequest{})))
 		}
 		for index, err := range errs {

@@ -25,6 +25,7 @@ const (
 // writeStream is one lane of one api node. A reply is always definite. A write
 // with an unknown outcome gets none; the stream ends and the client retries.
 type writeStream struct {
+	server  *server
 	term    *leaderTerm
 	cancel  context.CancelCauseFunc
 	replies *outbox[*wire.WriteReply]
@@ -36,7 +37,7 @@ func (s *server) Write(stream rpc.Store_WriteServer) error {
 		return err
 	}
 	ctx, cancel := term.bindContext(stream.Context())
-	writes := &writeStream{term: term, cancel: cancel, replies: newOutbox[*wire.WriteReply](maxUnsentReplyCount, cancel)}
+	writes := &writeStream{server: s, term: term, cancel: cancel, replies: newOutbox[*wire.WriteReply](maxUnsentReplyCount, cancel)}
 	receiveBatches := func() error {
 		for {
 			batch, err := stream.Recv()
@@ -74,10 +75,13 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	}
 }
 
-// prepareWrite adds the check that depends on this host's time zone database.
+// prepareWrite adds the checks that depend on this host's connections and time zone database.
 func (w *writeStream) prepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 	prepared, refusal := state.PrepareWrite(write)
 	if refusal != nil {
+		return nil, refusal
+	}
+	if refusal := w.server.checkCredentialWrite(write); refusal != nil {
 		return nil, refusal
 	}
 	for _, depot := range write.GetTopology().GetPutDepots() {

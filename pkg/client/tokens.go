@@ -15,6 +15,8 @@ type TokenSpec struct {
 	// to those that have all the labels.
 	Depots []string          `json:"depots,omitempty"`
 	Labels map[string]string `json:"labels,omitempty"`
+	// ExpiresAt is nil for a token that does not expire.
+	ExpiresAt *time.Time `json:"expires_at,omitempty"`
 }
 
 // Token describes a token without its secret.

@@ -18,22 +18,30 @@ func newTokenCommand() *cobra.Command {
 func newTokenCreateCommand() *cobra.Command {
 	s := new(session)
 	var spec client.TokenSpec
+	var validity time.Duration
 	command := &cobra.Command{
 		Use:   "create ID --role ROLE",
 		Short: "Create a token, and print it this once",
 		Example: `  ampgrant token create north-ops --role operator --depots north > north-ops.token
-  ampgrant token create grid-east --role utility --labels region=east`,
+  ampgrant token create grid-east --role utility --labels region=east --valid-for 2160h`,
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&spec.Role, "role", "", "`role` of the token: admin, safety, utility, operator or viewer")
 	command.Flags().StringSliceVar(&spec.Depots, "depots", nil, "limit the token to the depots with these `ids`")
 	command.Flags().StringToStringVar(&spec.Labels, "labels", nil, "limit the token to depots with all these `key=value` labels, and those of --depots")
+	command.Flags().DurationVar(&validity, "valid-for", 0, "`duration` after which the token expires, such as 2160h (default: never)")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 	setFlagCompletion(command, "role", completeChoices(token.RoleAdmin, token.RoleSafety, token.RoleUtility, token.RoleOperator, token.RoleViewer))
 	setFlagCompletion(command, "depots", s.completeIDs(listDepotIDs))
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		if command.Flags().Changed("depots") && len(spec.Depots) == 0 {
 			return newExitError(ExitUsage, "--depots is empty; omit it for a token that covers all depots")
+		}
+		if command.Flags().Changed("valid-for") {
+			if validity <= 0 {
+				return newExitError(ExitUsage, "--valid-for %v must be positive; omit it for a token that does not expire", validity)
+			}
+			spec.ExpiresAt = new(time.Now().Add(validity).UTC())
 		}
 		spec.ID = arguments[0]
 		created, err := s.api.CreateToken(ctx, spec)
@@ -58,16 +66,27 @@ func newTokenListCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(list, func(r *report) {
-			r.startTable("TOKEN", "ROLE", "DEPOTS", "LABELS", "CREATED")
+			r.startTable("TOKEN", "ROLE", "DEPOTS", "LABELS", "CREATED", "EXPIRES")
 			for _, entry := range list.Tokens {
 				creationTime := ""
 				if !entry.CreatedAt.IsZero() {
 					creationTime = entry.CreatedAt.UTC().Format(time.RFC3339)
 				}
-				r.addRow(entry.ID, entry.Role, strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime)
+				r.addRow(entry.ID, entry.Role, strings.Join(entry.Depots, ","), formatLabels(entry.Labels), creationTime, formatExpiry(entry.ExpiresAt))
 			}
 		})
 	})
+}
+
+func formatExpiry(expiresAt *time.Time) string {
+	switch {
+	case expiresAt == nil:
+		return "never"
+	case expiresAt.After(time.Now()):
+		return expiresAt.UTC().Format(time.RFC3339)
+	default:
+		return expiresAt.UTC().Format(time.RFC3339) + " (expired)"
+	}
 }
 
 func newTokenRevokeCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -129,11 +130,26 @@ func (n *Node) CheckCertificates() error {
 // watchCredentials starts what every node with credentials has.
 func (n *Node) watchCredentials() {
 	n.handshakeLog.registerMetrics(n.Registry)
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
+		promauto.With(n.Registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
+	}
+	addGauge("ampgrant_node_ready", "1 while /readyz passes.", prometheus.Labels{"role": string(n.Credentials.Role)}, func() float64 {
+		if n.CheckReadiness() != nil {
+			return 0
+		}
+		return 1
+	})
 	if n.Credentials.Role == pki.RoleGateway {
-		promauto.With(n.Registry).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "ampgrant_gateway_previous_ca_connections",
-			Help: "Connections of chargers whose certificates the last step of a CA rotation would invalidate.",
-		}, func() float64 { return float64(len(n.Credentials.ListPreviousCAChargers())) })
+		addGauge("ampgrant_gateway_previous_ca_connections",
+			"Connections of chargers whose certificates the last step of a CA rotation would invalidate.", nil,
+			func() float64 { return float64(len(n.Credentials.ListPreviousCAChargers())) })
+		addGauge("ampgrant_gateway_charger_expiry_timestamp_seconds",
+			"Unix time at which the first certificate of a connected charger expires.", nil, func() float64 {
+				if expiryTime, exists := n.Credentials.GetChargerExpiryTime(); exists {
+					return float64(expiryTime.Unix())
+				}
+				return math.Inf(1)
+			})
 	}
 	n.WatchCertificates("credentials", n.Credentials)
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Role is the kind of process or device that a certificate identifies.
@@ -65,9 +66,9 @@ type Peer struct {
 	Name string
 	// DeviceID is the KeyID of the certificate's key (S12).
 	DeviceID []byte
-
-	// caKeyID is zero for a peer that has authenticated without a certificate.
-	caKeyID KeyID
+	// CAKeyID and ExpiryTime are zero for a peer that has authenticated without a certificate.
+	CAKeyID    KeyID
+	ExpiryTime time.Time
 }
 
 // GetPeer returns the identity that a full or a resumed handshake has verified.
@@ -89,7 +90,7 @@ func getIdentity(chain []*x509.Certificate) (Peer, error) {
 		return Peer{}, fmt.Errorf("certificate of %q has role %q, which %q may not issue", name, role, ca.Subject.CommonName)
 	}
 	deviceID := getKeyID(leaf)
-	return Peer{Role: role, Name: name, DeviceID: deviceID[:], caKeyID: getKeyID(ca)}, nil
+	return Peer{Role: role, Name: name, DeviceID: deviceID[:], CAKeyID: getKeyID(ca), ExpiryTime: leaf.NotAfter}, nil
 }
 
 func parseSubject(leaf *x509.Certificate) (role Role, name string, err error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // peerWatch is a registration of AfterDistrust.
@@ -34,7 +35,7 @@ func (c *Credentials) CheckPeer(peer Peer) error {
 	if keyID := KeyID(peer.DeviceID); (*c.revokedKeys.Load())[keyID] {
 		return fmt.Errorf("key %s of %q is revoked", keyID, peer.Name)
 	}
-	if _, isTrusted := c.current.Load().isPreviousCA[peer.caKeyID]; !isTrusted && peer.caKeyID != (KeyID{}) {
+	if _, isTrusted := c.current.Load().isPreviousCA[peer.CAKeyID]; !isTrusted && peer.CAKeyID != (KeyID{}) {
 		return fmt.Errorf("the CA of the certificate of %q is no longer trusted", peer.Name)
 	}
 	return nil
@@ -101,10 +102,23 @@ func (c *Credentials) ListPreviousCAChargers() []string {
 	current := c.current.Load()
 	var chargerIDs []string
 	for _, watch := range c.listWatches() {
-		if current.isPreviousCA[watch.peer.caKeyID] {
+		if current.isPreviousCA[watch.peer.CAKeyID] {
 			chargerIDs = append(chargerIDs, watch.peer.Name)
 		}
 	}
 	slices.Sort(chargerIDs)
 	return chargerIDs
+}
+
+// GetChargerExpiryTime returns when the first certificate of a connected charger expires.
+func (c *Credentials) GetChargerExpiryTime() (earliest time.Time, exists bool) {
+	for _, watch := range c.listWatches() {
+		if watch.peer.Role != RoleCharger || watch.peer.ExpiryTime.IsZero() {
+			continue
+		}
+		if !exists || watch.peer.ExpiryTime.Before(earliest) {
+			earliest, exists = watch.peer.ExpiryTime, true
+		}
+	}
+	return earliest, exists
 }

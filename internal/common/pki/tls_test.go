@@ -153,7 +153,8 @@ func TestSessionResumedAtAnotherGatewayYieldsTheSamePeer(t *testing.T) {
 	actual, err := GetPeer(resumedState)
 	require.NoError(t, err)
 	assert.Equal(t, expected, actual)
-	assert.Equal(t, Peer{Role: RoleCharger, Name: "north-001", DeviceID: expected.DeviceID, caKeyID: getKeyID(authority.latest.charger.certificate)}, actual)
+	assert.Equal(t, RoleCharger, actual.Role)
+	assert.Equal(t, "north-001", actual.Name)
 }
 
 func TestSessionTicketDoesNotBypassTheRoleCheck(t *testing.T) {

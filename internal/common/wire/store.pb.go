@@ -110,7 +110,9 @@ type Write struct {
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Uses the safety lane although the write puts no safety rule, for example
 	// because it deletes one.
-	SafetyLane    bool `protobuf:"varint,10,opt,name=safety_lane,json=safetyLane,proto3" json:"safety_lane,omitempty"`
+	SafetyLane bool `protobuf:"varint,10,opt,name=safety_lane,json=safetyLane,proto3" json:"safety_lane,omitempty"`
+	// Lets revoke_key_id name a key with which a node is connected to the leader.
+	AllowKeyInUse bool `protobuf:"varint,22,opt,name=allow_key_in_use,json=allowKeyInUse,proto3" json:"allow_key_in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *Write) GetReinstateKeyId() []byte {
 func (x *Write) GetSafetyLane() bool {
 	if x != nil {
 		return x.SafetyLane
+	}
+	return false
+}
+
+func (x *Write) GetAllowKeyInUse() bool {
+	if x != nil {
+		return x.AllowKeyInUse
 	}
 	return false
 }
@@ -1755,7 +1764,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xc9\x04\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xf2\x04\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -1771,7 +1780,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x12\x1f\n" +
 	"\vsafety_lane\x18\n" +
 	" \x01(\bR\n" +
-	"safetyLaneB\b\n" +
+	"safetyLane\x12'\n" +
+	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUseB\b\n" +
 	"\x06change\"L\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +

@@ -28,6 +28,7 @@ func (m *Write) CloneVT() *Write {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.DryRun = m.DryRun
 	r.SafetyLane = m.SafetyLane
+	r.AllowKeyInUse = m.AllowKeyInUse
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
 	}
@@ -711,6 +712,9 @@ func (this *Write) EqualVT(that *Write) bool {
 		return false
 	}
 	if this.SafetyLane != that.SafetyLane {
+		return false
+	}
+	if this.AllowKeyInUse != that.AllowKeyInUse {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1819,6 +1823,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AllowKeyInUse {
+		i--
+		if m.AllowKeyInUse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SafetyLane {
 		i--
@@ -3376,6 +3392,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.SafetyLane {
 		n += 2
 	}
+	if m.AllowKeyInUse {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4483,6 +4502,26 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Change = &Write_ReinstateKeyId{ReinstateKeyId: v}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowKeyInUse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowKeyInUse = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmRecovery", wireType)

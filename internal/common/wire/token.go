@@ -16,3 +16,8 @@ func (t *Token) IsLimited() bool {
 func (t *Token) CanAccessDepot(depotID string, labels map[string]string) bool {
 	return !t.IsLimited() || slices.Contains(t.DepotIds, depotID) || (&rules.Scope{Labels: t.Labels}).MatchesLabels(labels)
 }
+
+// HasExpired is false for a token without an expiry time.
+func (t *Token) HasExpired(unixMicros int64) bool {
+	return t.ExpiresUnixMicros != 0 && unixMicros >= t.ExpiresUnixMicros
+}

@@ -11,6 +11,7 @@ import (
 // WatchDirectory calls handle with the current directory and again after each
 // change, until ctx ends or the client is closed. It skips values that are
 // superseded before they are sent, and repeats the current one after a reconnect.
+// It also makes the node refuse the directory's revoked keys.
 func (c *Client) WatchDirectory(ctx context.Context, handle func(*wire.Directory)) {
 	for {
 		leader, err := c.tracker.waitForLeader(ctx)
@@ -36,6 +37,7 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 			return err
 		}
 		if update.Directory != nil {
+			c.tracker.node.Credentials.SetRevokedKeys(update.Directory.RevokedKeyIds)
 			handle(update.Directory)
 		}
 		c.directoryReceivedAt.Store(new(time.Now()))

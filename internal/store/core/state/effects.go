@@ -119,7 +119,7 @@ func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.Dep
 // BuildDirectory returns the controllers and depots in name order, and the
 // tokens if includeTokens is set. It is read-only.
 func (s *State) BuildDirectory(includeTokens bool) *wire.Directory {
-	directory := &wire.Directory{Revision: s.revision, Controllers: s.ListControllers()}
+	directory := &wire.Directory{Revision: s.revision, Controllers: s.ListControllers(), RevokedKeyIds: s.revokedKeyIDs}
 	for _, depot := range s.sortedDepots {
 		directory.Depots = append(directory.Depots, &wire.DepotEntry{
 			Id: depot.id, Owner: depot.owner.getName(), Epoch: depot.epoch, Labels: depot.summary.getLabels(),

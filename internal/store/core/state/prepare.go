@@ -79,6 +79,8 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 		return convertToRefusal(validateTopologyChange(change.Topology))
 	case *wire.Write_CreateToken:
 		return convertToRefusal(validateToken(change.CreateToken))
+	case *wire.Write_RevokeKeyId:
+		return convertToRefusal(validateKeyID(change.RevokeKeyId))
 	case nil:
 		return convertToRefusal(errNoChange)
 	default:

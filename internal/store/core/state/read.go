@@ -52,6 +52,8 @@ func (s *State) Read(read *wire.Read) Answer {
 	case *wire.Read_Topology:
 		layouts, refusal = s.readLayouts(caller, query.Topology.GetDepotIds())
 		result = &wire.ReadResult{Refusal: refusal}
+	case *wire.Read_Devices:
+		result = s.readDevices(caller, query.Devices)
 	case *wire.Read_Audit:
 		result = s.readAudit(caller, query.Audit)
 	case *wire.Read_ChargerId:

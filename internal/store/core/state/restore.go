@@ -16,6 +16,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s := New(snapshot.Tokens)
 	s.clusterVersion = snapshot.FormatVersion
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
+	s.revokedKeyIDs = snapshot.RevokedKeyIds
 	s.clock.unixMicros = snapshot.UnixMicros
 	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
 	for _, entry := range snapshot.Controllers {

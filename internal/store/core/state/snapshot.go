@@ -45,6 +45,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			TopologyRevision: s.topologyRevision,
 			UnixMicros:       s.clock.unixMicros,
 			Tokens:           getSortedValues(s.tokens),
+			RevokedKeyIds:    s.revokedKeyIDs,
 			Controllers:      s.ListControllers(),
 			Nodes:            s.ListExpectedNodes(),
 			AuditNumber:      s.audit.latestNumber,

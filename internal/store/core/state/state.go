@@ -34,6 +34,8 @@ type State struct {
 	controllers   map[string]*controller
 	expectedNodes map[string]*wire.ExpectedNode
 	tokens        map[string]*wire.Token
+	// revokedKeyIDs is sorted. A change replaces it, because snapshots and directories share it.
+	revokedKeyIDs [][]byte
 	clients       clientTable
 	idempotency   idempotencyTable
 	// criticalIdempotency repeats the keys of safety and admin tokens.

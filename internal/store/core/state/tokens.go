@@ -19,6 +19,9 @@ func (s *State) authenticate(tokenID string) (*wire.Token, *wire.Refusal) {
 	if caller == nil {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "is unknown or revoked")
 	}
+	if s.IsVersionAtLeast(Version2) && caller.HasExpired(s.clock.unixMicros) {
+		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "has expired")
+	}
 	return caller, nil
 }
 
@@ -89,6 +92,8 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 		refusal = refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such token")
 	case !s.hasOtherAdmin(id):
 		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", id, "is the last admin token; create another one first")
+	case s.IsVersionAtLeast(Version2) && !s.hasOtherPermanentAdmin(id):
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "id", id, "is the last admin token that does not expire; create another one first")
 	}
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
@@ -103,6 +108,16 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 func (s *State) hasOtherAdmin(tokenID string) bool {
 	for _, other := range s.tokens {
 		if other.Id != tokenID && isAdmin(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasOtherPermanentAdmin matters because nothing could create a token once the last admin's has expired.
+func (s *State) hasOtherPermanentAdmin(tokenID string) bool {
+	for _, other := range s.tokens {
+		if other.Id != tokenID && isAdmin(other) && other.ExpiresUnixMicros == 0 {
 			return true
 		}
 	}

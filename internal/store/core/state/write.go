@@ -82,6 +82,10 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.isolateCharger(write, change.IsolateChargerId)
 	case *wire.Write_CreateToken:
 		return s.createToken(write, change.CreateToken)
+	case *wire.Write_RevokeKeyId:
+		return s.revokeKey(write, change.RevokeKeyId)
+	case *wire.Write_ReinstateKeyId:
+		return s.reinstateKey(write, change.ReinstateKeyId)
 	case *wire.Write_RevokeTokenId:
 		return s.revokeToken(write, change.RevokeTokenId)
 	default:

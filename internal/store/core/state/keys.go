@@ -1,0 +1,118 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+const (
+	// MaxRevokedKeyCount bounds the list that every directory repeats. For more keys,
+	// rotate the CAs.
+	MaxRevokedKeyCount = 10_000
+	// minDevicePageSize is the number of chargers after which a page of devices takes
+	// no further depot.
+	minDevicePageSize = 1_000
+)
+
+const (
+	actionRevokeKey    = "revoke_key"
+	actionReinstateKey = "reinstate_key"
+)
+
+// ListRevokedKeys returns the ids in byte order. It is read-only, and no later change
+// modifies its result.
+func (s *State) ListRevokedKeys() [][]byte {
+	return s.revokedKeyIDs
+}
+
+func validateKeyID(keyID []byte) error {
+	if len(keyID) != sha256.Size {
+		return invalid.Errorf("id", hex.EncodeToString(keyID), "must have %d bytes", sha256.Size)
+	}
+	return nil
+}
+
+// revokeKey succeeds for a key that is revoked already, so that a runbook's step can be repeated.
+func (s *State) revokeKey(write *wire.Write, keyID []byte) *wire.WriteResult {
+	if !s.IsVersionAtLeast(Version2) {
+		return &wire.WriteResult{Refusal: newRefusal(wire.Refusal_CODE_INVALID, errNoChange)}
+	}
+	index, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)
+	if isRevoked {
+		return &wire.WriteResult{Version: s.revision}
+	}
+	if len(s.revokedKeyIDs) >= MaxRevokedKeyCount {
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "id", hex.EncodeToString(keyID),
+			"exceeds the limit of %d revoked keys; rotate the CAs instead", MaxRevokedKeyCount)}
+	}
+	return s.replaceRevokedKeys(write, slices.Insert(slices.Clone(s.revokedKeyIDs), index, keyID), actionRevokeKey, keyID)
+}
+
+func (s *State) reinstateKey(write *wire.Write, keyID []byte) *wire.WriteResult {
+	if !s.IsVersionAtLeast(Version2) {
+		return &wire.WriteResult{Refusal: newRefusal(wire.Refusal_CODE_INVALID, errNoChange)}
+	}
+	index, isRevoked := slices.BinarySearchFunc(s.revokedKeyIDs, keyID, bytes.Compare)
+	if !isRevoked {
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", hex.EncodeToString(keyID), "is not revoked")}
+	}
+	return s.replaceRevokedKeys(write, slices.Delete(slices.Clone(s.revokedKeyIDs), index, index+1), actionReinstateKey, keyID)
+}
+
+func (s *State) replaceRevokedKeys(write *wire.Write, keyIDs [][]byte, action string, changedID []byte) *wire.WriteResult {
+	if write.DryRun {
+		return &wire.WriteResult{}
+	}
+	s.revision++
+	s.revokedKeyIDs = keyIDs
+	s.effects.DirectoryChanged = true
+	s.recordAudit(write.TokenId, action, hex.EncodeToString(changedID))
+	return &wire.WriteResult{Version: s.revision}
+}
+
+// readDevices lists each charger in the depot that counts it, with the device bound to it.
+func (s *State) readDevices(caller *wire.Token, filter *wire.DeviceFilter) *wire.ReadResult {
+	depots, refusal := s.listCandidateDeviceDepots(caller, filter)
+	result := &wire.ReadResult{Refusal: refusal}
+	for _, depot := range depots {
+		if depot.id <= filter.GetAfterDepotId() || !s.canAccessDepot(caller, depot.id) {
+			continue
+		}
+		if len(result.Devices) >= minDevicePageSize {
+			result.Truncated = true
+			break
+		}
+		for index, slot := range depot.decodeLayout().slots {
+			if filter.GetChargerId() == "" || filter.ChargerId == slot.charger.Id {
+				bound := depot.getBinding(index)
+				result.Devices = append(result.Devices, &wire.DeviceBinding{
+					ChargerId: slot.charger.Id, DepotId: depot.id, DeviceId: bound.deviceID, RetiredDeviceIds: bound.retiredDeviceIDs,
+				})
+			}
+		}
+	}
+	return result
+}
+
+func (s *State) listCandidateDeviceDepots(caller *wire.Token, filter *wire.DeviceFilter) ([]*depot, *wire.Refusal) {
+	depots := s.sortedDepots
+	if id := filter.GetDepotId(); id != "" {
+		if refusal := s.checkDepotAccess(caller, id); refusal != nil {
+			return nil, refusal
+		}
+		depots = []*depot{s.depots[id]}
+	}
+	if id := filter.GetChargerId(); id != "" {
+		found, refusal := s.findChargerDepot(caller, id)
+		if refusal != nil || !slices.Contains(depots, found) {
+			return nil, refusal
+		}
+		depots = []*depot{found}
+	}
+	return depots, nil
+}
