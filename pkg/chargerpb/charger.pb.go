@@ -32,6 +32,7 @@ type Uplink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Status        *Status                `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Probe         *Probe                 `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +81,13 @@ func (x *Uplink) GetStatus() *Status {
 	return nil
 }
 
+func (x *Uplink) GetProbe() *Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
 // Downlink is a frame from the gateway. Exactly one field is set.
 type Downlink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -87,6 +95,7 @@ type Downlink struct {
 	Fence         *Fence                 `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	Heartbeat     *Heartbeat             `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	Close         *Close                 `protobuf:"bytes,4,opt,name=close,proto3" json:"close,omitempty"`
+	Welcome       *Welcome               `protobuf:"bytes,5,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,14 +158,24 @@ func (x *Downlink) GetClose() *Close {
 	return nil
 }
 
+func (x *Downlink) GetWelcome() *Welcome {
+	if x != nil {
+		return x.Welcome
+	}
+	return nil
+}
+
 // Hello is the first frame of a connection.
 type Hello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Must equal the id in the charger's TLS certificate.
-	ChargerId     string `protobuf:"bytes,2,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChargerId string `protobuf:"bytes,2,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	// Asks for a Welcome, and ends the gateway's periodic heartbeats: the charger
+	// sends a Probe instead. The charger repeats the Hello to get a new ticket.
+	RequestsStandby bool `protobuf:"varint,10,opt,name=requests_standby,json=requestsStandby,proto3" json:"requests_standby,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -203,6 +222,114 @@ func (x *Hello) GetChargerId() string {
 	return ""
 }
 
+func (x *Hello) GetRequestsStandby() bool {
+	if x != nil {
+		return x.RequestsStandby
+	}
+	return false
+}
+
+// Welcome answers a Hello that requests a standby session. It is also the first
+// frame of such a session, where it has no ticket. See docs/gateway.md.
+type Welcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal for gateways that can fail together.
+	FailureDomain uint64 `protobuf:"fixed64,1,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	// Opaque to the charger. Every gateway accepts it, with ticket_key as the proof.
+	Ticket        []byte `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	TicketKey     []byte `protobuf:"bytes,3,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Welcome) Reset() {
+	*x = Welcome{}
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Welcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Welcome) ProtoMessage() {}
+
+func (x *Welcome) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
+func (*Welcome) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Welcome) GetFailureDomain() uint64 {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return 0
+}
+
+func (x *Welcome) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *Welcome) GetTicketKey() []byte {
+	if x != nil {
+		return x.TicketKey
+	}
+	return nil
+}
+
+// Probe asks for a Heartbeat, or any other frame, on the same path.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{4}
+}
+
 // Status is the charger's report and its only acknowledgement.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -223,6 +350,9 @@ type Status struct {
 	// 0 if the vehicle is unplugged or full.
 	DemandMaxAmps   int32 `protobuf:"varint,9,opt,name=demand_max_amps,json=demandMaxAmps,proto3" json:"demand_max_amps,omitempty"`
 	SessionEnergyWh int64 `protobuf:"varint,10,opt,name=session_energy_wh,json=sessionEnergyWh,proto3" json:"session_energy_wh,omitempty"`
+	// Set while the charger repeats its Status until a Grant echoes it. The owner
+	// then sends one, and a charger with a standby session uses both paths.
+	AwaitsEcho bool `protobuf:"varint,20,opt,name=awaits_echo,json=awaitsEcho,proto3" json:"awaits_echo,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -231,7 +361,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[3]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +373,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[3]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +386,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetBootId() uint64 {
@@ -329,6 +459,13 @@ func (x *Status) GetSessionEnergyWh() int64 {
 	return 0
 }
 
+func (x *Status) GetAwaitsEcho() bool {
+	if x != nil {
+		return x.AwaitsEcho
+	}
+	return false
+}
+
 func (x *Status) GetOcpp() *OcppStatus {
 	if x != nil {
 		return x.Ocpp
@@ -358,7 +495,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[4]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +507,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[4]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +520,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetEpoch() uint64 {
@@ -459,7 +596,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +608,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +621,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -496,14 +633,16 @@ func (x *Fence) GetEpoch() uint64 {
 
 // Heartbeat shows that the gateway is alive. It extends no lease.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The owner has lost the charger's other path. The charger probes both.
+	RequestsProbes bool `protobuf:"varint,1,opt,name=requests_probes,json=requestsProbes,proto3" json:"requests_probes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +654,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +667,14 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Heartbeat) GetRequestsProbes() bool {
+	if x != nil {
+		return x.RequestsProbes
+	}
+	return false
 }
 
 // Close tells the charger why the gateway closes the connection.
@@ -543,7 +689,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +701,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +714,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Close) GetReason() string {
@@ -589,19 +735,29 @@ var File_ampgrant_charger_v1_charger_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\n" +
-	"!ampgrant/charger/v1/charger.proto\x12\x13ampgrant.charger.v1\x1a\x1eampgrant/charger/v1/ocpp.proto\"o\n" +
+	"!ampgrant/charger/v1/charger.proto\x12\x13ampgrant.charger.v1\x1a\x1eampgrant/charger/v1/ocpp.proto\"\xa1\x01\n" +
 	"\x06Uplink\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1a.ampgrant.charger.v1.HelloR\x05hello\x123\n" +
-	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xde\x01\n" +
+	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\x120\n" +
+	"\x05probe\x18\x03 \x01(\v2\x1a.ampgrant.charger.v1.ProbeR\x05probe\"\x96\x02\n" +
 	"\bDownlink\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.ampgrant.charger.v1.GrantR\x05grant\x120\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1a.ampgrant.charger.v1.FenceR\x05fence\x12<\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1e.ampgrant.charger.v1.HeartbeatR\theartbeat\x120\n" +
-	"\x05close\x18\x04 \x01(\v2\x1a.ampgrant.charger.v1.CloseR\x05close\"Q\n" +
+	"\x05close\x18\x04 \x01(\v2\x1a.ampgrant.charger.v1.CloseR\x05close\x126\n" +
+	"\awelcome\x18\x05 \x01(\v2\x1c.ampgrant.charger.v1.WelcomeR\awelcome\"|\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
-	"charger_id\x18\x02 \x01(\tR\tchargerId\"\x81\x03\n" +
+	"charger_id\x18\x02 \x01(\tR\tchargerId\x12)\n" +
+	"\x10requests_standby\x18\n" +
+	" \x01(\bR\x0frequestsStandby\"g\n" +
+	"\aWelcome\x12%\n" +
+	"\x0efailure_domain\x18\x01 \x01(\x06R\rfailureDomain\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
+	"\n" +
+	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
+	"\x05Probe\"\xa2\x03\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -614,7 +770,9 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x0fdemand_min_amps\x18\b \x01(\x05R\rdemandMinAmps\x12&\n" +
 	"\x0fdemand_max_amps\x18\t \x01(\x05R\rdemandMaxAmps\x12*\n" +
 	"\x11session_energy_wh\x18\n" +
-	" \x01(\x03R\x0fsessionEnergyWh\x123\n" +
+	" \x01(\x03R\x0fsessionEnergyWh\x12\x1f\n" +
+	"\vawaits_echo\x18\x14 \x01(\bR\n" +
+	"awaitsEcho\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocpp\"\xab\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -630,8 +788,9 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"seen_clock\x18\b \x01(\x03R\tseenClock\x122\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"\x1d\n" +
 	"\x05Fence\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\v\n" +
-	"\tHeartbeat\"9\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"4\n" +
+	"\tHeartbeat\x12'\n" +
+	"\x0frequests_probes\x18\x01 \x01(\bR\x0erequestsProbes\"9\n" +
 	"\x05Close\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\arefused\x18\x02 \x01(\bR\arefusedB1Z/github.com/veltra-depots/ampgrant/pkg/chargerpbb\x06proto3"
@@ -648,33 +807,37 @@ func file_ampgrant_charger_v1_charger_proto_rawDescGZIP() []byte {
 	return file_ampgrant_charger_v1_charger_proto_rawDescData
 }
 
-var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
 	(*Uplink)(nil),     // 0: ampgrant.charger.v1.Uplink
 	(*Downlink)(nil),   // 1: ampgrant.charger.v1.Downlink
 	(*Hello)(nil),      // 2: ampgrant.charger.v1.Hello
-	(*Status)(nil),     // 3: ampgrant.charger.v1.Status
-	(*Grant)(nil),      // 4: ampgrant.charger.v1.Grant
-	(*Fence)(nil),      // 5: ampgrant.charger.v1.Fence
-	(*Heartbeat)(nil),  // 6: ampgrant.charger.v1.Heartbeat
-	(*Close)(nil),      // 7: ampgrant.charger.v1.Close
-	(*OcppStatus)(nil), // 8: ampgrant.charger.v1.OcppStatus
-	(*OcppGrant)(nil),  // 9: ampgrant.charger.v1.OcppGrant
+	(*Welcome)(nil),    // 3: ampgrant.charger.v1.Welcome
+	(*Probe)(nil),      // 4: ampgrant.charger.v1.Probe
+	(*Status)(nil),     // 5: ampgrant.charger.v1.Status
+	(*Grant)(nil),      // 6: ampgrant.charger.v1.Grant
+	(*Fence)(nil),      // 7: ampgrant.charger.v1.Fence
+	(*Heartbeat)(nil),  // 8: ampgrant.charger.v1.Heartbeat
+	(*Close)(nil),      // 9: ampgrant.charger.v1.Close
+	(*OcppStatus)(nil), // 10: ampgrant.charger.v1.OcppStatus
+	(*OcppGrant)(nil),  // 11: ampgrant.charger.v1.OcppGrant
 }
 var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
-	2, // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
-	3, // 1: ampgrant.charger.v1.Uplink.status:type_name -> ampgrant.charger.v1.Status
-	4, // 2: ampgrant.charger.v1.Downlink.grant:type_name -> ampgrant.charger.v1.Grant
-	5, // 3: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
-	6, // 4: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
-	7, // 5: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
-	8, // 6: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
-	9, // 7: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
+	5,  // 1: ampgrant.charger.v1.Uplink.status:type_name -> ampgrant.charger.v1.Status
+	4,  // 2: ampgrant.charger.v1.Uplink.probe:type_name -> ampgrant.charger.v1.Probe
+	6,  // 3: ampgrant.charger.v1.Downlink.grant:type_name -> ampgrant.charger.v1.Grant
+	7,  // 4: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
+	8,  // 5: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
+	9,  // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
+	3,  // 7: ampgrant.charger.v1.Downlink.welcome:type_name -> ampgrant.charger.v1.Welcome
+	10, // 8: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	11, // 9: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }
@@ -689,7 +852,7 @@ func file_ampgrant_charger_v1_charger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_charger_proto_rawDesc), len(file_ampgrant_charger_v1_charger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,7 @@ func (d *UplinkDecoder) Decode(payload []byte) (*chargerpb.Uplink, error) {
 	if err := d.uplink.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if err := checkOneSet(d.uplink.Hello != nil, d.uplink.Status != nil); err != nil {
+	if err := checkOneSet(d.uplink.Hello != nil, d.uplink.Status != nil, d.uplink.Probe != nil); err != nil {
 		return nil, err
 	}
 	return &d.uplink, nil
@@ -68,7 +68,7 @@ func (d *DownlinkDecoder) Decode(payload []byte) (*chargerpb.Downlink, error) {
 	if err := message.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if err := checkOneSet(message.Grant != nil, message.Fence != nil, message.Heartbeat != nil, message.Close != nil); err != nil {
+	if err := checkOneSet(message.Grant != nil, message.Fence != nil, message.Heartbeat != nil, message.Close != nil, message.Welcome != nil); err != nil {
 		return nil, err
 	}
 	return message, nil

@@ -75,15 +75,16 @@ func (Lane) EnumDescriptor() ([]byte, []int) {
 }
 
 // RelayUplink goes from the gateway to the controller, which processes the
-// fields in order. The end of the stream detaches all its connections. An empty
-// one is sent every second.
+// fields in order. The end of the stream detaches all its connections.
 type RelayUplink struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Attachments           []*Attachment          `protobuf:"bytes,1,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	Statuses              []*RelayedStatus       `protobuf:"bytes,2,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	DetachedConnectionIds []uint64               `protobuf:"varint,3,rep,packed,name=detached_connection_ids,json=detachedConnectionIds,proto3" json:"detached_connection_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The latest RelayDownlink.ping_number that has arrived. A message follows each new one.
+	PingNumber    uint64 `protobuf:"varint,4,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayUplink) Reset() {
@@ -137,6 +138,13 @@ func (x *RelayUplink) GetDetachedConnectionIds() []uint64 {
 	return nil
 }
 
+func (x *RelayUplink) GetPingNumber() uint64 {
+	if x != nil {
+		return x.PingNumber
+	}
+	return 0
+}
+
 // Attachment routes an authenticated connection to the claim with this epoch.
 // The gateway repeats it, followed by the connection's newest Status, for each
 // new claim. The controller ignores one whose epoch is not its current one.
@@ -144,11 +152,13 @@ type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused within a gateway process. Grants are addressed by it, so that
 	// they cannot reach another device with the same charger id (S12).
-	ConnectionId  uint64 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
-	DepotId       string `protobuf:"bytes,2,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ChargerId     string `protobuf:"bytes,4,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
-	DeviceId      []byte `protobuf:"bytes,5,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	ConnectionId uint64 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	DepotId      string `protobuf:"bytes,2,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Epoch        uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ChargerId    string `protobuf:"bytes,4,opt,name=charger_id,json=chargerId,proto3" json:"charger_id,omitempty"`
+	DeviceId     []byte `protobuf:"bytes,5,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// The connection is a standby session, beside a connection to another gateway.
+	IsStandby     bool `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +228,13 @@ func (x *Attachment) GetDeviceId() []byte {
 	return nil
 }
 
+func (x *Attachment) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 type RelayedStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ConnectionId  uint64                 `protobuf:"varint,1,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
@@ -270,14 +287,19 @@ func (x *RelayedStatus) GetStatus() *chargerpb.Status {
 	return nil
 }
 
-// RelayDownlink goes from the controller to the gateway. An empty one is sent
-// at least every second.
+// RelayDownlink goes from the controller to the gateway.
 type RelayDownlink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
-	Deliveries    []*Delivery            `protobuf:"bytes,2,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Claims     []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Deliveries []*Delivery            `protobuf:"bytes,2,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// If not 0, it is higher than before, and the gateway echoes it. That shows both
+	// directions of the stream to work.
+	PingNumber uint64 `protobuf:"varint,3,opt,name=ping_number,json=pingNumber,proto3" json:"ping_number,omitempty"`
+	// The chargers of these connections have lost their other path, and are to
+	// get a Heartbeat with requests_probes.
+	SoleConnectionIds []uint64 `protobuf:"varint,4,rep,packed,name=sole_connection_ids,json=soleConnectionIds,proto3" json:"sole_connection_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RelayDownlink) Reset() {
@@ -320,6 +342,20 @@ func (x *RelayDownlink) GetClaims() []*Claim {
 func (x *RelayDownlink) GetDeliveries() []*Delivery {
 	if x != nil {
 		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *RelayDownlink) GetPingNumber() uint64 {
+	if x != nil {
+		return x.PingNumber
+	}
+	return 0
+}
+
+func (x *RelayDownlink) GetSoleConnectionIds() []uint64 {
+	if x != nil {
+		return x.SoleConnectionIds
 	}
 	return nil
 }
@@ -461,11 +497,13 @@ var File_ampgrant_wire_v1_relay_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/relay.proto\x12\x10ampgrant.wire.v1\x1a!ampgrant/charger/v1/charger.proto\"\xc2\x01\n" +
+	"\x1campgrant/wire/v1/relay.proto\x12\x10ampgrant.wire.v1\x1a!ampgrant/charger/v1/charger.proto\"\xe3\x01\n" +
 	"\vRelayUplink\x12>\n" +
 	"\vattachments\x18\x01 \x03(\v2\x1c.ampgrant.wire.v1.AttachmentR\vattachments\x12;\n" +
 	"\bstatuses\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.RelayedStatusR\bstatuses\x126\n" +
-	"\x17detached_connection_ids\x18\x03 \x03(\x04R\x15detachedConnectionIds\"\x9e\x01\n" +
+	"\x17detached_connection_ids\x18\x03 \x03(\x04R\x15detachedConnectionIds\x12\x1f\n" +
+	"\vping_number\x18\x04 \x01(\x04R\n" +
+	"pingNumber\"\xbd\x01\n" +
 	"\n" +
 	"Attachment\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x12\x19\n" +
@@ -473,15 +511,20 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x04 \x01(\tR\tchargerId\x12\x1b\n" +
-	"\tdevice_id\x18\x05 \x01(\fR\bdeviceId\"i\n" +
+	"\tdevice_id\x18\x05 \x01(\fR\bdeviceId\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x06 \x01(\bR\tisStandby\"i\n" +
 	"\rRelayedStatus\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x123\n" +
-	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"|\n" +
+	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xcd\x01\n" +
 	"\rRelayDownlink\x12/\n" +
 	"\x06claims\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.ClaimR\x06claims\x12:\n" +
 	"\n" +
 	"deliveries\x18\x02 \x03(\v2\x1a.ampgrant.wire.v1.DeliveryR\n" +
-	"deliveries\"u\n" +
+	"deliveries\x12\x1f\n" +
+	"\vping_number\x18\x03 \x01(\x04R\n" +
+	"pingNumber\x12.\n" +
+	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\"u\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +

@@ -25,6 +25,7 @@ func (m *RelayUplink) CloneVT() *RelayUplink {
 		return (*RelayUplink)(nil)
 	}
 	r := new(RelayUplink)
+	r.PingNumber = m.PingNumber
 	if rhs := m.Attachments; rhs != nil {
 		tmpContainer := make([]*Attachment, len(rhs))
 		for k, v := range rhs {
@@ -64,6 +65,7 @@ func (m *Attachment) CloneVT() *Attachment {
 	r.DepotId = m.DepotId
 	r.Epoch = m.Epoch
 	r.ChargerId = m.ChargerId
+	r.IsStandby = m.IsStandby
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -109,6 +111,7 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 		return (*RelayDownlink)(nil)
 	}
 	r := new(RelayDownlink)
+	r.PingNumber = m.PingNumber
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -122,6 +125,11 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Deliveries = tmpContainer
+	}
+	if rhs := m.SoleConnectionIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SoleConnectionIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -232,6 +240,9 @@ func (this *RelayUplink) EqualVT(that *RelayUplink) bool {
 			return false
 		}
 	}
+	if this.PingNumber != that.PingNumber {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -261,6 +272,9 @@ func (this *Attachment) EqualVT(that *Attachment) bool {
 		return false
 	}
 	if string(this.DeviceId) != string(that.DeviceId) {
+		return false
+	}
+	if this.IsStandby != that.IsStandby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -337,6 +351,18 @@ func (this *RelayDownlink) EqualVT(that *RelayDownlink) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if this.PingNumber != that.PingNumber {
+		return false
+	}
+	if len(this.SoleConnectionIds) != len(that.SoleConnectionIds) {
+		return false
+	}
+	for i, vx := range this.SoleConnectionIds {
+		vy := that.SoleConnectionIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -444,6 +470,11 @@ func (m *RelayUplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PingNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingNumber))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.DetachedConnectionIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DetachedConnectionIds {
@@ -520,6 +551,16 @@ func (m *Attachment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStandby {
+		i--
+		if m.IsStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.DeviceId) > 0 {
 		i -= len(m.DeviceId)
@@ -644,6 +685,31 @@ func (m *RelayDownlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SoleConnectionIds) > 0 {
+		var pksize2 int
+		for _, num := range m.SoleConnectionIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SoleConnectionIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.PingNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingNumber))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Deliveries) > 0 {
 		for iNdEx := len(m.Deliveries) - 1; iNdEx >= 0; iNdEx-- {
@@ -826,6 +892,9 @@ func (m *RelayUplink) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.PingNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -853,6 +922,9 @@ func (m *Attachment) SizeVT() (n int) {
 	l = len(m.DeviceId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStandby {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -898,6 +970,16 @@ func (m *RelayDownlink) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PingNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingNumber))
+	}
+	if len(m.SoleConnectionIds) > 0 {
+		l = 0
+		for _, e := range m.SoleConnectionIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1128,6 +1210,25 @@ func (m *RelayUplink) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DetachedConnectionIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingNumber", wireType)
+			}
+			m.PingNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1315,6 +1416,26 @@ func (m *Attachment) UnmarshalVT(dAtA []byte) error {
 				m.DeviceId = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1548,6 +1669,101 @@ func (m *RelayDownlink) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingNumber", wireType)
+			}
+			m.PingNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SoleConnectionIds = append(m.SoleConnectionIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SoleConnectionIds) == 0 {
+					m.SoleConnectionIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SoleConnectionIds = append(m.SoleConnectionIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleConnectionIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
