@@ -27,7 +27,7 @@ const (
 type OcppDemand int32
 
 const (
-	// No connector has reported its state on this connection.
+	// A connector that may have a vehicle has not reported on this connection.
 	OcppDemand_OCPP_DEMAND_UNKNOWN OcppDemand = 0
 	OcppDemand_OCPP_DEMAND_NONE    OcppDemand = 1
 	// The vehicle has suspended charging, and needs an offer to resume.
@@ -154,6 +154,7 @@ type OcppEncoding struct {
 	UsesTransactionDefault bool `protobuf:"varint,3,opt,name=uses_transaction_default,json=usesTransactionDefault,proto3" json:"uses_transaction_default,omitempty"`
 	// How often the gateway reads the charger's clock.
 	ReadingPeriodSeconds int32 `protobuf:"varint,4,opt,name=reading_period_seconds,json=readingPeriodSeconds,proto3" json:"reading_period_seconds,omitempty"`
+	ConnectorCount       int32 `protobuf:"varint,5,opt,name=connector_count,json=connectorCount,proto3" json:"connector_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -216,6 +217,13 @@ func (x *OcppEncoding) GetReadingPeriodSeconds() int32 {
 	return 0
 }
 
+func (x *OcppEncoding) GetConnectorCount() int32 {
+	if x != nil {
+		return x.ConnectorCount
+	}
+	return 0
+}
+
 // OcppStatus is what the gateway has learned on one connection. In its Status,
 // boot_id names the connection, clock is the gateway's Unix microseconds, and
 // epoch, sequence, limit and fallback are those of the last accepted grant.
@@ -243,9 +251,11 @@ type OcppStatus struct {
 	MeasuredAmps *int32 `protobuf:"varint,10,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
 	MeasuredAt   int64  `protobuf:"varint,11,opt,name=measured_at,json=measuredAt,proto3" json:"measured_at,omitempty"`
 	// A setup has been completed on this connection (O6).
-	IsSetUp       bool `protobuf:"varint,12,opt,name=is_set_up,json=isSetUp,proto3" json:"is_set_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSetUp bool `protobuf:"varint,12,opt,name=is_set_up,json=isSetUp,proto3" json:"is_set_up,omitempty"`
+	// How far the charger's clock was ahead of the gateway's at the latest reading.
+	ClockOffsetSeconds int64 `protobuf:"varint,13,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -362,6 +372,13 @@ func (x *OcppStatus) GetIsSetUp() bool {
 	return false
 }
 
+func (x *OcppStatus) GetClockOffsetSeconds() int64 {
+	if x != nil {
+		return x.ClockOffsetSeconds
+	}
+	return 0
+}
+
 type OcppRefusal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -440,12 +457,13 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
-	"\bis_setup\x18\x03 \x01(\bR\aisSetup\"\xc6\x01\n" +
+	"\bis_setup\x18\x03 \x01(\bR\aisSetup\"\xef\x01\n" +
 	"\fOcppEncoding\x12,\n" +
 	"\x12milliwatts_per_amp\x18\x01 \x01(\x03R\x10milliwattsPerAmp\x12\x18\n" +
 	"\adivisor\x18\x02 \x01(\x05R\adivisor\x128\n" +
 	"\x18uses_transaction_default\x18\x03 \x01(\bR\x16usesTransactionDefault\x124\n" +
-	"\x16reading_period_seconds\x18\x04 \x01(\x05R\x14readingPeriodSeconds\"\xf2\x03\n" +
+	"\x16reading_period_seconds\x18\x04 \x01(\x05R\x14readingPeriodSeconds\x12'\n" +
+	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\"\xa4\x04\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -462,7 +480,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	" \x01(\x05H\x00R\fmeasuredAmps\x88\x01\x01\x12\x1f\n" +
 	"\vmeasured_at\x18\v \x01(\x03R\n" +
 	"measuredAt\x12\x1a\n" +
-	"\tis_set_up\x18\f \x01(\bR\aisSetUpB\x10\n" +
+	"\tis_set_up\x18\f \x01(\bR\aisSetUp\x120\n" +
+	"\x14clock_offset_seconds\x18\r \x01(\x03R\x12clockOffsetSecondsB\x10\n" +
 	"\x0e_measured_amps\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +

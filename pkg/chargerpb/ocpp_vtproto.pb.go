@@ -47,6 +47,7 @@ func (m *OcppEncoding) CloneVT() *OcppEncoding {
 	r.Divisor = m.Divisor
 	r.UsesTransactionDefault = m.UsesTransactionDefault
 	r.ReadingPeriodSeconds = m.ReadingPeriodSeconds
+	r.ConnectorCount = m.ConnectorCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +75,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.Refusal = m.Refusal.CloneVT()
 	r.MeasuredAt = m.MeasuredAt
 	r.IsSetUp = m.IsSetUp
+	r.ClockOffsetSeconds = m.ClockOffsetSeconds
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -152,6 +154,9 @@ func (this *OcppEncoding) EqualVT(that *OcppEncoding) bool {
 	if this.ReadingPeriodSeconds != that.ReadingPeriodSeconds {
 		return false
 	}
+	if this.ConnectorCount != that.ConnectorCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -202,6 +207,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.IsSetUp != that.IsSetUp {
+		return false
+	}
+	if this.ClockOffsetSeconds != that.ClockOffsetSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -330,6 +338,11 @@ func (m *OcppEncoding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConnectorCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectorCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ReadingPeriodSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadingPeriodSeconds))
 		i--
@@ -387,6 +400,11 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockOffsetSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockOffsetSeconds))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsSetUp {
 		i--
@@ -573,6 +591,9 @@ func (m *OcppEncoding) SizeVT() (n int) {
 	if m.ReadingPeriodSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadingPeriodSeconds))
 	}
+	if m.ConnectorCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectorCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -621,6 +642,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	}
 	if m.IsSetUp {
 		n += 2
+	}
+	if m.ClockOffsetSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -877,6 +901,25 @@ func (m *OcppEncoding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadingPeriodSeconds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectorCount", wireType)
+			}
+			m.ConnectorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectorCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1207,6 +1250,25 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSetUp = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetSeconds", wireType)
+			}
+			m.ClockOffsetSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockOffsetSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,7 +28,7 @@ func TestSpelledOutDefaultsEqualADepotStoredWithoutThem(t *testing.T) {
 }
 
 func TestDepotSurvivesEncoding(t *testing.T) {
-	encoded := encodeDepotText(t, `{id: d, voltage: 120, circuits: [{id: root, rating_amps: 63, max_base_load_amps: 20}], chargers: [
+	encoded := encodeDepotText(t, `{id: d, voltage: 120, circuits: [{id: root, rating_amps: 100, max_base_load_amps: 20}], chargers: [
   {id: a, circuit: root, max_amps: 32, protocol: ocpp},
   {id: b, circuit: root, max_amps: 32, protocol: ocpp, settle_seconds: 0, min_pause_seconds: 0},
   {id: c, circuit: root, max_amps: 32, settle_seconds: 3, min_pause_seconds: 9}]}`)
