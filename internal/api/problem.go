@@ -96,7 +96,9 @@ func (s *server) convertError(operationID string, err error) *problem {
 		return convertFieldError(http.StatusUnprocessableEntity, fieldError)
 	}
 	if refusal, ok := errors.AsType[refusalError](err); ok && statusByRefusalCode[refusal.Code] != 0 {
-		return newFieldProblem(statusByRefusalCode[refusal.Code], refusal.Field, refusal.Value, "%s", refusal.Message)
+		p := newFieldProblem(statusByRefusalCode[refusal.Code], refusal.Field, refusal.Value, "%s", refusal.Message)
+		p.LoosenedRules = refusal.RuleIds
+		return p
 	}
 	switch {
 	case errors.Is(err, storeclient.ErrOverloaded):

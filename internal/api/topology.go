@@ -29,6 +29,10 @@ func (s *server) registerTopologyOperations(r *router) {
 		id: "put-topology", route: "PUT /v1/topology", summary: "Replace the whole topology, given as JSON or YAML",
 		access: accessAdmin, bodyType: reflect.TypeFor[client.Fleet](), maxBodyBytes: document.MaxBytes,
 	}, s.putTopology)
+	register(r, operation{
+		id: "patch-topology", route: "PATCH /v1/topology", summary: "Put and remove some depots atomically, and keep the others",
+		access: accessAdmin, bodyType: reflect.TypeFor[client.TopologyPatch](), maxBodyBytes: document.MaxBytes,
+	}, s.patchTopology)
 	register(r, operation{id: "get-depot", route: "GET /v1/depots/{id}", summary: "Get a depot's configuration"}, s.getDepot)
 	register(r, operation{
 		id: "put-depot", route: "PUT /v1/depots/{id}", summary: "Create or replace a depot, given as JSON or YAML",
@@ -67,9 +71,15 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 	return &versionedOutput[client.Depot]{ETag: formatETag(result.TopologyRevision), Body: result.Depots[0].Decode()}, nil
 }
 
-type putTopologyInput struct {
+// TopologyParameters are the parameters of every change of the topology.
+type TopologyParameters struct {
 	WriteParameters
 	VersionParameters
+	AllowLoosening bool `query:"allow_loosening" doc:"Accepts that the change loosens safety or utility rules, instead of refusing it"`
+}
+
+type putTopologyInput struct {
+	TopologyParameters
 	AllowRemoval bool `query:"allow_removal" doc:"Removes the stored depots that the body lacks, instead of refusing the write"`
 	RawBody      []byte
 }
@@ -111,7 +121,7 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input 
 	}
 	// Without a difference there is no write, so a retry succeeds whatever its If-Match.
 	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
-		change.IfRevision = cmp.Or(ifRevision, &current.TopologyRevision)
+		change.IfRevision, change.AllowLoosening = cmp.Or(ifRevision, &current.TopologyRevision), input.AllowLoosening
 		response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 		if err != nil {
 			return nil, err
@@ -144,6 +154,38 @@ func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyC
 	return &change, summary
 }
 
+type patchTopologyInput struct {
+	TopologyParameters
+	RawBody []byte
+}
+
+func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *patchTopologyInput) (*output[client.WriteResult], error) {
+	var patch client.TopologyPatch
+	notices, err := document.Parse(input.RawBody, &patch, func() error {
+		var errs invalid.List
+		errs.Add((&topology.Fleet{Depots: patch.Depots}).ValidateOnHost())
+		for index, id := range patch.RemovedDepots {
+			errs.AddElement("removed_depots", index, topology.ValidateID("", id))
+		}
+		if len(patch.Depots)+len(patch.RemovedDepots) == 0 {
+			errs.Add(invalid.Errorf("depots", "", "the body lists no depot to put or to remove"))
+		}
+		return errs.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	change := &wire.TopologyChange{DeletedDepotIds: patch.RemovedDepots}
+	for index := range patch.Depots {
+		change.PutDepots = append(change.PutDepots, wire.EncodeDepot(&patch.Depots[index]))
+	}
+	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, change)
+	if err == nil {
+		response.Body.Notices = notices
+	}
+	return response, err
+}
+
 // depotBody makes the id optional, because the path has it.
 type depotBody struct {
 	ID string `json:"id,omitempty"`
@@ -152,8 +194,7 @@ type depotBody struct {
 
 type putDepotInput struct {
 	ID string `path:"id"`
-	WriteParameters
-	VersionParameters
+	TopologyParameters
 	RawBody []byte
 }
 
@@ -167,26 +208,32 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 		return nil, err
 	}
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
-	response, err := s.changeTopology(ctx, caller, input.WriteParameters, input.VersionParameters, change)
+	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, change)
 	if err == nil {
 		response.Body.Notices = notices
 	}
 	return response, err
 }
 
-func (s *server) deleteDepot(ctx context.Context, caller *wire.Token, input *deleteInput) (*output[client.WriteResult], error) {
+type deleteDepotInput struct {
+	ID string `path:"id"`
+	TopologyParameters
+}
+
+func (s *server) deleteDepot(ctx context.Context, caller *wire.Token, input *deleteDepotInput) (*output[client.WriteResult], error) {
 	if err := topology.ValidateID("id", input.ID); err != nil {
 		return nil, err
 	}
-	return s.changeTopology(ctx, caller, input.WriteParameters, input.VersionParameters, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}})
+	return s.changeTopology(ctx, caller, input.TopologyParameters, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}})
 }
 
-func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters WriteParameters, condition VersionParameters, change *wire.TopologyChange) (*output[client.WriteResult], error) {
+func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters TopologyParameters, change *wire.TopologyChange) (*output[client.WriteResult], error) {
 	var err error
-	if change.IfRevision, err = condition.getVersion(); err != nil {
+	if change.IfRevision, err = parameters.getVersion(); err != nil {
 		return nil, err
 	}
-	return s.applyWrite(ctx, caller, parameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+	change.AllowLoosening = parameters.AllowLoosening
+	return s.applyWrite(ctx, caller, parameters.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 }
 
 // actionInput is the input of a write that consists of an id.

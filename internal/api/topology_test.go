@@ -77,7 +77,23 @@ func TestDepotAndChargerWrites(t *testing.T) {
 
 	_, err = f.admin.IsolateCharger(t.Context(), "n1", client.WriteOptions{})
 	requireStatus(t, http.StatusConflict, err)
-	result, err := f.admin.RetireCharger(t.Context(), "n1", client.WriteOptions{})
+	_, err = f.admin.RetireCharger(t.Context(), "n1", client.WriteOptions{})
+	assert.ErrorContains(t, err, "no bound device")
+}
+
+func TestPatchTopologyKeepsOtherDepotsAndNamesLoosenedRules(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, http.StatusOK, f.send("admin", "PUT /v1/rules/cap", `{"tier": "utility", "scope": {"depot": "north"}, "max_amps": 10}`).status)
+	patch := &client.TopologyPatch{Depots: []client.Depot{newEmptyDepot("west")}, RemovedDepots: []string{"north"}}
+
+	_, err := f.admin.PatchTopology(t.Context(), patch, client.WriteOptions{})
+	var refusal *client.Problem
+	require.ErrorAs(t, err, &refusal)
+	assert.Equal(t, []string{"cap"}, refusal.LoosenedRules)
+
+	_, err = f.admin.PatchTopology(t.Context(), patch, client.WriteOptions{AllowLoosening: true})
 	require.NoError(t, err)
-	assert.Equal(t, f.store.getRevision(), result.Version)
+	fleet, _, err := f.admin.GetTopology(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, []string{"south", "west"}, convertAll(fleet.Depots, func(depot client.Depot) string { return depot.ID }))
 }

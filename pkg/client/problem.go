@@ -29,6 +29,9 @@ type Problem struct {
 	// Errors lists every error if there are several. Field, Value and Line are those
 	// of the first, and Detail has a line for each.
 	Errors []FieldError `json:"errors,omitempty"`
+	// LoosenedRules has the ids of the first 100 rules that a refused change of the
+	// topology would loosen.
+	LoosenedRules []string `json:"loosened_rules,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -47,6 +47,18 @@ func (c *Client) PutTopology(ctx context.Context, fleet *Fleet, options WriteOpt
 	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, "/v1/topology", fleet, options))
 }
 
+// TopologyPatch changes some depots of the topology.
+type TopologyPatch struct {
+	// Depots are created or replaced.
+	Depots        []Depot  `json:"depots,omitempty"`
+	RemovedDepots []string `json:"removed_depots,omitempty"`
+}
+
+// PatchTopology applies patch atomically, and keeps the depots that it does not name.
+func (c *Client) PatchTopology(ctx context.Context, patch *TopologyPatch, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPatch, "/v1/topology", patch, options))
+}
+
 // GetDepot returns a depot's configuration and the topology's revision.
 func (c *Client) GetDepot(ctx context.Context, id string) (*Depot, uint64, error) {
 	return fetchVersionedJSON[Depot](ctx, c, newGetRequest(getDepotPath(id), nil))

@@ -20,6 +20,8 @@ type WriteOptions struct {
 	DryRun bool
 	// AllowRemoval lets PutTopology remove the depots that its fleet lacks.
 	AllowRemoval bool
+	// AllowLoosening lets a change of the topology loosen safety and utility rules.
+	AllowLoosening bool
 	// WaitTimeout, if positive, makes PutRule wait up to that long for the rule
 	// to be enforced. WriteResult.Status says whether it is.
 	WaitTimeout time.Duration
@@ -64,6 +66,9 @@ func newWriteRequest(method, path string, body any, options WriteOptions) reques
 	}
 	if options.DryRun {
 		r.query.Set("dry_run", "true")
+	}
+	if options.AllowLoosening {
+		r.query.Set("allow_loosening", "true")
 	}
 	if options.AllowRemoval {
 		r.query.Set("allow_removal", "true")

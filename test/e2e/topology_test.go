@@ -137,11 +137,13 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 	rephased.Chargers[0].Phases, rephased.Chargers[1].Phases = []int{2}, []int{1}
 	for name, test := range map[string]struct {
 		depots   []topology.Depot
+		// southAmps is what c may hold while a is cut off: a may be wired to south already.
+		southAmps int32
 		expected limits
 	}{
-		"move":    {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "a", "c")}, limits{"a": 16, "b": 32, "c": 16}},
-		"remove":  {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "c")}, limits{"a": 0, "b": 32, "c": 32}},
-		"rephase": {[]topology.Depot{rephased, newDepot("south", 32, "c")}, limits{"a": 32, "b": 32, "c": 32}},
+		"move":    {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "a", "c")}, 12, limits{"a": 16, "b": 32, "c": 16}},
+		"remove":  {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "c")}, 32, limits{"a": 0, "b": 32, "c": 32}},
+		"rephase": {[]topology.Depot{rephased, newDepot("south", 32, "c")}, 32, limits{"a": 32, "b": 32, "c": 32}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -152,7 +154,16 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 			c.applyTopology(test.depots...)
 			c.waitForOutput("status north", `a +main +draining`)
 			c.watchRating(circuitLoad{40, []string{"a", "b"}})
-			assert.NoError(t, c.checkLimits(limits{"c": 32}))
+			waitUntil(t, func() error {
+				// The stored ceiling of a has some slack above its 20 A.
+				if amps := c.getCharger("c").ActiveAmps; amps > test.southAmps || amps < test.southAmps-4 {
+					return fmt.Errorf("expected about %d A at c, actual %d A", test.southAmps, amps)
+				}
+				return nil
+			})
+			if test.southAmps == maxAmps {
+				assert.NoError(t, c.checkLimits(limits{"c": maxAmps}))
+			}
 			c.setLinkLoss("a", 0)
 			c.waitForLimits(test.expected)
 		})
@@ -189,4 +200,60 @@ func TestLoweredRatingAndFallbackReachACutOffChargerWhenItReturns(t *testing.T) 
 	c.setLinkLoss("a", 0)
 	c.waitForLimits(limits{"a": 10, "b": 10})
 	c.waitForFallback("a", 0)
+}
+
+// newFusedDepot has a 200 A root with a 32 A fuse for the chargers.
+func newFusedDepot(id, fuseID string, chargerIDs ...string) topology.Depot {
+	depot := newDepot(id, 200, chargerIDs...)
+	depot.Circuits = append(depot.Circuits, topology.Circuit{ID: fuseID, Parent: "main", RatingAmps: 32})
+	for index := range depot.Chargers {
+		depot.Chargers[index].Circuit = fuseID
+	}
+	return depot
+}
+
+func TestEditOfIDsOverdrawsNoFuseOfACutOffCharger(t *testing.T) {
+	t.Parallel()
+	for name, edits := range map[string][]topology.Depot{
+		"renamed circuit":         {newFusedDepot("north", "renamed", "a", "b")},
+		"removal, then rename":    {newFusedDepot("north", "fuse", "a"), newFusedDepot("north", "renamed", "a")},
+		"depot is renamed, twice": {newFusedDepot("east", "fuse", "a", "b"), newFusedDepot("west", "renamed", "a")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startUnverifiedCluster(t, newFusedDepot("north", "fuse", "a", "b"))
+			load := circuitLoad{32, []string{"a", "b"}}
+			c.plug("b")
+			c.waitForLimits(limits{"a": 0, "b": 32})
+			c.setLinkLoss("b", 1)
+			for _, depot := range edits {
+				c.applyTopology(depot)
+			}
+			c.plug("a")
+			c.watchRating(load)
+			c.watchRating(load)
+			c.setLinkLoss("b", 0)
+			if len(edits) == 1 {
+				c.waitWithinRating(limits{"a": 16, "b": 16}, load)
+			} else {
+				c.waitWithinRating(limits{"a": 32, "b": 0}, load)
+			}
+		})
+	}
+}
+
+func TestApplyOfOneDepotKeepsTheOthersAndLoosensNoRuleUnasked(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"), newDepot("south", 32, "c"))
+	c.plug("a", "c")
+	c.runCLI("rule set half --tier safety --depot north --max-percent 50")
+	c.waitForLimits(limits{"a": 20, "c": 32})
+	path := writeTopology(t, newDepot("north", 60, "a"))
+
+	output := c.runRefusedCLI("topology apply -f", path)
+	assert.Contains(t, output, "--partial")
+	assert.NotContains(t, output, "--allow-removal")
+	assert.Regexp(t, `half \(.*rating.*--allow-loosening`, c.runRefusedCLI("topology apply --partial -f", path))
+	c.runCLI("topology apply --depot north --allow-loosening -f", path)
+	c.waitForLimits(limits{"a": 30, "c": 32})
 }

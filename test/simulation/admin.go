@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -39,8 +40,9 @@ func (w *world) changeRule() {
 }
 
 func (w *world) drawRule() *wire.Rule {
-	depotID, chargerID := drawOne(w.scheduler, w.site.depots...).Id, drawOne(w.scheduler, w.site.slots...).id
-	circuitID, amps := drawOne(w.scheduler, circuitIDs[:]...), w.random.Int32N(40)
+	ids := w.site.ids[w.random.IntN(len(w.site.depots))]
+	depotID, chargerID := ids.depot, drawOne(w.scheduler, w.site.slots...).id
+	circuitID, amps := drawOne(w.scheduler, ids.circuits[:]...), w.random.Int32N(40)
 	switch w.random.IntN(6) {
 	case 0:
 		return &wire.Rule{Id: "cap." + depotID, Tier: "utility", Scope: &wire.Scope{Depot: depotID}, MaxAmps: &amps}
@@ -55,15 +57,57 @@ func (w *world) drawRule() *wire.Rule {
 	}
 }
 
-// editTopology saves the result of edit, unless the store refuses it.
-func (w *world) editTopology(edit func(depots []*wire.Depot, isDeleted *[maxDepotCount]bool)) {
-	depots, isDeleted := make([]*wire.Depot, len(w.site.depots)), w.site.isDeleted
+// editTopology saves the result of edit, unless the store refuses it or the
+// administrator could not express it.
+func (w *world) editTopology(edit func(*wiring)) {
+	edited := w.site.wiring
+	edited.depots = make([]*wire.Depot, len(w.site.depots))
 	for index, depot := range w.site.depots {
-		depots[index] = depot.CloneVT()
+		edited.depots[index] = depot.CloneVT()
 	}
-	edit(depots, &isDeleted)
-	w.backup = nil
-	w.putTopology(depots, isDeleted)
+	edit(&edited)
+	if edited.isExpressible(&w.site.wiring) {
+		w.backup = nil
+		w.putTopology(edited)
+	}
+}
+
+// changeIDs changes how the topology describes the wires, and in one edit in three
+// the position of a charger too.
+func (w *world) changeIDs() {
+	w.editTopology(func(edited *wiring) {
+		ids := &edited.ids[w.random.IntN(len(edited.depots))]
+		first, second := w.random.IntN(circuitCount), w.random.IntN(circuitCount)
+		newID := fmt.Sprintf("id%d", w.store.state.GetRevision())
+		switch w.random.IntN(7) {
+		case 0, 1:
+			ids.circuits[first] = newID
+		case 2:
+			ids.circuits[first], ids.circuits[second] = ids.circuits[second], ids.circuits[first]
+		case 3, 4:
+			ids.isOmitted[first] = !ids.isOmitted[first]
+		case 5:
+			ids.depot = newID
+		default:
+			edited.ids[0].depot, edited.ids[1].depot = edited.ids[1].depot, edited.ids[0].depot
+		}
+		if w.drawBool(0.33) {
+			w.editCharger(edited)
+		}
+	})
+}
+
+// renameCharger replaces a charger's id. The former device keeps its current on the same wire.
+func (w *world) renameCharger() {
+	if len(w.site.slots) == maxSlotCount {
+		return
+	}
+	oldID := drawOne(w.scheduler, w.site.slots...).id
+	w.editTopology(func(edited *wiring) {
+		if _, config := findCharger(edited.depots, oldID); config != nil {
+			config.Id = w.addSlot().id
+		}
+	})
 }
 
 // changeCharger adds, removes, moves, rephases or reconfigures a charger.
@@ -71,30 +115,33 @@ func (w *world) changeCharger() {
 	if len(w.site.slots) < maxSlotCount && w.drawBool(0.1) {
 		w.addSlot()
 	}
-	w.editTopology(func(depots []*wire.Depot, _ *[maxDepotCount]bool) {
-		drawn := w.drawCharger(drawOne(w.scheduler, w.site.slots...).id)
-		depot, config := findCharger(depots, drawn.Id)
-		change := w.random.IntN(6)
-		if config != nil && change < 2 {
-			depot.Chargers = slices.DeleteFunc(depot.Chargers, func(other *wire.Charger) bool { return other == config })
-		}
-		switch {
-		case config == nil || change == 1:
-			destination := drawOne(w.scheduler, depots...)
-			destination.Chargers = append(destination.Chargers, drawn)
-		case change == 2:
-			config.Circuit = drawn.Circuit
-		case change == 3:
-			config.PhaseMask = drawn.PhaseMask
-		case change > 3:
-			config.MaxAmps, config.FallbackAmps = drawn.MaxAmps, drawn.FallbackAmps
-		}
-	})
+	w.editTopology(w.editCharger)
+}
+
+func (w *world) editCharger(edited *wiring) {
+	depots, drawn := edited.depots, w.drawCharger(drawOne(w.scheduler, w.site.slots...).id)
+	depot, config := findCharger(depots, drawn.Id)
+	change := w.random.IntN(6)
+	if config != nil && change < 2 {
+		depot.Chargers = slices.DeleteFunc(depot.Chargers, func(other *wire.Charger) bool { return other == config })
+	}
+	switch {
+	case config == nil || change == 1:
+		destination := drawOne(w.scheduler, depots...)
+		destination.Chargers = append(destination.Chargers, drawn)
+	case change == 2:
+		config.Circuit = drawn.Circuit
+	case change == 3:
+		config.PhaseMask = drawn.PhaseMask
+	case change > 3:
+		config.MaxAmps, config.FallbackAmps = drawn.MaxAmps, drawn.FallbackAmps
+	}
 }
 
 // changeCircuit changes a rating or a parent, or deletes or recreates a depot.
 func (w *world) changeCircuit() {
-	w.editTopology(func(depots []*wire.Depot, isDeleted *[maxDepotCount]bool) {
+	w.editTopology(func(edited *wiring) {
+		depots, isDeleted := edited.depots, &edited.isDeleted
 		index := w.random.IntN(len(depots))
 		switch circuits := depots[index].Circuits; {
 		case isDeleted[index] || w.drawBool(0.1):

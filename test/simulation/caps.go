@@ -18,6 +18,8 @@ type capacity struct {
 
 	savedAmps    int32
 	enforcedAmps int32
+	// depotID and circuitID are the ids under which owners report the circuit.
+	depotID, circuitID string
 	// minEpoch excludes the reports of owners that cannot know savedAmps.
 	minEpoch uint64
 }
@@ -28,36 +30,60 @@ func (o *oracle) updateCaps(revision uint64) {
 	o.caps = nil
 	for depotIndex, depot := range o.site.depots {
 		for circuitIndex, circuit := range depot.Circuits {
-			o.caps = append(o.caps, &capacity{
+			ids := &o.site.ids[depotIndex]
+			if ids.isOmitted[circuitIndex] {
+				continue
+			}
+			rating := &capacity{
 				name:       "the rating of " + depot.Id + "/" + circuit.Id,
-				depotIndex: depotIndex, circuitIndex: circuitIndex,
+				depotIndex: depotIndex, circuitIndex: circuitIndex, depotID: ids.depot, circuitID: ids.circuits[circuitIndex],
 				savedAmps: circuit.RatingAmps, enforcedAmps: circuit.RatingAmps, minEpoch: revision,
-			})
+			}
+			if previous != nil { // A fuse that the topology omitted may be overdrawn already.
+				rating.enforcedAmps = math.MaxInt32
+			}
+			o.caps = append(o.caps, rating)
 		}
 	}
 	for _, rule := range o.site.rules {
-		if rule.MaxAmps != nil {
-			o.caps = append(o.caps, o.newRuleCap(rule))
+		if c := o.newRuleCap(rule, revision); c != nil {
+			o.caps = append(o.caps, c)
 		}
 	}
 	for _, c := range o.caps {
-		if index := slices.IndexFunc(previous, func(old *capacity) bool { return old.name == c.name }); index >= 0 {
+		if index := slices.IndexFunc(previous, c.isSameAs); index >= 0 {
 			old := previous[index]
 			c.enforcedAmps = max(c.savedAmps, old.enforcedAmps)
-			if c.rule != nil || c.savedAmps == old.savedAmps {
+			hasSameIDs := c.depotID == old.depotID && c.circuitID == old.circuitID
+			if hasSameIDs && (c.rule != nil || c.savedAmps == old.savedAmps) {
 				c.minEpoch = old.minEpoch
 			}
 		}
 	}
 }
 
-func (o *oracle) newRuleCap(rule *wire.Rule) *capacity {
+// isSameAs is false for a rule whose ids have come to denote another circuit.
+func (c *capacity) isSameAs(other *capacity) bool {
+	return c.name == other.name && c.depotIndex == other.depotIndex && c.circuitIndex == other.circuitIndex
+}
+
+// newRuleCap returns nil for a rule without a cap, or with ids that denote nothing.
+func (o *oracle) newRuleCap(rule *wire.Rule, revision uint64) *capacity {
+	if rule.MaxAmps == nil {
+		return nil
+	}
 	c := &capacity{name: "rule " + rule.Id, rule: rule, savedAmps: *rule.MaxAmps, enforcedAmps: math.MaxInt32}
-	if scope := rule.Scope; scope.Charger != "" {
-		c.slot = o.site.getSlot(scope.Charger)
-	} else {
-		c.depotIndex = slices.Index(depotIDs[:], scope.Depot)
-		c.circuitIndex = max(slices.Index(circuitIDs[:], scope.Circuit), 0)
+	if rule.Scope.Charger != "" {
+		c.slot = o.site.getSlot(rule.Scope.Charger)
+		return c
+	}
+	if revision != rule.Version { // An earlier owner may have had the rule for another circuit.
+		c.minEpoch = revision
+	}
+	var exists bool
+	c.depotID, c.circuitID = rule.Scope.Depot, rule.Scope.Circuit
+	if c.depotIndex, c.circuitIndex, exists = o.site.findCircuit(c.depotID, c.circuitID); !exists {
+		return nil
 	}
 	return c
 }
@@ -75,11 +101,11 @@ func (o *oracle) observeRestore(revision uint64) {
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 	for _, c := range o.caps {
-		depotIndex := c.depotIndex
+		depotID := c.depotID
 		if c.slot != nil {
-			depotIndex = c.slot.placement.depotIndex
+			depotID = c.slot.depotID
 		}
-		if c.enforcedAmps == c.savedAmps || depot.claim.Epoch < c.minEpoch || depot.claim.DepotId != depotIDs[depotIndex] {
+		if c.enforcedAmps == c.savedAmps || depot.claim.Epoch < c.minEpoch || depot.claim.DepotId != depotID {
 			continue
 		}
 		if c.isEnforcedBy(owner, depot) {
@@ -96,5 +122,7 @@ func (c *capacity) isEnforcedBy(owner *controller, depot *ownedDepot) bool {
 	}
 	const noChargerID = "-"
 	circuits := depot.reconciler.Report(owner.readClock(), noChargerID).Circuits
-	return len(circuits) > 0 && circuits[c.circuitIndex].ExposureAmps <= c.savedAmps
+	return slices.ContainsFunc(circuits, func(circuit *wire.CircuitReport) bool {
+		return circuit.Id == c.circuitID && circuit.ExposureAmps <= c.savedAmps
+	})
 }

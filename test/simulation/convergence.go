@@ -72,10 +72,7 @@ func (w *world) findMismatch() string {
 // allocator has its own tests; here it checks the delivery of its inputs and results.
 func (w *world) computeReference() (targets, fallbacks map[*device]int32) {
 	targets, fallbacks = map[*device]int32{}, map[*device]int32{}
-	for depotIndex, depot := range w.site.depots {
-		if w.site.isDeleted[depotIndex] {
-			continue
-		}
+	for _, depot := range w.site.buildConfigs() {
 		compiled := layout.New(depot, nil)
 		rules := slices.DeleteFunc(slices.Clone(w.site.rules), func(rule *wire.Rule) bool {
 			return rule.Scope.Depot != "" && rule.Scope.Depot != depot.Id

@@ -19,6 +19,8 @@ var actions = []action{
 	{"change rule", 6, newAdminAction((*world).changeRule)},
 	{"change charger", 2, newAdminAction((*world).changeCharger)},
 	{"change circuit", 2, newAdminAction((*world).changeCircuit)},
+	{"change ids", 3, newAdminAction((*world).changeIDs)},
+	{"rename charger", 1, newAdminAction((*world).renameCharger)},
 	{"replace device", 1, newAdminAction((*world).replaceDevice)},
 	{"isolate charger", 1, newAdminAction((*world).isolateCharger)},
 	{"take or restore backup", 2, newAdminAction((*world).takeOrRestoreBackup)},

@@ -1,20 +1,22 @@
 package simulation
 
 const (
-	chargerFile     = "pkg/charger/charger.go"
-	protocolFile    = "pkg/charger/protocol.go"
-	ledgerFile      = "internal/controller/core/ledger/ledger.go"
-	chargersFile    = "internal/controller/core/reconciler/chargers.go"
-	grantsFile      = "internal/controller/core/reconciler/grants.go"
-	outboundFile    = "internal/controller/core/reconciler/outbound.go"
-	recordsFile     = "internal/controller/core/reconciler/records.go"
-	timersFile      = "internal/controller/core/reconciler/timers.go"
-	reconcilerFile  = "internal/controller/core/reconciler/reconciler.go"
-	controllersFile = "internal/store/core/state/controllers.go"
-	depotFile       = "internal/store/core/state/depot.go"
-	drainFile       = "internal/store/core/state/drain.go"
-	effectsFile     = "internal/store/core/state/effects.go"
-	generationFile  = "internal/store/core/state/generation.go"
+	chargerFile      = "pkg/charger/charger.go"
+	protocolFile     = "pkg/charger/protocol.go"
+	ledgerFile       = "internal/controller/core/ledger/ledger.go"
+	chargersFile     = "internal/controller/core/reconciler/chargers.go"
+	grantsFile       = "internal/controller/core/reconciler/grants.go"
+	outboundFile     = "internal/controller/core/reconciler/outbound.go"
+	recordsFile      = "internal/controller/core/reconciler/records.go"
+	timersFile       = "internal/controller/core/reconciler/timers.go"
+	reconcilerFile   = "internal/controller/core/reconciler/reconciler.go"
+	controllersFile  = "internal/store/core/state/controllers.go"
+	depotFile        = "internal/store/core/state/depot.go"
+	drainFile        = "internal/store/core/state/drain.go"
+	displacementFile = "internal/store/core/state/displacement.go"
+	foreignFile      = "internal/store/core/state/foreign.go"
+	effectsFile      = "internal/store/core/state/effects.go"
+	generationFile   = "internal/store/core/state/generation.go"
 )
 
 // mutations are named after the rule that they remove and what happens instead.
@@ -117,6 +119,15 @@ var mutations = []mutation{
 	}},
 	{"S13 charger moves without a drain", []edit{
 		{drainFile, "if !stays && !record.isDrained() {", "if !stays && false {"},
+	}},
+	{"S13 draining charger counts only on ids that still exist", []edit{
+		{displacementFile, "edit.layout.addAncestors(circuits, open.unidentifiedCircuitIDs...)", ""},
+	}},
+	{"S13 draining charger loses its possible circuits at the next edit", []edit{
+		{displacementFile, "edit.layout.addAncestors(circuits, slot.displacement.GetCircuitIds()...)", ""},
+	}},
+	{"S13 draining charger does not count in a renamed depot", []edit{
+		{foreignFile, "finder.addForeignSlot(edit, chargerID)", ""},
 	}},
 	{"S13 drain ends before it is acknowledged", []edit{
 		{depotFile, "r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0", "r.targetAmps == 0"},

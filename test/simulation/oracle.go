@@ -153,7 +153,7 @@ func (o *oracle) updateExposure(d *device) {
 			seen.exposureAmps = max(seen.exposureAmps, grant.LimitAmps, grant.FallbackAmps)
 		}
 	}
-	if seen.exposureAmps == 0 || seen.placement == (placement{}) {
+	if seen.exposureAmps == 0 || seen.placement == (placement{}) || o.site.differsOnlyInOmittedFuses(seen.placement, d.slot.placement) {
 		seen.placement = d.slot.placement
 	}
 }

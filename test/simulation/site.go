@@ -15,24 +15,26 @@ const (
 	circuitCount  = 3
 )
 
+// The names of the physical sites and fuses, which are also their initial ids.
 var (
 	depotIDs   = [maxDepotCount]string{"north", "south"}
 	circuitIDs = [circuitCount]string{"transformer", "panel", "circuit"}
 )
 
-// site is the installation as the administrator has configured it.
+// site is the installation, and the rules that the administrator has saved.
 type site struct {
-	// depots holds the latest config of each depot, also of a deleted one.
-	depots    []*wire.Depot
-	isDeleted [maxDepotCount]bool
-	rules     []*wire.Rule
-	slots     []*slot
+	wiring
+	rules []*wire.Rule
+	slots []*slot
 }
 
 // slot is a charger id, with what the store holds for it.
 type slot struct {
 	id string
-	// placement is where the store counts the charger.
+	// depotID is the depot that counts the charger.
+	depotID string
+	// placement is where the charger is wired. It follows the configuration only
+	// after the drain, which is when an electrician may move it.
 	placement  placement
 	isDraining bool
 	// record is nil if the store does not count the charger.
@@ -67,7 +69,10 @@ func (w *world) createSite() {
 			config.FallbackAmps = 0
 		}
 	}
-	if !w.putTopology(w.site.depots, w.site.isDeleted) {
+	w.site.ids = newInitialIDs()
+	initial := w.site.wiring
+	w.site.wiring = wiring{}
+	if !w.putTopology(initial) {
 		panic("the store refused the initial topology")
 	}
 }
@@ -103,24 +108,25 @@ func (w *world) drawDemand() charger.Demand {
 }
 
 // putTopology reports whether the store saved the change.
-func (w *world) putTopology(depots []*wire.Depot, isDeleted [maxDepotCount]bool) bool {
-	change := &wire.TopologyChange{}
-	for index, depot := range depots {
-		if !isDeleted[index] {
-			change.PutDepots = append(change.PutDepots, depot.CloneVT())
-		} else if !w.site.isDeleted[index] {
-			change.DeletedDepotIds = append(change.DeletedDepotIds, depot.Id)
+func (w *world) putTopology(edited wiring) bool {
+	previous := w.site.wiring
+	change := &wire.TopologyChange{PutDepots: edited.buildConfigs(), AllowLoosening: true}
+	for _, config := range previous.buildConfigs() {
+		if !slices.ContainsFunc(change.PutDepots, func(other *wire.Depot) bool { return other.Id == config.Id }) {
+			change.DeletedDepotIds = append(change.DeletedDepotIds, config.Id)
 		}
 	}
 	if w.isTracing() {
-		w.logf(label("admin"), "puts topology %s, deleting %v", formatDepots(change.PutDepots), change.DeletedDepotIds)
+		w.logf(label("admin"), "puts topology %s, deleting %v; the wires are%s", formatDepots(change.PutDepots), change.DeletedDepotIds, formatDepots(edited.depots))
 	}
+	w.site.wiring = edited
 	version := w.store.commitWrite(&wire.Write{Change: &wire.Write_Topology{Topology: change}})
-	if version != 0 {
-		w.site.depots, w.site.isDeleted = depots, isDeleted
-		w.oracle.updateCaps(version)
+	if version == 0 {
+		w.site.wiring = previous
+		return false
 	}
-	return version != 0
+	w.oracle.updateCaps(version)
+	return true
 }
 
 func formatDepots(depots []*wire.Depot) (text string) {
@@ -155,41 +161,31 @@ func (s *site) getSlot(id string) *slot {
 // recordSnapshot copies the store's view of each charger.
 func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
 	for _, target := range s.slots {
-		*target = slot{id: target.id}
+		*target = slot{id: target.id, placement: target.placement}
 	}
 	for _, depot := range snapshot.Depots {
-		depotIndex := slices.Index(depotIDs[:], depot.Id)
 		for position, record := range depot.Records {
-			var config *wire.Charger
-			var path []string
-			if drainingIndex := position - len(depot.ActiveIndexes); drainingIndex >= 0 {
-				config, path = depot.Draining[drainingIndex].Charger, depot.Draining[drainingIndex].CircuitIds
-			} else {
-				config = depot.Config.Chargers[depot.ActiveIndexes[position]]
-				path = listAncestors(depot.Config, config.Circuit)
+			var target *slot
+			switch drainingIndex := position - len(depot.ActiveIndexes); {
+			case drainingIndex < 0:
+				target = s.getSlot(depot.Config.Chargers[depot.ActiveIndexes[position]].Id)
+				target.placement = s.findPlacement(target.id)
+			case depot.Draining[drainingIndex].IsForeign:
+				continue
+			default:
+				target = s.getSlot(depot.Draining[drainingIndex].Charger.Id)
+				target.isDraining = true
 			}
-			target := s.getSlot(config.Id)
-			target.placement = placement{depotIndex: depotIndex, phaseMask: config.PhaseMask}
-			for _, id := range path {
-				target.placement.circuitMask |= 1 << slices.Index(circuitIDs[:], id)
-			}
-			target.isDraining, target.record, target.boundKey = position >= len(depot.ActiveIndexes), record, string(record.DeviceId)
+			target.depotID, target.record, target.boundKey = depot.Id, record, string(record.DeviceId)
 		}
 	}
-}
-
-func listAncestors(depot *wire.Depot, circuitID string) (path []string) {
-	for ; circuitID != ""; circuitID = depot.Circuits[slices.Index(circuitIDs[:], circuitID)].Parent {
-		path = append(path, circuitID)
-	}
-	return path
 }
 
 // recordDepotWrite applies a write that the store has accepted, which is much
 // cheaper than another snapshot.
 func (s *site) recordDepotWrite(write *wire.DepotWrite) {
 	for _, target := range s.slots {
-		if target.record == nil || depotIDs[target.placement.depotIndex] != write.DepotId {
+		if target.record == nil || target.depotID != write.DepotId {
 			continue
 		}
 		for _, record := range write.Records {

@@ -29,6 +29,8 @@ type topologyChange struct {
 	Detail string `json:"detail"`
 	// Drains means that the charger is cut to 0 A before the change completes.
 	Drains bool `json:"drains"`
+	// oldDepot is empty for an added element.
+	oldDepot string
 }
 
 // elementKey has a depot only for a circuit, because other ids are unique in the fleet.
@@ -65,13 +67,19 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 			for ancestor := parents[charger.Circuit]; ancestor != ""; ancestor = parents[ancestor] {
 				path = ancestor + "/" + path
 			}
+			hardwareMaxAmps, model := int32(0), ""
+			if charger.Protocol == topology.ProtocolOCPP {
+				hardwareMaxAmps, model = charger.GetHardwareMaxAmps(), fmt.Sprintf("%+v", charger.GetOCPPModel())
+			}
 			elements[elementKey{kind: kindCharger, id: charger.ID}] = element{
-				depot:  depot.ID,
-				wiring: []attribute{{"circuit", depot.ID + "/" + path}, {"phases", fmt.Sprint(charger.GetPhaseMask().List())}},
+				depot: depot.ID,
+				wiring: []attribute{
+					{"circuit", depot.ID + "/" + path}, {"phases", fmt.Sprint(charger.GetPhaseMask().List())}, {"protocol", charger.GetProtocol()},
+				},
 				settings: []attribute{
 					{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps},
 					{"settle_seconds", charger.GetSettleSeconds()}, {"min_pause_seconds", charger.GetMinPauseSeconds()},
-					{"protocol", charger.GetProtocol()},
+					{"hardware_max_amps", hardwareMaxAmps}, {"ocpp", model},
 				},
 			}
 		}
@@ -98,7 +106,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 	for key, current := range allElements {
 		old, isStored := oldElements[key]
 		_, isRequested := newElements[key]
-		change := topologyChange{Kind: key.kind, Depot: current.depot, ID: key.id}
+		change := topologyChange{Kind: key.kind, Depot: current.depot, ID: key.id, oldDepot: old.depot}
 		switch {
 		case !isStored:
 			change.Action, change.Detail = actionAdd, formatAttributes(current)
@@ -124,6 +132,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 var unremarkableValues = map[string]any{
 	"voltage": int32(topology.DefaultVoltage), "max_base_load_amps": int32(0),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
+	"hardware_max_amps": int32(0), "ocpp": "",
 }
 
 func formatAttributes(e element) string {
@@ -147,10 +156,10 @@ func formatDifferences(old, current element) string {
 	return strings.Join(texts, ", ")
 }
 
-func countChanges(changes []topologyChange, action, kind string) int {
+func countChargerChanges(changes []topologyChange, action string) int {
 	count := 0
 	for _, change := range changes {
-		if change.Action == action && change.Kind == kind {
+		if change.Action == action && change.Kind == kindCharger {
 			count++
 		}
 	}
@@ -170,8 +179,8 @@ func (r *report) addTopologyChanges(changes []topologyChange) {
 		}
 	}
 	r.addLine("Chargers: %d to add, %d to change, %d to move, %d to remove. Moved and removed chargers drain to 0 A first.",
-		countChanges(changes, actionAdd, kindCharger), countChanges(changes, actionChange, kindCharger),
-		countChanges(changes, actionMove, kindCharger), countChanges(changes, actionRemove, kindCharger))
+		countChargerChanges(changes, actionAdd), countChargerChanges(changes, actionChange),
+		countChargerChanges(changes, actionMove), countChargerChanges(changes, actionRemove))
 }
 
 // isDepotAdded requires the order of diffTopology, and a change in the depot.

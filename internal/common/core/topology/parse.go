@@ -12,19 +12,22 @@ import (
 // CheckTimeZone. The error is an *invalid.Error with the line.
 func Parse(data []byte) (*Fleet, error) {
 	fleet := new(Fleet)
-	notices, err := document.Parse(data, fleet, func() error {
-		var errs invalid.List
-		errs.Add(fleet.Validate())
-		for index := range fleet.Depots[:min(len(fleet.Depots), MaxDepotCount)] {
-			errs.AddElement("depots", index, fleet.Depots[index].CheckTimeZone())
-		}
-		return errs.Err()
-	})
+	notices, err := document.Parse(data, fleet, fleet.ValidateOnHost)
 	if err != nil {
 		return nil, err
 	}
 	fleet.Notices = notices
 	return fleet, nil
+}
+
+// ValidateOnHost is Validate and CheckTimeZone for each depot.
+func (f *Fleet) ValidateOnHost() error {
+	var errs invalid.List
+	errs.Add(f.Validate())
+	for index := range f.Depots[:min(len(f.Depots), MaxDepotCount)] {
+		errs.AddElement("depots", index, f.Depots[index].CheckTimeZone())
+	}
+	return errs.Err()
 }
 
 // CheckTimeZone checks that the depot's time zone exists, unless Validate refuses

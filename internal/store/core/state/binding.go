@@ -57,3 +57,18 @@ func (l *bindingLog) getBinding(span bindingSpan) binding {
 	decoded := decodeMessage(l.getFields(span), &wire.ChargerRecord{})
 	return binding{decoded.DeviceId, decoded.RetiredDeviceIds}
 }
+
+// keepRetiredDevices remembers the retired devices of a charger that leaves the
+// topology. Otherwise removing its id and adding it again would admit a stolen one.
+func (s *State) keepRetiredDevices(chargerID string, removed binding) {
+	if len(removed.retiredDeviceIDs) > 0 && s.IsVersionAtLeast(Version2) {
+		s.removedBindings[chargerID] = &wire.DeviceBinding{ChargerId: chargerID, RetiredDeviceIds: removed.retiredDeviceIDs}
+	}
+}
+
+// takeRetiredDevices returns the binding that an added charger starts from.
+func (s *State) takeRetiredDevices(chargerID string) binding {
+	removed := s.removedBindings[chargerID]
+	delete(s.removedBindings, chargerID)
+	return binding{retiredDeviceIDs: slices.Clip(removed.GetRetiredDeviceIds())}
+}

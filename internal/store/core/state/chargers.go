@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
@@ -24,17 +23,22 @@ type chargerTable struct {
 	// depots is indexed by depot.index. Index 0 is always nil.
 	depots          []*depot
 	configuredCount int
+	// usedCount is a number of leading elements of depots that are in use or reserved.
+	usedCount int
 }
 
 func newChargerTable() chargerTable {
-	return chargerTable{depots: []*depot{nil}}
+	return chargerTable{depots: []*depot{nil}, usedCount: 1}
 }
 
 // addDepot gives added the lowest unused index.
 func (t *chargerTable) addDepot(added *depot) {
-	index := 1 + slices.Index(t.depots[1:], nil)
-	if index == 0 {
-		index, t.depots = len(t.depots), append(t.depots, nil)
+	for t.usedCount < len(t.depots) && t.depots[t.usedCount] != nil {
+		t.usedCount++
+	}
+	index := t.usedCount
+	if index == len(t.depots) {
+		t.depots = append(t.depots, nil)
 	}
 	t.depots[index], added.index = added, uint32(index)
 }
@@ -42,6 +46,7 @@ func (t *chargerTable) addDepot(added *depot) {
 // removeDepot needs a depot that no entry names.
 func (t *chargerTable) removeDepot(removed *depot) {
 	t.depots[removed.index] = nil
+	t.usedCount = min(t.usedCount, int(removed.index))
 }
 
 func (t *chargerTable) getEntry(id string) chargerEntry {

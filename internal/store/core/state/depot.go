@@ -13,6 +13,9 @@ type depot struct {
 	// summary is nil if the depot was removed and its chargers are still draining.
 	summary *configSummary
 	layout  encodedLayout
+	// departedChargerIDs lists the chargers that have left the config while others
+	// drain. A depot that gains one of them may be this depot under another id.
+	departedChargerIDs []string
 
 	// records is parallel to the layout's slots, of which the first activeCount are
 	// not draining. A snapshot may hold it if isRecordsShared.
@@ -33,7 +36,7 @@ type depot struct {
 type record struct {
 	targetAmps, limitCeilingAmps, fallbackCeilingAmps int32
 	demandMinAmps, demandMaxAmps                      int32
-	isResponsive                                      bool
+	isResponsive, isConfigured                        bool
 	sessionEnergyWh                                   int64
 	binding                                           bindingSpan
 }
@@ -53,6 +56,7 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		demandMinAmps:       encoded.DemandMinAmps,
 		demandMaxAmps:       encoded.DemandMaxAmps,
 		isResponsive:        encoded.Responsive,
+		isConfigured:        encoded.IsConfigured,
 		sessionEnergyWh:     encoded.SessionEnergyWh,
 	}
 }
@@ -64,6 +68,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.LimitCeilingAmps, encoded.FallbackCeilingAmps = record.limitCeilingAmps, record.fallbackCeilingAmps
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
 	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
+	encoded.IsConfigured = record.isConfigured
 }
 
 func (d *depot) encodeRecords() []*wire.ChargerRecord {
@@ -139,7 +144,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	s.effects.addDepotUpdate(target.owner, update)
 	if endsDrain {
 		s.revision++
-		s.rebuildDepots([]*depotLayout{target.decodeLayout()})
+		s.rebuildDepots(newLayoutSet(target.decodeLayout()))
 	}
 }
 

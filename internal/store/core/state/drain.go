@@ -1,10 +1,37 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
+
+// layoutSet holds decoded layouts in the order of their first use, so that one
+// change decodes each depot once.
+type layoutSet struct {
+	list    []*depotLayout
+	byDepot map[*depot]*depotLayout
+}
+
+func newLayoutSet(layouts ...*depotLayout) *layoutSet {
+	set := &layoutSet{byDepot: map[*depot]*depotLayout{}}
+	for _, layout := range layouts {
+		set.addLayout(layout)
+	}
+	return set
+}
+
+func (l *layoutSet) addLayout(layout *depotLayout) {
+	l.list, l.byDepot[layout.depot] = append(l.list, layout), layout
+}
+
+// includeDepot adds the depot's layout unless the set has it.
+func (l *layoutSet) includeDepot(depot *depot) {
+	if l.byDepot[depot] == nil {
+		l.addLayout(depot.decodeLayout())
+	}
+}
 
 // depotRebuild is a depot between the two passes of rebuildDepots.
 type depotRebuild struct {
@@ -13,28 +40,28 @@ type depotRebuild struct {
 	drainingRecords []boundRecord
 }
 
+// movableRecord is the record of a charger that has left its slot.
+type movableRecord struct {
+	boundRecord
+	previousConfig *wire.Charger
+}
+
 // rebuildDepots brings the slots of changed in line with their configs as far as
 // S13 allows, saves them and starts a new epoch of each. A charger that is drained leaves
-// its slot; if it is configured in another depot, that depot is rebuilt too.
-func (s *State) rebuildDepots(changed []*depotLayout) {
+// its slot; every other depot that configures or counts it is rebuilt too.
+func (s *State) rebuildDepots(changed *layoutSet) {
 	// movable holds the records of chargers that may take their configured slot.
-	movable := map[string]boundRecord{}
+	movable := map[string]movableRecord{}
 	var rebuilds []depotRebuild
-	for index := 0; index < len(changed); index++ {
-		rebuild, destinations := s.releaseSlots(changed[index], movable)
-		rebuilds = append(rebuilds, rebuild)
-		for _, destination := range destinations {
-			if !slices.ContainsFunc(changed, func(layout *depotLayout) bool { return layout.depot == destination }) {
-				changed = append(changed, destination.decodeLayout())
-			}
-		}
+	for len(rebuilds) < len(changed.list) { // The list grows meanwhile.
+		rebuilds = append(rebuilds, s.releaseSlots(changed.list[len(rebuilds)], movable, changed))
 	}
 	for _, rebuild := range rebuilds {
 		s.fillSlots(rebuild, movable)
 	}
 
 	var remaining []*depotLayout
-	for _, layout := range changed {
+	for _, layout := range changed.list {
 		if layout.config == nil && len(layout.slots) == 0 {
 			s.revokeDepot(layout.depot)
 			s.chargers.removeDepot(layout.depot)
@@ -43,63 +70,113 @@ func (s *State) rebuildDepots(changed []*depotLayout) {
 			remaining = append(remaining, layout)
 		}
 	}
-	s.sortedDepots = getSortedValues(s.depots)
-	plan := s.newAssignmentPlan()
-	plan.assignUnowned()
-	for _, layout := range remaining {
+	s.restartDepots(remaining, len(remaining) < len(changed.list))
+}
+
+// restartDepots starts an epoch of each rebuilt depot. Only the creation or removal
+// of a depot needs a pass over the whole fleet.
+func (s *State) restartDepots(layouts []*depotLayout, hasRemovedDepots bool) {
+	if hasRemovedDepots || len(s.sortedDepots) != len(s.depots) {
+		s.sortedDepots = getSortedValues(s.depots)
+	}
+	var newOwners map[*depot]*controller
+	if slices.ContainsFunc(layouts, func(layout *depotLayout) bool { return layout.depot.owner == nil }) {
+		plan := s.newAssignmentPlan()
+		plan.assignUnowned()
+		newOwners = plan.owners
+	}
+	for _, layout := range layouts {
 		s.scheduleDepotRules(layout)
-		s.startEpoch(layout.depot, plan.owners[layout.depot])
+		s.startEpoch(layout.depot, cmp.Or(layout.depot.owner, newOwners[layout.depot]))
 	}
 }
 
-// releaseSlots moves the record of each charger that stays or is drained to
-// movable. It returns the chargers that must drain, and the other depots that
-// gain a charger.
-func (s *State) releaseSlots(source *depotLayout, movable map[string]boundRecord) (rebuild depotRebuild, destinations []*depot) {
-	rebuild.layout = source
-	configured := make(map[string]*wire.Charger, len(source.config.GetChargers()))
-	for _, charger := range source.config.GetChargers() {
-		configured[charger.Id] = charger
+// isConfiguredAt reports whether config, which may be nil, describes the slot's wire and device.
+func (l *depotLayout) isConfiguredAt(config *wire.Charger, slot *slot) bool {
+	if config == nil || slot.displacement != nil {
+		return false
 	}
+	return config.PhaseMask == slot.charger.PhaseMask && config.Protocol == slot.charger.Protocol &&
+		slices.Equal(l.circuitPaths[config.Circuit], slot.circuitPath)
+}
+
+func indexChargers(config *wire.Depot) map[string]*wire.Charger {
+	chargers := make(map[string]*wire.Charger, len(config.GetChargers()))
+	for _, charger := range config.GetChargers() {
+		chargers[charger.Id] = charger
+	}
+	return chargers
+}
+
+// releaseSlots moves the record of each charger that stays or is drained to
+// movable, and adds the other depots that this affects to changed. It returns the
+// chargers that must drain.
+func (s *State) releaseSlots(source *depotLayout, movable map[string]movableRecord, changed *layoutSet) depotRebuild {
+	rebuild := depotRebuild{layout: source}
+	configured := indexChargers(source.config)
 	for index, slot := range source.slots {
 		chargerID, record := slot.charger.Id, source.depot.records[index]
 		bound := boundRecord{record, source.depot.getBinding(index)}
-		charger := configured[chargerID]
-		stays := charger != nil && !slot.isRetiring && charger.PhaseMask == slot.charger.PhaseMask &&
-			slices.Equal(source.circuitPaths[charger.Circuit], slot.circuitPath)
+		stays := !slot.isRetiring && source.isConfiguredAt(configured[chargerID], &slot)
 		if !stays && !record.isDrained() {
 			slot.isDraining = true
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
 			rebuild.drainingRecords = append(rebuild.drainingRecords, bound)
 			continue
 		}
+		if slot.isForeign {
+			continue
+		}
 		if slot.isRetiring {
 			bound = boundRecord{binding: bound.binding.retireDevice()}
 		}
-		movable[chargerID] = bound
+		movable[chargerID] = movableRecord{bound, slot.charger}
 		s.chargers.removeCounting(chargerID)
-		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil && destination != source.depot {
-			destinations = append(destinations, destination)
+		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil {
+			changed.includeDepot(destination)
+		} else {
+			s.keepRetiredDevices(chargerID, bound.binding)
+		}
+		for _, depotID := range slot.displacement.GetDepotIds() {
+			if other := s.depots[depotID]; other != nil {
+				changed.includeDepot(other)
+			}
 		}
 	}
-	return rebuild, destinations
+	return rebuild
 }
 
 // fillSlots gives a slot to each configured charger that is not draining anywhere.
-func (s *State) fillSlots(rebuild depotRebuild, movable map[string]boundRecord) {
+func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord) {
 	target := rebuild.layout
 	target.slots = target.slots[:0]
 	var records []boundRecord
 	for _, charger := range target.config.GetChargers() {
-		if s.chargers.getCharger(charger.Id).countingDepot == nil {
-			s.chargers.addCounting(charger.Id, target.depot)
-			target.addActiveSlot(charger)
-			records = append(records, movable[charger.Id])
+		if s.chargers.getCharger(charger.Id).countingDepot != nil {
+			continue
+		}
+		moved, isKnown := movable[charger.Id]
+		if !isKnown {
+			moved.binding = s.takeRetiredDevices(charger.Id)
+		} else if charger.Protocol != moved.previousConfig.Protocol || !charger.KeepsSetupOf(moved.previousConfig) {
+			moved.record.isConfigured = false
+		}
+		s.chargers.addCounting(charger.Id, target.depot)
+		target.addActiveSlot(charger)
+		records = append(records, moved.boundRecord)
+	}
+	for _, addition := range target.foreignAdditions {
+		rebuild.drainingSlots = append(rebuild.drainingSlots, addition.slot)
+		rebuild.drainingRecords = append(rebuild.drainingRecords, boundRecord{record: addition.record})
+	}
+	for index, slot := range rebuild.drainingSlots {
+		// A foreign slot ends when its charger has drained at home.
+		if _, hasDrained := movable[slot.getChargerID()]; !hasDrained {
+			target.slots, records = append(target.slots, slot), append(records, rebuild.drainingRecords[index])
 		}
 	}
-	target.slots = append(target.slots, rebuild.drainingSlots...)
 	target.saveLayout()
-	target.depot.setRecords(append(records, rebuild.drainingRecords...))
+	target.depot.setRecords(records)
 }
 
 // findCharger returns the layout in which a charger counts and its slot's index.
@@ -118,12 +195,16 @@ func refuseUnknownCharger(chargerID string) *wire.Refusal {
 
 func (s *State) retireCharger(write *wire.Write, chargerID string) *wire.WriteResult {
 	target, index, refusal := s.findCharger(chargerID)
+	if refusal == nil && len(target.depot.getBinding(index).deviceID) == 0 && s.IsVersionAtLeast(Version2) {
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "charger_id", chargerID,
+			"has no bound device, so retiring would lock nothing out; to refuse a device that has never connected, revoke its key")
+	}
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
 	target.slots[index].isRetiring = true
-	s.rebuildDepots([]*depotLayout{target})
+	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionRetireCharger, chargerID)
 	return &wire.WriteResult{Version: s.revision}
 }
@@ -140,7 +221,7 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 	s.revision++
 	record := &target.depot.getWritableRecords()[index]
 	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps = 0, 0, 0
-	s.rebuildDepots([]*depotLayout{target})
+	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID)
 	return &wire.WriteResult{Version: s.revision}
 }

@@ -18,6 +18,10 @@ type depotLayout struct {
 	// slots lists the chargers that count in the depot: the active ones in the
 	// order of config, then the draining ones. It is constant within an epoch.
 	slots []slot
+	// foreignAdditions become slots at the next rebuild.
+	foreignAdditions []foreignAddition
+	// departedChargerIDs is depot.departedChargerIDs.
+	departedChargerIDs []string
 }
 
 // slot is where a charger counts.
@@ -27,6 +31,10 @@ type slot struct {
 	isDraining  bool
 	// isRetiring unbinds the device at the end of the drain.
 	isRetiring bool
+	// isForeign marks a charger that drains in another depot; see foreign.go.
+	isForeign bool
+	// displacement is nil if circuitPath and the charger's phases still describe its wire.
+	displacement *wire.Displacement
 }
 
 // encodedLayout is a wire.StoredDepot with only the fields of a depotLayout. It is
@@ -43,16 +51,20 @@ func (d *depot) decodeLayout() *depotLayout {
 
 func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 	layout := &depotLayout{depot: depot, slots: make([]slot, 0, len(stored.ActiveIndexes)+len(stored.Draining))}
+	layout.departedChargerIDs = stored.DepartedChargerIds
 	layout.setConfig(stored.Config)
 	for _, index := range stored.ActiveIndexes {
 		layout.addActiveSlot(stored.Config.Chargers[index])
 	}
+	isRetiring := newSet(stored.RetiringChargerIds)
 	for _, draining := range stored.Draining {
 		layout.slots = append(layout.slots, slot{
-			charger:     draining.Charger,
-			circuitPath: draining.CircuitIds,
-			isDraining:  true,
-			isRetiring:  slices.Contains(stored.RetiringChargerIds, draining.Charger.Id),
+			charger:      draining.Charger,
+			circuitPath:  draining.CircuitIds,
+			isDraining:   true,
+			isRetiring:   isRetiring[draining.Charger.Id],
+			isForeign:    draining.IsForeign,
+			displacement: draining.Displacement,
 		})
 	}
 	return layout
@@ -90,18 +102,31 @@ func (l *depotLayout) saveLayout() {
 			stored.RetiringChargerIds = append(stored.RetiringChargerIds, slot.charger.Id)
 		}
 		if slot.isDraining {
-			stored.Draining = append(stored.Draining, slot.encodeDraining())
+			stored.Draining = append(stored.Draining, &wire.DrainingCharger{
+				Charger: slot.charger, CircuitIds: slot.circuitPath, IsForeign: slot.isForeign, Displacement: slot.displacement,
+			})
 			continue
 		}
 		configIndex += slices.Index(l.config.Chargers[configIndex:], slot.charger)
 		stored.ActiveIndexes = append(stored.ActiveIndexes, uint32(configIndex))
 	}
+	if len(stored.Draining) > 0 {
+		stored.DepartedChargerIds = l.departedChargerIDs
+	}
+	l.depot.departedChargerIDs = stored.DepartedChargerIds
 	l.depot.layout, l.depot.activeCount = appendMessage(nil, stored), len(stored.ActiveIndexes)
 	l.depot.summary = summarizeConfig(l.config)
 }
 
+// encodeDraining makes the owner count the charger wherever it may be wired.
 func (s *slot) encodeDraining() *wire.DrainingCharger {
-	return &wire.DrainingCharger{Charger: s.charger, CircuitIds: s.circuitPath}
+	draining := &wire.DrainingCharger{Charger: s.charger, CircuitIds: s.circuitPath, IsForeign: s.isForeign}
+	if s.displacement != nil {
+		draining.Charger = s.charger.CloneVT()
+		draining.Charger.PhaseMask |= s.displacement.PhaseMask
+		draining.CircuitIds = slices.Concat(s.circuitPath, s.displacement.CircuitIds)
+	}
+	return draining
 }
 
 func (l *depotLayout) buildAssignment() *wire.Assignment {
@@ -151,4 +176,12 @@ func (c *configSummary) getLabels() map[string]string {
 		return nil
 	}
 	return c.labels
+}
+
+func newSet(values []string) map[string]bool {
+	set := make(map[string]bool, len(values))
+	for _, value := range values {
+		set[value] = true
+	}
+	return set
 }

@@ -3,6 +3,7 @@ package state_test
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,8 +31,9 @@ type model struct {
 }
 
 type chargerLocation struct {
-	depotID, circuitPath string
-	phaseMask            uint32
+	depotID    string
+	circuitIDs []string
+	phaseMask  uint32
 }
 
 func drawFrom[T any](t *rapid.T, label string, values ...T) T {
@@ -74,7 +76,7 @@ func (m *model) changeTopology(t *rapid.T) {
 			depots[index].Chargers = append(depots[index].Chargers, charger)
 		}
 	}
-	m.requireSaved(newTopologyWrite(deletedIDs, depots...))
+	m.requireSaved(allowLoosening(newTopologyWrite(deletedIDs, depots...)))
 }
 
 func (m *model) changeRules(t *rapid.T) {
@@ -111,8 +113,10 @@ func (m *model) changeCeilings(t *rapid.T) {
 	}
 	chargerID := drawFrom(t, "charger", append(depot.listActiveIDs(), depot.listDrainingIDs()...)...)
 	amps := drawFrom[int32](t, "amps", 6, 0)
-	if m.locations[chargerID] = getLocations(depot.assignment)[chargerID]; amps == 0 {
+	if amps == 0 {
 		delete(m.locations, chargerID)
+	} else if slices.Contains(depot.listActiveIDs(), chargerID) {
+		m.locations[chargerID] = getLocations(depot.assignment)[chargerID]
 	}
 	require.True(t, m.writeCeilings(depotID, chargerID, amps, amps, ""))
 }
@@ -162,19 +166,15 @@ func (m *model) restoreReplica(t *rapid.T) {
 func getLocations(assignment *wire.Assignment) map[string]chargerLocation {
 	locations := map[string]chargerLocation{}
 	for _, charger := range assignment.Depot.Chargers {
-		path := ""
+		var path []string
 		for id := charger.Circuit; id != ""; {
-			path += id + "/"
+			path = append(path, id)
 			id = assignment.Depot.Circuits[slices.IndexFunc(assignment.Depot.Circuits, func(c *wire.Circuit) bool { return c.Id == id })].Parent
 		}
 		locations[charger.Id] = chargerLocation{assignment.Depot.Id, path, charger.PhaseMask}
 	}
 	for _, draining := range assignment.Draining {
-		path := ""
-		for _, id := range draining.CircuitIds {
-			path += id + "/"
-		}
-		locations[draining.Charger.Id] = chargerLocation{assignment.Depot.Id, path, draining.Charger.PhaseMask}
+		locations[draining.Charger.Id] = chargerLocation{assignment.Depot.Id, draining.CircuitIds, draining.Charger.PhaseMask}
 	}
 	return locations
 }
@@ -186,12 +186,17 @@ func (m *model) checkInvariants(t *rapid.T) {
 	require.True(t, m.state.BuildDirectory(true).EqualVT(m.replica.BuildDirectory(true)))
 
 	actualLocations := map[string]chargerLocation{}
+	var foreignIDs []string
 	for _, controller := range m.state.ListControllers() {
 		open := &wire.SessionOpen{Name: controller.Name, Incarnation: controller.Incarnation}
 		complete := m.state.BuildCompleteUpdate(open)
 		require.True(t, complete.EqualVT(m.replica.BuildCompleteUpdate(open)), "the restored replica diverged")
 		for _, depot := range complete.Depots {
 			for chargerID, location := range getLocations(depot.Assignment) {
+				if strings.Contains(chargerID, "@") {
+					foreignIDs = append(foreignIDs, chargerID)
+					continue
+				}
 				require.NotContains(t, actualLocations, chargerID, "a charger counts in two depots")
 				actualLocations[chargerID] = location
 			}
@@ -206,7 +211,23 @@ func (m *model) checkInvariants(t *rapid.T) {
 		}
 	}
 	if len(m.state.ListControllers()) > 0 {
-		require.Subset(t, actualLocations, m.locations, "S13: a charger with current must count where it was")
+		m.checkLocations(t, actualLocations, foreignIDs)
+	}
+}
+
+func (m *model) checkLocations(t *rapid.T, actualLocations map[string]chargerLocation, foreignIDs []string) {
+	const message = "S13: a charger with current must count where it was"
+	for chargerID, expected := range m.locations {
+		actual := actualLocations[chargerID]
+		require.Equal(t, expected.depotID, actual.depotID, message)
+		require.Equal(t, expected.phaseMask, expected.phaseMask&actual.phaseMask, message)
+		require.Subset(t, actual.circuitIDs, expected.circuitIDs, message)
+	}
+	drainingIDs := m.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_Topology{}}).Decode().DrainingChargerIds
+	for _, id := range foreignIDs {
+		chargerID, homeID, _ := strings.Cut(id, "@")
+		require.Contains(t, drainingIDs, chargerID, "a foreign slot outlived its drain")
+		require.Equal(t, homeID, actualLocations[chargerID].depotID)
 	}
 }
 

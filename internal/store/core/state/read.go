@@ -30,7 +30,9 @@ func (a Answer) Decode() *wire.ReadResult {
 			a.result.Depots = append(a.result.Depots, stored.Config)
 		}
 		for _, draining := range stored.Draining {
-			a.result.DrainingChargerIds = append(a.result.DrainingChargerIds, draining.Charger.Id)
+			if !draining.IsForeign {
+				a.result.DrainingChargerIds = append(a.result.DrainingChargerIds, draining.Charger.Id)
+			}
 		}
 	}
 	return a.result

@@ -29,6 +29,10 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 		s.restoreDepot(stored)
 	}
 	s.sortedDepots = getSortedValues(s.depots)
+	for _, removed := range snapshot.RemovedBindings {
+		s.removedBindings[removed.ChargerId] = removed
+	}
+	s.recovery = snapshot.Recovery
 	for _, rule := range snapshot.Rules {
 		encoded, _ := encodeRule(rule)
 		s.rules.addRule(rule, encoded)
@@ -39,7 +43,8 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 }
 
 func (s *State) restoreDepot(stored *wire.StoredDepot) {
-	depot := s.configureDepot(stored.Id, stored.Config)
+	depot := &depot{id: stored.Id}
+	s.configureDepot(depot, stored.Config)
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	layout := newLayout(depot, stored)
@@ -48,7 +53,9 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	for index, slot := range layout.slots {
 		encoded := stored.Records[index]
 		records[index] = boundRecord{decodeRecord(encoded), binding{encoded.DeviceId, encoded.RetiredDeviceIds}}
-		s.chargers.addCounting(slot.charger.Id, depot)
+		if !slot.isForeign {
+			s.chargers.addCounting(slot.charger.Id, depot)
+		}
 	}
 	depot.setRecords(records)
 }

@@ -46,6 +46,8 @@ func (s *State) TakeSnapshot() *Snapshot {
 			UnixMicros:       s.clock.unixMicros,
 			Tokens:           getSortedValues(s.tokens),
 			RevokedKeyIds:    s.revokedKeyIDs,
+			Recovery:         s.recovery,
+			RemovedBindings:  getSortedValues(s.removedBindings),
 			Controllers:      s.ListControllers(),
 			Nodes:            s.ListExpectedNodes(),
 			AuditNumber:      s.audit.latestNumber,

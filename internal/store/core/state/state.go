@@ -28,6 +28,10 @@ type State struct {
 	// sortedDepots holds the values of depots in id order.
 	sortedDepots []*depot
 	chargers     chargerTable
+	// removedBindings keeps, by charger id, the retired devices of removed chargers.
+	removedBindings map[string]*wire.DeviceBinding
+	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
+	recovery *wire.Recovery
 
 	rules         ruleSet
 	timers        ruleTimers
@@ -54,6 +58,7 @@ func New(tokens []*wire.Token) *State {
 		clusterVersion:      FormatVersion,
 		depots:              map[string]*depot{},
 		chargers:            newChargerTable(),
+		removedBindings:     map[string]*wire.DeviceBinding{},
 		timers:              newRuleTimers(),
 		controllers:         map[string]*controller{},
 		expectedNodes:       map[string]*wire.ExpectedNode{},

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -14,47 +15,57 @@ const MaxChargerCount = 1_000_000
 type depotEdit struct {
 	id                   string
 	oldConfig, newConfig *wire.Depot
+	// These index the chargers of the configs by id.
+	oldChargers, newChargers map[string]*wire.Charger
+	// oldPaths is the circuitPaths of oldConfig.
+	oldPaths map[string][]string
+	// layout has newConfig, and the slots from before the edit.
+	layout *depotLayout
+}
+
+// topologyPlan is a topology change, worked out on copies so that it can still be refused.
+type topologyPlan struct {
+	edits []*depotEdit
+	// destinations has, by charger id, the edit whose new config lists the charger.
+	destinations map[string]*depotEdit
+	// layouts has those of edits first.
+	layouts *layoutSet
 }
 
 func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *wire.WriteResult {
-	edits, refusal := s.checkTopologyChange(change)
+	plan, refusal := s.planTopologyChange(change)
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
 	s.topologyRevision = s.revision
-	for _, edit := range edits {
+	for _, edit := range plan.edits {
 		for _, charger := range edit.oldConfig.GetChargers() {
 			s.chargers.removeConfigured(charger.Id)
 		}
 	}
-	var changed []*depotLayout
-	for _, edit := range edits {
-		layout := s.configureDepot(edit.id, edit.newConfig).decodeLayout()
-		layout.setConfig(edit.newConfig)
-		changed = append(changed, layout)
+	for _, edit := range plan.edits {
+		s.configureDepot(edit.layout.depot, edit.newConfig)
 		if edit.newConfig == nil {
 			s.recordAudit(write.TokenId, actionDeleteDepot, edit.id)
 		} else {
 			s.recordAudit(write.TokenId, actionPutDepot, edit.id)
 		}
 	}
-	s.rebuildDepots(changed)
+	s.rebuildDepots(plan.layouts)
 	return &wire.WriteResult{Version: s.revision}
 }
 
 // configureDepot makes a depot the configured one of the chargers in config, and
-// creates it if it is new. The caller saves its layout.
-func (s *State) configureDepot(id string, config *wire.Depot) *depot {
-	if s.depots[id] == nil {
-		s.depots[id] = &depot{id: id}
-		s.chargers.addDepot(s.depots[id])
+// adds it if it is new. The caller saves its layout.
+func (s *State) configureDepot(depot *depot, config *wire.Depot) {
+	if s.depots[depot.id] == nil {
+		s.depots[depot.id] = depot
+		s.chargers.addDepot(depot)
 	}
-	depot := s.depots[id]
 	for _, charger := range config.GetChargers() {
 		s.chargers.addConfigured(charger.Id, depot)
 	}
-	return depot
 }
 
 // getSummary returns nil for a depot that does not exist or was removed.
@@ -65,42 +76,62 @@ func (s *State) getSummary(depotID string) *configSummary {
 	return nil
 }
 
-// decodeConfig returns nil for a depot that does not exist or was removed.
-func (s *State) decodeConfig(depotID string) *wire.Depot {
-	if depot := s.depots[depotID]; depot != nil {
-		return depot.layout.decode().Config
-	}
-	return nil
-}
-
-// checkTopologyChange returns the edits of the depots that really change.
-func (s *State) checkTopologyChange(change *wire.TopologyChange) ([]depotEdit, *wire.Refusal) {
+// planTopologyChange plans the edits of the depots that really change.
+func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, *wire.Refusal) {
 	if change.IfRevision != nil && *change.IfRevision != s.topologyRevision {
 		return nil, refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *change.IfRevision,
 			"the topology has revision %d", s.topologyRevision)
 	}
-	var edits []depotEdit
+	plan := &topologyPlan{destinations: map[string]*depotEdit{}, layouts: newLayoutSet()}
 	for _, config := range change.PutDepots {
-		if oldConfig := s.decodeConfig(config.Id); !config.EqualVT(oldConfig) {
-			edits = append(edits, depotEdit{config.Id, oldConfig, config})
+		layout := cmp.Or(s.depots[config.Id], &depot{id: config.Id}).decodeLayout()
+		if !config.EqualVT(layout.config) {
+			plan.addEdit(layout, config)
 		}
 	}
 	for _, id := range change.DeletedDepotIds {
-		oldConfig := s.decodeConfig(id)
-		if oldConfig == nil {
+		if s.getSummary(id) == nil {
 			return nil, refuse(wire.Refusal_CODE_NOT_FOUND, "depot_id", id, "no such depot")
 		}
-		edits = append(edits, depotEdit{id: id, oldConfig: oldConfig})
+		plan.addEdit(s.depots[id].decodeLayout(), nil)
 	}
-	if refusal := s.checkFleet(edits); refusal != nil {
+	if refusal := s.checkFleet(plan.edits); refusal != nil {
 		return nil, refusal
 	}
-	return edits, s.checkSafetyTargets(edits)
+	if !s.IsVersionAtLeast(Version2) {
+		return plan, s.checkSafetyTargets(plan)
+	}
+	if !change.AllowLoosening {
+		if refusal := s.checkLoosening(plan); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return plan, s.displaceChargers(plan)
+}
+
+func (p *topologyPlan) addEdit(layout *depotLayout, config *wire.Depot) {
+	edit := &depotEdit{
+		id: layout.depot.id, layout: layout,
+		oldConfig: layout.config, oldChargers: indexChargers(layout.config), oldPaths: layout.circuitPaths,
+		newConfig: config, newChargers: indexChargers(config),
+	}
+	layout.setConfig(config)
+	p.edits = append(p.edits, edit)
+	p.layouts.addLayout(layout)
+	for id := range edit.newChargers {
+		p.destinations[id] = edit
+	}
+}
+
+// keepsPath reports whether both configs list the charger, under the same circuits.
+func (e *depotEdit) keepsPath(chargerID string) bool {
+	before, after := e.oldChargers[chargerID], e.newChargers[chargerID]
+	return before != nil && after != nil && slices.Equal(e.oldPaths[before.Circuit], e.layout.circuitPaths[after.Circuit])
 }
 
 // checkFleet checks the fleet's size, and the charger ids of the edited depots
 // against those of the others.
-func (s *State) checkFleet(edits []depotEdit) *wire.Refusal {
+func (s *State) checkFleet(edits []*depotEdit) *wire.Refusal {
 	depotCount, chargerCount := len(s.depots), s.chargers.configuredCount
 	isEdited := make(map[string]bool, len(edits))
 	for _, edit := range edits {
@@ -126,19 +157,13 @@ func (s *State) checkFleet(edits []depotEdit) *wire.Refusal {
 	return nil
 }
 
-// checkSafetyTargets refuses edits that would lift a safety rule as a side effect.
-func (s *State) checkSafetyTargets(edits []depotEdit) *wire.Refusal {
-	keptChargerIDs := map[string]bool{}
-	for _, edit := range edits {
-		for _, charger := range edit.newConfig.GetChargers() {
-			keptChargerIDs[charger.Id] = true
-		}
-	}
-	for _, edit := range edits {
+// checkSafetyTargets is what Version1 has in place of checkLoosening.
+func (s *State) checkSafetyTargets(plan *topologyPlan) *wire.Refusal {
+	for _, edit := range plan.edits {
 		if edit.oldConfig == nil {
 			continue
 		}
-		for _, rule := range s.listRulesLosingTarget(edit, keptChargerIDs) {
+		for _, rule := range s.listRulesLosingTarget(plan, edit) {
 			if rule.IsSafety() && !s.clock.hasRuleEnded(rule) {
 				return refuse(wire.Refusal_CODE_CONFLICT, "rule_id", rule.Id,
 					"the change of depot %s would lift safety rule %s; change or delete that rule first", edit.id, rule.Id)
@@ -150,14 +175,14 @@ func (s *State) checkSafetyTargets(edits []depotEdit) *wire.Refusal {
 
 // listRulesLosingTarget returns, in id order, the rules whose depot, circuit or
 // charger the edit removes, or whose label scope the depot leaves.
-func (s *State) listRulesLosingTarget(edit depotEdit, keptChargerIDs map[string]bool) []*wire.Rule {
+func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wire.Rule {
 	after := summarizeConfig(edit.newConfig)
 	losing := slices.DeleteFunc(s.listSharedRules(s.getSummary(edit.id)), func(rule *wire.Rule) bool {
 		// A removed depot drains, so a wide rule loses nothing.
 		return after.isInScope(rule.Scope) || after == nil && isWide(rule)
 	})
 	for _, charger := range edit.oldConfig.Chargers {
-		if !keptChargerIDs[charger.Id] {
+		if plan.destinations[charger.Id] == nil {
 			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id))
 		}
 	}

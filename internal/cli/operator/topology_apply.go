@@ -1,0 +1,245 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// topologySource is a file, and the depots that it is to describe.
+type topologySource struct {
+	path      string
+	isPartial bool
+	depotIDs  []string
+}
+
+func (o *topologySource) addFlags(command *cobra.Command) {
+	addTopologyFileFlag(command, &o.path)
+	command.Flags().BoolVar(&o.isPartial, "partial", false, "change only the depots in the file, and keep all others")
+	command.Flags().StringSliceVar(&o.depotIDs, "depot", nil, "like --partial, for the file's depot with this `ID`; repeat for several")
+}
+
+// topologyPlan is a file's fleet and its differences from the stored revision.
+type topologyPlan struct {
+	fleet    *client.Fleet
+	revision uint64
+	changes  []topologyChange
+}
+
+// topologyResult is the JSON output of diff and apply.
+type topologyResult struct {
+	applyResult[topologyChange]
+	Notices []string `json:"notices,omitempty"`
+}
+
+func (p *topologyPlan) newResult() topologyResult {
+	return topologyResult{applyResult[topologyChange]{Changes: p.changes}, p.fleet.Notices}
+}
+
+func (s *session) planTopology(ctx context.Context, source topologySource) (*topologyPlan, error) {
+	fleet, err := readTopologyFile(s.command, source.path)
+	if err != nil {
+		return nil, err
+	}
+	if fleet.Depots, err = selectDepots(fleet.Depots, source.depotIDs, source.path); err != nil {
+		return nil, err
+	}
+	stored, revision, err := s.api.GetTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if source.isPartial || len(source.depotIDs) > 0 {
+		listed := indexDepots(fleet)
+		stored.Depots = slices.DeleteFunc(stored.Depots, func(depot client.Depot) bool { return listed[depot.ID] == nil })
+	}
+	return &topologyPlan{fleet: fleet, revision: revision, changes: diffTopology(stored, fleet)}, nil
+}
+
+// selectDepots returns the depots with the ids, or all of them if ids is empty.
+func selectDepots(depots []client.Depot, ids []string, sourceName string) ([]client.Depot, error) {
+	for _, id := range ids {
+		if !slices.ContainsFunc(depots, func(depot client.Depot) bool { return depot.ID == id }) {
+			return nil, newExitError(ExitRefused, "--depot %q: %s has no such depot", id, sourceName)
+		}
+	}
+	return slices.DeleteFunc(depots, func(depot client.Depot) bool { return len(ids) > 0 && !slices.Contains(ids, depot.ID) }), nil
+}
+
+func indexDepots(fleet *client.Fleet) map[string]*client.Depot {
+	depots := make(map[string]*client.Depot, len(fleet.Depots))
+	for index := range fleet.Depots {
+		depots[fleet.Depots[index].ID] = &fleet.Depots[index]
+	}
+	return depots
+}
+
+func newTopologyDiffCommand() *cobra.Command {
+	s := new(session)
+	var source topologySource
+	command := &cobra.Command{
+		Use:     "diff -f FILE",
+		Short:   "Show what a topology file would change, and which chargers would drain",
+		Example: "  ampgrant topology diff -f depots.yaml\n  ampgrant topology diff -f north.csv --partial",
+		Args:    cobra.NoArgs,
+	}
+	source.addFlags(command)
+	return s.bindCommand(command, func(ctx context.Context, _ []string) error {
+		plan, err := s.planTopology(ctx, source)
+		if err != nil {
+			return err
+		}
+		return s.printResult(plan.newResult(), func(r *report) {
+			r.addTopologyNotices(plan.fleet.Notices)
+			r.addTopologyChanges(plan.changes)
+		})
+	})
+}
+
+func newTopologyApplyCommand() *cobra.Command {
+	s := new(session)
+	var source topologySource
+	var options client.WriteOptions
+	command := &cobra.Command{
+		Use:   "apply -f FILE",
+		Short: "Replace the whole topology, or some depots",
+		Long: `Show how a topology file differs from the stored topology, and save the difference.
+
+The file describes the whole fleet, unless --partial or --depot is set. Nothing is saved
+if it lacks a depot or a charger and --allow-removal is not set, if it would loosen a
+safety or utility rule and --allow-loosening is not set, or if the stored topology
+changes meanwhile.
+
+The change is atomic, unless the changed depots have more than 200,000 chargers.
+Such a change is checked as a whole and saved in parts.`,
+		Example: "  ampgrant topology apply -f depots.yaml\n  ampgrant topology apply -f north.csv --partial\n" +
+			"  ampgrant topology apply -f depots.yaml --allow-removal --dry-run",
+		Args: cobra.NoArgs,
+	}
+	source.addFlags(command)
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "let the cluster check the change, and save nothing")
+	command.Flags().BoolVar(&options.AllowRemoval, "allow-removal", false,
+		"remove the chargers that the file lacks and, without --partial or --depot, the depots that it lacks")
+	command.Flags().BoolVar(&options.AllowLoosening, "allow-loosening", false, "accept that the change loosens safety or utility rules")
+	return s.bindCommand(command, func(ctx context.Context, _ []string) error { return s.applyTopology(ctx, source, options) })
+}
+
+func (s *session) applyTopology(ctx context.Context, source topologySource, options client.WriteOptions) error {
+	plan, err := s.planTopology(ctx, source)
+	if err != nil {
+		return err
+	}
+	result := plan.newResult()
+	if !options.AllowRemoval {
+		err = plan.checkRemovals(source.path)
+	}
+	if err == nil && len(plan.changes) > 0 {
+		result.WriteResult, err = s.saveTopology(ctx, plan, options)
+	}
+	return cmp.Or(err, s.printResult(result, func(r *report) {
+		r.addTopologyNotices(plan.fleet.Notices)
+		r.addTopologyChanges(plan.changes)
+		switch {
+		case result.WriteResult == nil:
+		case result.DryRun:
+			r.addLine("Dry run: nothing was saved.")
+		default:
+			r.addLine("Saved as revision %d.", result.Version)
+		}
+	}))
+}
+
+// listDepotIDs returns the depots to which the plan applies action, in id order.
+func (p *topologyPlan) listDepotIDs(action string) []string {
+	var ids []string
+	for _, change := range p.changes {
+		if change.Kind == kindDepot && change.Action == action {
+			ids = append(ids, change.ID)
+		}
+	}
+	return ids
+}
+
+// checkRemovals refuses a plan that removes anything. For a file with one depot it
+// never suggests the removal of the others, which would be the rest of the fleet.
+func (p *topologyPlan) checkRemovals(path string) error {
+	listed, removedIDs := indexDepots(p.fleet), p.listDepotIDs(actionRemove)
+	chargerCount := 0
+	for _, change := range p.changes {
+		if change.Kind == kindCharger && change.Action == actionRemove && listed[change.Depot] != nil {
+			chargerCount++
+		}
+	}
+	var advice []string
+	if len(removedIDs) > 0 {
+		advice = append(advice, fmt.Sprintf("%s lacks %d of the stored depots; to keep those and change only its own, add --partial", path, len(removedIDs)))
+	}
+	if len(removedIDs) > 0 && len(listed) != 1 {
+		advice = append(advice, fmt.Sprintf("to remove them instead, with their %d chargers, add --allow-removal without --partial",
+			countChargerChanges(p.changes, actionRemove)-chargerCount))
+	}
+	if chargerCount > 0 {
+		flags := "--allow-removal"
+		if len(removedIDs) > 0 {
+			flags = "--partial --allow-removal"
+		}
+		advice = append(advice, fmt.Sprintf("the depots in %s lack %d of their stored chargers; to remove those, add %s", path, chargerCount, flags))
+	}
+	if len(advice) == 0 {
+		return nil
+	}
+	return newExitError(ExitRefused, "nothing was saved: %s", strings.Join(advice, "; "))
+}
+
+// saveTopology sends only the depots that change.
+func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options client.WriteOptions) (*client.WriteResult, error) {
+	patches, revision := plan.buildPatches(), plan.revision
+	sendPatch := func(patch *client.TopologyPatch, isDryRun bool) (*client.WriteResult, error) {
+		result, err := s.api.PatchTopology(ctx, patch, client.WriteOptions{IfVersion: &revision, DryRun: isDryRun, AllowLoosening: options.AllowLoosening})
+		if problem, ok := errors.AsType[*client.Problem](err); ok && len(problem.LoosenedRules) > 0 {
+			problem.Detail = strings.Replace(problem.Detail, "allow_loosening=true", "--allow-loosening", 1)
+		}
+		return result, err
+	}
+	summary := plan.summarizeDepots()
+	// A refusal of a later part must not leave the earlier ones saved.
+	if options.DryRun || len(patches) > 1 {
+		for _, patch := range patches {
+			if _, err := sendPatch(patch, true); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if options.DryRun {
+		summary.DryRun = true
+		return summary, nil
+	}
+	for index, patch := range patches {
+		result, err := sendPatch(patch, false)
+		if err != nil && index > 0 {
+			err = fmt.Errorf("saved %d of %d parts; run the command again for the rest: %w", index, len(patches), err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		revision, summary.Version = result.Version, result.Version
+	}
+	return summary, nil
+}
+
+func (p *topologyPlan) summarizeDepots() *client.WriteResult {
+	summary := &client.WriteResult{AddedDepots: p.listDepotIDs(actionAdd), RemovedDepots: p.listDepotIDs(actionRemove)}
+	listed := indexDepots(p.fleet)
+	for _, id := range p.listAffectedDepotIDs() {
+		if _, isAdded := slices.BinarySearch(summary.AddedDepots, id); listed[id] != nil && !isAdded {
+			summary.ChangedDepots = append(summary.ChangedDepots, id)
+		}
+	}
+	return summary
+}

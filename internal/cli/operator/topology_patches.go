@@ -1,0 +1,89 @@
+package operator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// partChargerCount is the size of the parts of a change that is too large for one
+// write. It is that of the largest depot, because the store applies nothing else
+// while it applies a part.
+const partChargerCount = topology.MaxChargersPerDepot
+
+// listAffectedDepotIDs returns, in id order, the depots whose config changes.
+func (p *topologyPlan) listAffectedDepotIDs() []string {
+	ids := map[string]bool{}
+	for _, change := range p.changes {
+		ids[change.Depot] = true
+		if change.oldDepot != "" {
+			ids[change.oldDepot] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(ids))
+}
+
+// groupDepots partitions the affected depots so that no charger moves between two
+// groups. A charger's id is unique, so its two depots must change in one write.
+func (p *topologyPlan) groupDepots() [][]string {
+	neighbors := map[string][]string{}
+	for _, change := range p.changes {
+		if change.oldDepot != "" && change.oldDepot != change.Depot {
+			neighbors[change.Depot] = append(neighbors[change.Depot], change.oldDepot)
+			neighbors[change.oldDepot] = append(neighbors[change.oldDepot], change.Depot)
+		}
+	}
+	var groups [][]string
+	isGrouped := map[string]bool{}
+	// Removals come first: the store counts their draining chargers in depots that are created later.
+	for _, id := range slices.Concat(p.listDepotIDs(actionRemove), p.listAffectedDepotIDs()) {
+		var group []string
+		for pending := []string{id}; len(pending) > 0; pending = pending[1:] {
+			if next := pending[0]; !isGrouped[next] {
+				isGrouped[next], group, pending = true, append(group, next), append(pending, neighbors[next]...)
+			}
+		}
+		if len(group) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// buildPatches returns the plan as one patch if the store accepts that, and otherwise in parts.
+func (p *topologyPlan) buildPatches() []*client.TopologyPatch {
+	listed := indexDepots(p.fleet)
+	countChargers := func(ids []string) (count int) {
+		for _, id := range ids {
+			if depot := listed[id]; depot != nil {
+				count += len(depot.Chargers)
+			}
+		}
+		return count
+	}
+	maxCount := state.MaxChangedChargerCount
+	if countChargers(p.listAffectedDepotIDs()) > maxCount {
+		maxCount = partChargerCount
+	}
+	var patches []*client.TopologyPatch
+	patchCount := 0
+	for _, group := range p.groupDepots() {
+		groupCount := countChargers(group)
+		if len(patches) == 0 || patchCount+groupCount > maxCount {
+			patches, patchCount = append(patches, new(client.TopologyPatch)), 0
+		}
+		patch := patches[len(patches)-1]
+		patchCount += groupCount
+		for _, id := range group {
+			if depot := listed[id]; depot != nil {
+				patch.Depots = append(patch.Depots, *depot)
+			} else {
+				patch.RemovedDepots = append(patch.RemovedDepots, id)
+			}
+		}
+	}
+	return patches
+}
