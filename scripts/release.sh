@@ -28,7 +28,8 @@ for architecture in "${architectures[@]}"; do
   binary="$staging_directory/ampgrant"
   CGO_ENABLED=0 GOOS=linux GOARCH="$architecture" go build -trimpath -buildvcs=true -o "$binary" ./cmd/ampgrant
   name="ampgrant_$(go version -m "$binary" | awk '$1 == "mod" { print $3 }')_linux_$architecture"
-  git archive --prefix="$name/" HEAD README.md CHANGELOG.md docs deploy | tar -x -C "$staging_directory"
+  # The docs link to the journal, the message definitions and the reference code.
+  git archive --prefix="$name/" HEAD | tar -x -C "$staging_directory"
   mv "$binary" "$staging_directory/$name/"
   tar -c -C "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \
     --mtime="@$(git log -1 --format=%ct)" "$name" | gzip --no-name >"$staging_directory/output/$name.tar.gz"
