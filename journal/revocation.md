@@ -1,0 +1,50 @@
+# Revocation, reload and CA rotation
+
+## The problem
+
+An operator's trial of the first release found that nodes with expired certificates were ready, that 24,000
+failed handshakes logged nothing, and that the answer to a leaked node key was a new cluster, which locked out
+every charger. Nothing here was chosen by speed, and I measured no alternative.
+
+## Where the revocations live
+
+| Option | Why not |
+|---|---|
+| A CRL in each credentials directory | It needs the offline authority and a copy to every machine during an emergency, and one missed machine keeps the leak open |
+| Short-lived certificates | They need an online CA, and a charger that is offline for longer than their life is locked out |
+| A list in the store (chosen) | A node that is cut off from the store learns nothing. It also gets no confirmations, so it can do little |
+
+An entry is the hash of a key, not a serial number. That is already the device id, and no second certificate for the
+same key escapes it. `VerifyConnection` also runs for resumed sessions. For open connections, each registers a
+callback (`AfterDistrust`), which serves gRPC and chargers alike.
+
+Revoking a running store's key costs a vote, and two such commands cost the quorum that would undo them. Every node
+is connected to the leader, so the leader refuses a key that it sees in use, unless the caller insists.
+
+Two consequences that I missed at first:
+
+- Links that were opened before a renewal still carry the old key, so the later revocation would break them all at once
+  and the guard would refuse it. A node therefore closes its links to other nodes when its own key changes.
+- A gateway's directory holds the ticket secret. With it, anybody can forge a ticket for any charger's public certificate,
+  whatever is revoked. Renewing a gateway therefore replaces the secret on all gateways.
+
+Chargers check no list, so a leaked gateway key passes with them until the CAs are rotated.
+
+## Rotation
+
+My first plan was to cross-sign the new CA with the old one, which needs no change on chargers. The released CAs have a path
+length of 0, so no intermediate verifies under them. The three steps (trust, issue, finish) need no intermediate. Throughout
+the overlap a gateway shows chargers a certificate from the old CA, the only one that all of them trust. Each generation
+of keys has its own directory and is never deleted, and one atomic file records the step.
+
+## P-256
+
+OCPP requires ECDSA or RSA. Moving the whole cluster to P-256 would have made credentials unreadable for the first
+release, and would have needed a rotation before any OCPP. Instead there are two more CAs, which `init renew` of a gateway
+adds to an old authority. A gateway offers its Ed25519 certificate first.
+
+## Reload
+
+Nodes read their files every 500 ms. inotify misses a switched symbolic link, and a signal needs a step that people forget. A
+change is installed once two reads agree, because half a list of CAs is valid PEM and would close chargers' connections.
+An expired certificate closes no open connection: that would turn a late renewal into a fleet at its fallbacks.
