@@ -6,8 +6,6 @@ import (
 	"net"
 	"reflect"
 	"strconv"
-	"sync"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -16,11 +14,11 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-// listMembersTimeout is how long unreachable stores delay the cluster's status.
-const listMembersTimeout = time.Second
-
 func (s *server) registerClusterOperations(r *router) {
-	register(r, operation{id: "get-cluster", route: "GET /v1/cluster", summary: "Get the state of the stores and controllers"}, s.getCluster)
+	register(r, operation{id: "get-cluster", route: "GET /v1/cluster", summary: "Get the state of all nodes", worksWithoutQuorum: true}, s.getCluster)
+	register(r, operation{
+		id: "forget-node", route: "DELETE /v1/cluster/nodes/{id}", summary: "Stop expecting a controller, gateway or api node", access: accessAdmin,
+	}, s.forgetNode)
 	register(r, operation{
 		id: "add-member", route: "POST /v1/cluster/members", summary: "Add a store node",
 		access: accessAdmin, bodyType: reflect.TypeFor[client.StoreMember](),
@@ -29,50 +27,6 @@ func (s *server) registerClusterOperations(r *router) {
 	register(r, operation{
 		id: "download-backup", route: "GET /v1/cluster/backup", summary: "Download a backup", access: accessAdmin, returnsFile: true,
 	}, s.downloadBackup)
-}
-
-func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.ClusterStatus], error) {
-	d := s.directory.getLatest()
-	status := client.ClusterStatus{APINode: s.node.Name, HasQuorum: s.store.IsDirectoryFresh()}
-	var calls sync.WaitGroup
-	calls.Go(func() { status.Stores = s.listStores(ctx) })
-	responses := fetchSummaries(ctx, d)
-	calls.Wait()
-
-	depotCounts := map[string]int{}
-	for _, depot := range d.depots {
-		if caller.CanAccessDepot(depot.Id, depot.Labels) {
-			depotCounts[depot.Owner]++
-			status.DepotCount++
-		}
-	}
-	status.UnownedDepotCount = depotCounts[""]
-	status.Controllers = convertAll(d.entries.Controllers, func(entry *wire.ControllerEntry) client.ControllerStatus {
-		_, isReachable := responses[entry.Name]
-		return client.ControllerStatus{
-			Name: entry.Name, Address: entry.Address, Reachable: isReachable, Draining: entry.Draining, DepotCount: depotCounts[entry.Name],
-		}
-	})
-	return &output[client.ClusterStatus]{status}, nil
-}
-
-// listStores returns an empty list if no store answers.
-func (s *server) listStores(ctx context.Context) []client.StoreStatus {
-	ctx, cancel := context.WithTimeout(ctx, listMembersTimeout)
-	defer cancel()
-	members, err := s.store.ListMembers(ctx)
-	if err != nil {
-		s.node.Logger.Debug("cannot list the store's members", "error", err)
-	}
-	return convertAll(members, func(member *wire.Member) client.StoreStatus {
-		return client.StoreStatus{
-			StoreMember:       client.StoreMember{Name: member.Name, Address: member.Address},
-			Voter:             member.Voter,
-			Leader:            member.Leader,
-			Reachable:         member.Reachable,
-			UnavailableReason: member.UnavailableReason,
-		}
-	})
 }
 
 func (s *server) addMember(ctx context.Context, caller *wire.Token, input *bodyInput) (*struct{}, error) {
@@ -101,6 +55,14 @@ func (s *server) removeMember(ctx context.Context, caller *wire.Token, input *id
 	}
 	s.node.Logger.Info("removing a store member", "token_id", caller.Id, "member", input.ID)
 	return nil, s.store.RemoveMember(ctx, input.ID)
+}
+
+func (s *server) forgetNode(ctx context.Context, caller *wire.Token, input *idInput) (*struct{}, error) {
+	if err := topology.ValidateID("id", input.ID); err != nil {
+		return nil, err
+	}
+	s.node.Logger.Info("forgetting a node", "token_id", caller.Id, "name", input.ID)
+	return nil, s.store.ForgetNode(ctx, input.ID)
 }
 
 const fileContentType = "application/octet-stream"

@@ -101,6 +101,7 @@ func (c *directoryCache) close() {
 	for _, connection := range c.connections {
 		connection.Close()
 	}
+	c.connections = nil
 }
 
 func indexByID[T interface{ GetId() string }](items []T) map[string]T {

@@ -151,6 +151,19 @@ func (s *fakeStore) ListMembers(context.Context) ([]*wire.Member, error) {
 	return slices.Clone(s.members), nil
 }
 
+// GetClusterView has a leader that the node does not reach if the fault is noQuorum.
+func (s *fakeStore) GetClusterView() storeclient.ClusterView {
+	return storeclient.ClusterView{ReachableMemberCount: 1, HasLeader: true}
+}
+
+func (s *fakeStore) FetchLocalDirectory(context.Context) (*wire.Directory, error) {
+	return nil, storeclient.ErrUnavailable
+}
+
+func (s *fakeStore) ForgetNode(context.Context, string) error {
+	return storeclient.ErrMembershipRefused
+}
+
 func (s *fakeStore) AddMember(_ context.Context, name, address string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

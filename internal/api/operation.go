@@ -51,6 +51,8 @@ type operation struct {
 	canWait bool
 	// returnsFile documents the response as fileContentType.
 	returnsFile bool
+	// worksWithoutQuorum also accepts the tokens of quorumlessState.
+	worksWithoutQuorum bool
 }
 
 type router struct {
@@ -149,7 +151,7 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 
 // admitRequest returns the caller and reserves cost, or returns a refusal.
 func (s *server) admitRequest(request *http.Request, op *operation, cost int64) (*wire.Token, *problem) {
-	caller, refusal := s.authenticator.authenticate(request.Context(), request.Header.Get("Authorization"))
+	caller, refusal := s.getAuthenticator(op).authenticate(request.Context(), request.Header.Get("Authorization"))
 	switch {
 	case refusal != nil:
 		return nil, refusal

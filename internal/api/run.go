@@ -110,6 +110,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	defer goroutines.Wait()
 	defer stopWatch()
 	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.directory.update) })
+	goroutines.Go(func() { s.watchQuorum(watchCtx) })
 	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
 
 	httpServer := &http.Server{

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/api/dashboard"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
 // storeClient is the part of *storeclient.Client that the server uses.
@@ -26,6 +27,9 @@ type storeClient interface {
 	ListMembers(context.Context) ([]*wire.Member, error)
 	AddMember(ctx context.Context, name, address string) error
 	RemoveMember(ctx context.Context, name string) error
+	GetClusterView() storeclient.ClusterView
+	FetchLocalDirectory(context.Context) (*wire.Directory, error)
+	ForgetNode(ctx context.Context, name string) error
 	Backup(context.Context, io.Writer) error
 }
 
@@ -35,6 +39,7 @@ type server struct {
 	store         storeClient
 	directory     *directoryCache
 	authenticator *authenticator
+	quorumless    quorumlessState
 	admission     *admission
 	backlog       *backlog
 	metrics       *metrics
@@ -50,6 +55,7 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		store:         store,
 		directory:     directory,
 		authenticator: newAuthenticator(store, directory),
+		quorumless:    quorumlessState{authenticator: newAuthenticator(store, newDirectoryCache(localNode))},
 		admission:     admission,
 		backlog:       backlog,
 		metrics:       newMetrics(localNode.Registry, admission),
@@ -80,7 +86,7 @@ func (s *server) newHandler() http.Handler {
 		writeContent(w, "text/plain", []byte("ok\n"), nil)
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		writeContent(w, "text/plain", []byte("ok\n"), s.checkReadiness())
+		writeContent(w, "text/plain", []byte("ok\n"), s.checkBalancerReadiness())
 	})
 	return mux
 }

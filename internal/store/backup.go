@@ -66,5 +66,6 @@ func decodeBackup(input io.Reader) (*state.State, error) {
 	if checksum := sha256.Sum256(file[:end]); !bytes.Equal(checksum[:], file[end:]) {
 		return nil, errors.New("the backup is truncated or corrupt: its checksum does not match")
 	}
-	return decodeSnapshot(file[len(backupHeader):end])
+	restored, _, err := decodeSnapshot(file[len(backupHeader):end])
+	return restored, err
 }

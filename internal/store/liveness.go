@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -16,7 +17,16 @@ const (
 	// pauseThreshold is the gap between two checks that shows that the leader
 	// itself did not run, and so could not receive any request.
 	pauseThreshold = 5 * timerInterval
+	// A process that times out again within flapInterval waits before it gets depots
+	// back: minReadmissionDelay, and twice as long after each further timeout. Otherwise
+	// each of its stalls would delay its depots' cuts and cost them two takeovers.
+	flapInterval        = time.Minute
+	minReadmissionDelay = 2 * time.Second
+	maxReadmissionDelay = 30 * time.Second
 )
+
+// processStartTime is the origin of the clock of each detector.AdaptiveTimeout.
+var processStartTime = time.Now()
 
 type controllerLiveness struct {
 	deadline time.Time
@@ -31,18 +41,53 @@ func (c *controllerLiveness) isLive(now time.Time) bool {
 	return c.hasSentRequest && now.Before(c.deadline)
 }
 
-// livenessTable holds the timeouts of the registered controllers. Each term has
-// its own, so a new leader restarts them all.
+// controllerHistory outlasts a registration, since a timeout may prove wrong.
+type controllerHistory struct {
+	incarnation      uint64
+	requestedAt      time.Time
+	timeout          detector.AdaptiveTimeout
+	expiredAt        time.Time
+	readmissionDelay time.Duration
+}
+
+func (h *controllerHistory) recordExpiry(now time.Time) {
+	switch {
+	case h.requestedAt.Before(h.expiredAt):
+		return // The expiry is proposed again.
+	case now.Sub(h.expiredAt) < flapInterval:
+		h.readmissionDelay = min(max(minReadmissionDelay, 2*h.readmissionDelay), maxReadmissionDelay)
+	default:
+		h.readmissionDelay = 0
+	}
+	h.expiredAt = now
+}
+
+// livenessTable holds the timeouts of the registered controllers. Each term has its own.
 type livenessTable struct {
-	timeout time.Duration
+	baseTimeout time.Duration
 
 	mutex       sync.Mutex
 	controllers map[state.ControllerID]*controllerLiveness
+	histories   map[string]*controllerHistory // by name
 	checkedAt   time.Time
 }
 
-func newLivenessTable(timeout time.Duration, now time.Time) *livenessTable {
-	return &livenessTable{timeout: timeout, controllers: map[state.ControllerID]*controllerLiveness{}, checkedAt: now}
+func newLivenessTable(baseTimeout time.Duration, now time.Time) *livenessTable {
+	return &livenessTable{
+		baseTimeout: baseTimeout, checkedAt: now,
+		controllers: map[state.ControllerID]*controllerLiveness{}, histories: map[string]*controllerHistory{},
+	}
+}
+
+func (l *livenessTable) getHistoryLocked(id state.ControllerID) *controllerHistory {
+	if history := l.histories[id.Name]; history == nil || history.incarnation != id.Incarnation {
+		l.histories[id.Name] = &controllerHistory{incarnation: id.Incarnation}
+	}
+	return l.histories[id.Name]
+}
+
+func (l *livenessTable) getDeadlineLocked(id state.ControllerID, now time.Time) time.Time {
+	return now.Add(l.getHistoryLocked(id).timeout.GetTimeout(l.baseTimeout, now.Sub(processStartTime)))
 }
 
 func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.Time) {
@@ -53,16 +98,41 @@ func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.
 	for _, entry := range entries {
 		id := state.ControllerID{Name: entry.Name, Incarnation: entry.Incarnation}
 		if l.controllers[id] = previous[id]; previous[id] == nil {
-			l.controllers[id] = &controllerLiveness{deadline: now.Add(l.timeout)}
+			l.controllers[id] = &controllerLiveness{deadline: l.getDeadlineLocked(id, now)}
 		}
 	}
 }
 
+// inheritReports starts the term from what this member has seen as a follower. A
+// controller on the machine of a failed leader would otherwise be replaced only after
+// both timeouts in a row, and a starved one would start again from the base timeout.
+func (l *livenessTable) inheritReports(presence *presenceTable, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, controller := range l.controllers {
+		reported, hasReported := presence.findNode(id.Name)
+		switch {
+		case !hasReported:
+		case reported.isClosed:
+			controller.deadline = now
+		default:
+			l.getHistoryLocked(id).timeout = reported.timeout
+			controller.deadline = l.getDeadlineLocked(id, now).Add(-now.Sub(reported.reportedAt))
+		}
+	}
+}
+
+// recordRequest is also called for a controller that is not registered.
 func (l *livenessTable) recordRequest(id state.ControllerID, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	history := l.getHistoryLocked(id)
+	if !history.requestedAt.IsZero() {
+		history.timeout.ObserveSilence(now.Sub(history.requestedAt), l.baseTimeout, now.Sub(processStartTime))
+	}
+	history.requestedAt = now
 	if controller := l.controllers[id]; controller != nil {
-		*controller = controllerLiveness{deadline: now.Add(l.timeout), hasSentRequest: true}
+		*controller = controllerLiveness{deadline: l.getDeadlineLocked(id, now), hasSentRequest: true}
 	}
 }
 
@@ -86,6 +156,23 @@ func (l *livenessTable) hasOtherLiveIncarnation(id state.ControllerID, now time.
 	return false
 }
 
+// isReadmissionDelayed reports whether a controller that flaps must still wait. It
+// never must while no other controller is live.
+func (l *livenessTable) isReadmissionDelayed(id state.ControllerID, now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	history := l.getHistoryLocked(id)
+	if l.controllers[id] != nil || now.Sub(history.expiredAt) >= history.readmissionDelay {
+		return false
+	}
+	for _, controller := range l.controllers {
+		if controller.isLive(now) {
+			return true
+		}
+	}
+	return false
+}
+
 // takeExpired returns the controllers whose timeout has passed, and restarts it.
 // It returns none unless a live controller can take their depots: without one,
 // expiry would only cost the silent ones their epochs. Call it every timerInterval.
@@ -95,10 +182,10 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 	gap := now.Sub(l.checkedAt)
 	l.checkedAt = now
 	hasSuccessor := false
-	for _, controller := range l.controllers {
+	for id, controller := range l.controllers {
 		if gap > pauseThreshold {
 			controller.deadline = controller.deadline.Add(gap)
-			if latest := now.Add(l.timeout); controller.deadline.After(latest) {
+			if latest := l.getDeadlineLocked(id, now); controller.deadline.After(latest) {
 				controller.deadline = latest
 			}
 		}
@@ -111,7 +198,8 @@ func (l *livenessTable) takeExpired(now time.Time) []state.ControllerID {
 		}
 		if hasSuccessor {
 			expired = append(expired, id)
-			*controller = controllerLiveness{deadline: now.Add(l.timeout)}
+			l.getHistoryLocked(id).recordExpiry(now)
+			*controller = controllerLiveness{deadline: now.Add(l.baseTimeout)}
 		} else {
 			// When a stall of all streams ends, the first controller to send a request must
 			// not take the depots of the others.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -27,10 +29,17 @@ type machine struct {
 	term *leaderTerm
 	// Each channel is closed and replaced on a change.
 	termChanged, directoryChanged chan struct{}
+
+	// fragments belongs to the goroutine that calls Apply, Snapshot and Restore.
+	fragments    fragmentTable
+	checksumJobs chan checksumJob
 }
 
 func newMachine() *machine {
-	return &machine{state: state.New(nil), termChanged: make(chan struct{}), directoryChanged: make(chan struct{})}
+	return &machine{
+		state: state.New(nil), termChanged: make(chan struct{}), directoryChanged: make(chan struct{}),
+		checksumJobs: make(chan checksumJob, 1),
+	}
 }
 
 func notifyChange(changed *chan struct{}) {
@@ -38,15 +47,7 @@ func notifyChange(changed *chan struct{}) {
 	*changed = make(chan struct{})
 }
 
-// Apply panics on an entry that it cannot read, since skipping it would make this
-// member diverge.
-func (m *machine) Apply(entries [][]byte) {
-	if err := m.applyEntries(entries); err != nil {
-		panic(fmt.Sprintf("apply a log entry: %v", err))
-	}
-}
-
-func (m *machine) applyEntries(entries [][]byte) error {
+func (m *machine) Apply(entries [][]byte) error {
 	ids := make([]uint64, len(entries))
 	for index, data := range entries {
 		if len(data) < proposalIDBytes {
@@ -69,17 +70,32 @@ func (m *machine) applyEntries(entries [][]byte) error {
 				return err
 			}
 		}
-		groupBytes += len(data)
-		// A new session's complete update must show the state just after its registration.
-		if index+1 == len(entries) || groupBytes+len(entries[index+1]) > maxGroupBytes || len(proposals[index].entry.ControllerCommands) > 0 {
-			if err := m.applyGroup(term, proposals[groupStart:index+1]); err != nil {
+		entry := proposals[index].entry
+		if entry.Fragment != nil {
+			if err := m.fragments.assembleEntry(proposals[index]); err != nil {
 				return err
 			}
-			clear(proposals[groupStart : index+1])
-			groupStart, groupBytes = index+1, 0
 		}
+		groupBytes += len(data)
+		if index+1 < len(entries) && groupBytes+len(entries[index+1]) <= maxGroupBytes && !endsGroup(entry) {
+			continue
+		}
+		if err := m.applyGroup(term, proposals[groupStart:index+1]); err != nil {
+			return err
+		}
+		if entry.RequestsChecksum {
+			m.queueChecksum(ids[index])
+		}
+		clear(proposals[groupStart : index+1])
+		groupStart, groupBytes = index+1, 0
 	}
 	return nil
+}
+
+// endsGroup reports whether something must see the state just after entry, as a new
+// session's complete update and a checksum must, or whether entry may be large.
+func endsGroup(entry *wire.Entry) bool {
+	return len(entry.ControllerCommands) > 0 || entry.RequestsChecksum || entry.Fragment != nil
 }
 
 // applyGroup publishes the effects only after the last entry, so that each stream
@@ -105,7 +121,15 @@ func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
 }
 
 func (m *machine) Snapshot() func(io.Writer) error {
-	return m.takeSnapshot().Encode
+	snapshot, incomplete := m.takeSnapshot(), &wire.Snapshot{Fragments: slices.Concat(m.fragments[:]...)}
+	return func(output io.Writer) error {
+		// Concatenated protobuf messages decode as their union.
+		data, err := incomplete.MarshalVT()
+		if err == nil {
+			_, err = output.Write(data)
+		}
+		return errors.Join(err, snapshot.Encode(output))
+	}
 }
 
 func (m *machine) takeSnapshot() *state.Snapshot {
@@ -119,9 +143,15 @@ func (m *machine) Restore(input io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("read snapshot: %w", err)
 	}
-	restored, err := decodeSnapshot(data)
+	restored, fragments, err := decodeSnapshot(data)
 	if err != nil {
 		return err
+	}
+	m.fragments = fragmentTable{}
+	for _, fragment := range fragments {
+		if err := m.fragments.addFragment(fragment); err != nil {
+			return err
+		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -130,12 +160,13 @@ func (m *machine) Restore(input io.Reader) error {
 	return nil
 }
 
-func decodeSnapshot(data []byte) (*state.State, error) {
+func decodeSnapshot(data []byte) (*state.State, []*wire.Fragment, error) {
 	snapshot := &wire.Snapshot{}
 	if err := snapshot.UnmarshalVT(data); err != nil {
-		return nil, fmt.Errorf("decode snapshot: %w", err)
+		return nil, nil, fmt.Errorf("decode snapshot: %w", err)
 	}
-	return state.Restore(snapshot)
+	restored, err := state.Restore(snapshot)
+	return restored, snapshot.Fragments, err
 }
 
 // getTerm returns nil unless this member is the leader, and a channel that is

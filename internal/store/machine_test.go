@@ -16,7 +16,8 @@ import (
 // incremental updates, and the controller could start an epoch twice (S10).
 func TestRegistrationIsPublishedBeforeTheNextEntryIsApplied(t *testing.T) {
 	m, log := newMachine(), &stalledLog{}
-	term := newLeaderTerm(1, termConfig{log: log, machine: m, logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), m)})
+	term := newLeaderTerm(1, termConfig{log: log, machine: m, presence: &presenceTable{},
+		logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), m)})
 	m.replaceTerm(term)
 	defer m.replaceTerm(nil)
 	var controllerCounts []int
@@ -25,6 +26,6 @@ func TestRegistrationIsPublishedBeforeTheNextEntryIsApplied(t *testing.T) {
 		registration.handleEffects = func(*state.Effects) { controllerCounts = append(controllerCounts, m.state.GetCounts().ControllerCount) }
 		require.NoError(t, term.proposer.submitProposal(registration, laneControl))
 	}
-	m.Apply(log.entries)
+	require.NoError(t, m.Apply(log.entries))
 	assert.Equal(t, []int{1, 2}, controllerCounts)
 }

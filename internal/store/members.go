@@ -8,16 +8,22 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
 func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchMemberServer) error {
+	includeNodes := node.RequireRole(stream.Context(), pki.RoleAPI) == nil
 	for {
 		term, termChanged := s.machine.getTerm()
 		memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers()}
+		if includeNodes {
+			memberStatus.Nodes, memberStatus.ClusterVersion = s.listNodes(), readState(s.machine, (*state.State).GetClusterVersion)
+		}
 		if term != nil {
 			memberStatus.LeaderTerm = term.number
 		}
@@ -47,6 +53,9 @@ func (s *server) listMembers() []*wire.Member {
 			Leader:     member.Name == cluster.Leader,
 			State:      member.State,
 			LagEntries: member.LagEntries,
+			Version:    member.Version,
+			LastTerm:   member.LastTerm,
+			LastIndex:  member.LastIndex,
 		})
 	}
 	return members

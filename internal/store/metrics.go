@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -16,6 +17,7 @@ type metrics struct {
 	depotWrites                      prometheus.Counter
 	controllerExpiries               prometheus.Counter
 	streamOverflows                  prometheus.Counter
+	checksums                        prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
@@ -29,6 +31,7 @@ func newMetrics(registry prometheus.Registerer, machine *machine) *metrics {
 		depotWrites:        newCounter("depot_writes_total", "Writes of targets and ceilings that controllers have sent."),
 		controllerExpiries: newCounter("controller_expiries_total", "Controllers that lost their depots by a timeout."),
 		streamOverflows:    newCounter("stream_overflows_total", "Streams closed because their client read too slowly."),
+		checksums:          newCounter("checksums_total", "State checksums that this member has computed for comparison."),
 	}
 	byLane := []string{"lane"}
 	accepted := factory.NewCounterVec(prometheus.CounterOpts{Name: "writes_total", Help: "Successful writes of api nodes."}, byLane)
@@ -52,8 +55,29 @@ func registerStateGauges(factory promauto.Factory, machine *machine) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(readState(machine, read)) })
 	}
 	addGauge("revision", "The revision of the latest applied change.", func(s *state.State) int { return int(s.GetRevision()) })
+	addGauge("cluster_version", "The version whose behaviour the cluster has.", func(s *state.State) int { return int(s.GetClusterVersion()) })
 	addGauge("depots", "Depots, including removed ones that still drain.", func(s *state.State) int { return s.GetCounts().DepotCount })
 	addGauge("chargers", "Configured chargers.", func(s *state.State) int { return s.GetCounts().ChargerCount })
 	addGauge("rules", "Saved rules.", func(s *state.State) int { return s.GetCounts().RuleCount })
 	addGauge("controllers", "Registered controllers.", func(s *state.State) int { return s.GetCounts().ControllerCount })
+}
+
+var nodeUpDescription = prometheus.NewDesc(metricPrefix+"node_up",
+	"1 while this member has the heartbeats of an expected controller, gateway or api node.", []string{"role", "name"}, nil)
+
+// nodeCollector has a series for each node that it lists.
+type nodeCollector func() []*wire.NodeStatus
+
+func (nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- nodeUpDescription
+}
+
+func (listNodes nodeCollector) Collect(samples chan<- prometheus.Metric) {
+	for _, node := range listNodes() {
+		value := 0.0
+		if node.Reachable {
+			value = 1
+		}
+		samples <- prometheus.MustNewConstMetric(nodeUpDescription, prometheus.GaugeValue, value, node.Role, node.Name)
+	}
 }

@@ -26,7 +26,7 @@ func Bootstrap(dataDirectory, name string, genesis Genesis) error {
 	return replica.Bootstrap(dataDirectory, name, genesis.ClusterID, genesis.Members, state.New(genesis.Tokens).TakeSnapshot().Encode)
 }
 
-// RecoveredMember is a member of the cluster that RestoreBackup or OverrideRecovery
+// RecoveredMember is a member of the cluster that RestoreBackup or OverridePlan.Execute
 // creates. Its data directory is on this host; for a member on another host, copy
 // it there. Alternatively create one member, and add the others once it runs.
 type RecoveredMember struct {
@@ -56,17 +56,6 @@ func RestoreBackup(backup io.Reader, members []RecoveredMember) (Recovery, error
 		return Recovery{}, err
 	}
 	return createGeneration(recovered, members)
-}
-
-// OverrideRecovery is RestoreBackup from the data directory of a stopped member,
-// for when the members that recovery waits for will not return. It keeps all that
-// this member has, committed or not. The directory may be one of members'.
-func OverrideRecovery(sourceDataDirectory string, members []RecoveredMember) (Recovery, error) {
-	replayed := newMachine()
-	if _, err := replica.Replay(sourceDataDirectory, replayed); err != nil {
-		return Recovery{}, fmt.Errorf("replay %s: %w", sourceDataDirectory, err)
-	}
-	return createGeneration(replayed.state, members)
 }
 
 func createGeneration(recovered *state.State, members []RecoveredMember) (Recovery, error) {

@@ -90,6 +90,8 @@ type proposer struct {
 
 	mutex sync.Mutex
 	zones zoneOffsets
+	// clusterVersion is the format version of the entries, once it exceeds wire.MinPeerVersion.
+	clusterVersion uint32
 	// nextID starts at a random value, so that ids differ between terms.
 	nextID       uint64
 	inLog        map[uint64]*proposal
@@ -132,7 +134,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) error {
 // the mutex, so that no entry has a time for which the offsets follow later.
 func (p *proposer) proposeLocked(next *proposal) error {
 	now := time.Now()
-	header := &wire.Entry{FormatVersion: state.FormatVersion, UnixMicros: now.UnixMicro()}
+	header := &wire.Entry{FormatVersion: max(p.clusterVersion, wire.MinPeerVersion), UnixMicros: now.UnixMicro()}
 	if p.zones.areDue(now) {
 		header.ZoneOffsets = p.zones.getOffsets(now)
 	}
@@ -200,6 +202,15 @@ func (p *proposer) addTimeZone(name string) error {
 	defer p.mutex.Unlock()
 	p.zones.addZone(name, location)
 	return nil
+}
+
+// raiseClusterVersion reports whether version exceeds that of every earlier call.
+func (p *proposer) raiseClusterVersion(version uint32) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isRaised := version > p.clusterVersion
+	p.clusterVersion = max(p.clusterVersion, version)
+	return isRaised
 }
 
 func (p *proposer) areOffsetsDue(now time.Time) bool {

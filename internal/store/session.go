@@ -79,6 +79,9 @@ func (t *leaderTerm) openSession(stream rpc.Store_SessionServer, open *wire.Sess
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}
 	ctx, cancel := t.bindContext(stream.Context())
+	if err := t.waitForAdmission(ctx, id); err != nil {
+		return nil, err
+	}
 	opened := &session{
 		id: id, term: t, stream: stream, ctx: ctx, cancel: cancel,
 		outbox:                 newOutbox[*wire.SessionUpdate](maxSessionWeight, cancel),
@@ -89,6 +92,20 @@ func (t *leaderTerm) openSession(stream rpc.Store_SessionServer, open *wire.Sess
 	registration.entry.ControllerCommands[0].Address = open.Address
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
 	return opened, opened.submitProposal(registration)
+}
+
+// waitForAdmission also counts the session's opening as a request, because the commit of
+// its registration may take longer than what remains of the controller's timeout.
+func (t *leaderTerm) waitForAdmission(ctx context.Context, id state.ControllerID) error {
+	for {
+		t.liveness.recordRequest(id, time.Now())
+		if !t.liveness.isReadmissionDelayed(id, time.Now()) {
+			return nil
+		}
+		if wait.Sleep(ctx, timerInterval) != nil {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func (t *leaderTerm) attachSessionLocked(opened *session, open *wire.SessionOpen) {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,8 +29,9 @@ import (
 )
 
 const (
-	// DefaultControllerTimeout is the default of Config.ControllerTimeout.
-	DefaultControllerTimeout = 400 * time.Millisecond
+	// DefaultControllerTimeout is the default of Config.ControllerTimeout. It is five of a
+	// controller's heartbeats, and leaves half of a safety cut's 500 ms for the takeover.
+	DefaultControllerTimeout = 250 * time.Millisecond
 	minControllerTimeout     = 200 * time.Millisecond
 )
 
@@ -45,10 +47,13 @@ type Config struct {
 	// empty data directory.
 	Peers map[string]string
 	// ControllerTimeout is the silence after which a controller loses its depots.
-	// A takeover is safe at any moment, so it may be short.
+	// A takeover is safe at any moment, so it may be short. It grows for a controller that
+	// has been late; see detector.AdaptiveTimeout.
 	ControllerTimeout time.Duration
 	// HeartbeatInterval and ElectionTimeout are as in replica.Config.
 	HeartbeatInterval, ElectionTimeout time.Duration
+	// ChecksumInterval is how often the members compare their states. It defaults to a minute.
+	ChecksumInterval time.Duration
 }
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
@@ -64,6 +69,9 @@ type server struct {
 
 	node              *node.Node
 	controllerTimeout time.Duration
+	checksumInterval  time.Duration
+	presence          presenceTable
+	logSummary        atomic.Pointer[logSummary]
 	replica           *replica.Replica
 	machine           *machine
 	metrics           *metrics
@@ -71,7 +79,7 @@ type server struct {
 }
 
 // Run serves until ctx ends, then transfers any leadership and returns nil. It
-// returns an error if the disk or the listener fails.
+// returns an error if the disk or the listener fails, or if the state cannot be trusted.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	s, err := newServer(config)
@@ -96,6 +104,8 @@ func Run(ctx context.Context, config Config) error {
 		defer s.handleLeadership(replica.Leadership{})
 		return s.replica.Run(groupCtx)
 	})
+	group.Go(func() error { return s.computeChecksums(groupCtx) })
+	s.goroutines.Go(func() { s.summarizeLog(groupCtx) })
 	err = group.Wait()
 	s.goroutines.Wait()
 	return err
@@ -105,12 +115,15 @@ func newServer(config Config) (*server, error) {
 	s := &server{
 		node:              config.Node,
 		controllerTimeout: cmp.Or(config.ControllerTimeout, DefaultControllerTimeout),
+		checksumInterval:  cmp.Or(config.ChecksumInterval, defaultChecksumInterval),
 		machine:           newMachine(),
 	}
 	if s.controllerTimeout < minControllerTimeout {
 		return nil, fmt.Errorf("controller timeout %v is below the minimum of %v", s.controllerTimeout, minControllerTimeout)
 	}
+	s.presence.controllerTimeout = s.controllerTimeout
 	s.metrics = newMetrics(config.Node.Registry, s.machine)
+	config.Node.Registry.MustRegister(nodeCollector(s.listNodes))
 	var err error
 	s.replica, err = replica.Open(replica.Config{
 		Node:              config.Node,
@@ -136,10 +149,12 @@ func (s *server) handleLeadership(leadership replica.Leadership) {
 	if leadership.IsLeader {
 		next = newLeaderTerm(leadership.Term, termConfig{
 			log: s.replica, machine: s.machine, logger: s.node.Logger, metrics: s.metrics, controllerTimeout: s.controllerTimeout,
+			presence: &s.presence,
 		})
 	}
 	s.machine.replaceTerm(next)
 	if next != nil {
 		s.goroutines.Go(next.runTimers)
+		s.startPeriodicProposals(next)
 	}
 }

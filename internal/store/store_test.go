@@ -238,7 +238,11 @@ func TestOverrideContinuesFromOneMember(t *testing.T) {
 	survivor := c.findLeader()
 	targets := slices.DeleteFunc(c.stopAllMembers(), func(target store.RecoveredMember) bool { return target.Name != survivor.name })
 
-	recovery, err := store.OverrideRecovery(survivor.dataDirectory, targets)
+	plan, err := store.PlanOverride([]string{t.TempDir(), survivor.dataDirectory})
+	require.NoError(t, err)
+	assert.Len(t, plan.SkippedDirectories, 1)
+	assert.Equal(t, targets, plan.DefaultMembers)
+	recovery, err := plan.Execute(targets)
 	require.NoError(t, err)
 	c.startMember(survivor)
 

@@ -25,6 +25,7 @@ type termConfig struct {
 	logger            *slog.Logger
 	metrics           *metrics
 	controllerTimeout time.Duration
+	presence          *presenceTable
 }
 
 // leaderTerm holds everything that exists only while this member is the leader.
@@ -44,20 +45,25 @@ type leaderTerm struct {
 	mutex sync.Mutex
 	// sessions holds the streams that have had their complete update, by name.
 	sessions map[string]*session
+	// changeCounts is the wire.DepotWork of the current interval.
+	changeCounts map[string]uint32
 }
 
 func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	term := &leaderTerm{
-		termConfig: config,
-		number:     number,
-		ctx:        ctx,
-		cancel:     cancel,
-		proposer:   newProposer(config.log, config.metrics),
-		liveness:   newLivenessTable(config.controllerTimeout, time.Now()),
-		sessions:   map[string]*session{},
+		termConfig:   config,
+		number:       number,
+		ctx:          ctx,
+		cancel:       cancel,
+		proposer:     newProposer(config.log, config.metrics),
+		liveness:     newLivenessTable(config.controllerTimeout, time.Now()),
+		sessions:     map[string]*session{},
+		changeCounts: map[string]uint32{},
 	}
 	term.liveness.setRegistered(readState(config.machine, (*state.State).ListControllers), time.Now())
+	term.liveness.inheritReports(config.presence, time.Now())
+	term.proposer.raiseClusterVersion(readState(config.machine, (*state.State).GetClusterVersion))
 	for _, zone := range readState(config.machine, (*state.State).ListTimeZones) {
 		if err := term.proposer.addTimeZone(zone); err != nil {
 			config.logger.Error("time zone is unknown on this host; its UTC offset is not updated", "time_zone", zone, "error", err)
@@ -96,6 +102,7 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 			session.queueUpdate(update)
 		}
 	}
+	t.countWorkLocked(applied.entry)
 	if len(applied.entry.ControllerCommands) > 0 {
 		t.liveness.setRegistered(t.machine.state.ListControllers(), time.Now())
 		for name, session := range t.sessions {

@@ -93,6 +93,12 @@ func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	return c.changeMembership(ctx, http.MethodDelete, "/v1/cluster/members/"+url.PathEscape(name), nil)
 }
 
+// ForgetNode stops expecting a controller, gateway or api node that has been shut down
+// for good. It is not retried.
+func (c *Client) ForgetNode(ctx context.Context, name string) error {
+	return c.changeMembership(ctx, http.MethodDelete, "/v1/cluster/nodes/"+url.PathEscape(name), nil)
+}
+
 func (c *Client) changeMembership(ctx context.Context, method, path string, body any) error {
 	response, err := c.send(ctx, request{method: method, path: path, body: body, singleAttempt: true})
 	if err != nil {

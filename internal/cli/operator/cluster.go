@@ -18,7 +18,7 @@ const startMemberHint = "Start it with an empty --data-dir; it votes once it has
 
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Inspect the cluster, change store members, back up and restore",
-		newClusterStatusCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(),
+		newClusterStatusCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(), newClusterForgetCommand(),
 		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterOverrideCommand())
 }
 
@@ -27,7 +27,7 @@ func newClusterStatusCommand() *cobra.Command {
 	return s.bindCommand(&cobra.Command{
 		Use:     "status",
 		Aliases: []string{"list"},
-		Short:   "List the store members and controllers; exit with 4 without a quorum",
+		Short:   "List all nodes and what is wrong; exit with 4 without a quorum",
 		Example: "  ampgrant cluster status",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, _ []string) error {
@@ -43,7 +43,11 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func (r *report) addClusterStatus(status *client.ClusterStatus) {
-	r.addLine("Quorum: %s. Depots: %d, of which without an owner: %d.", formatBool(status.HasQuorum), status.DepotCount, status.UnownedDepotCount)
+	r.addLine("Healthy: %s. Quorum: %s. Depots: %d, of which without a live controller: %d.",
+		formatBool(status.Healthy), formatBool(status.HasQuorum), status.DepotCount, status.UnownedDepotCount)
+	for _, problem := range status.Problems {
+		r.addLine("%s", problem)
+	}
 	r.startTable("STORE", "ADDRESS", "ROLE", "REACHABLE", "PROBLEM")
 	for _, store := range status.Stores {
 		role := "learner"
@@ -58,9 +62,34 @@ func (r *report) addClusterStatus(status *client.ClusterStatus) {
 	for _, controller := range status.Controllers {
 		r.addRow(controller.Name, controller.Address, controller.DepotCount, formatBool(controller.Reachable), formatBool(controller.Draining))
 	}
+	r.addNodeTable("GATEWAY", status.Gateways)
+	r.addNodeTable("API", status.APIs)
 }
 
-// membershipChange is the JSON output of add, remove and replace.
+func (r *report) addNodeTable(role string, nodes []client.NodeStatus) {
+	r.startTable(role, "REACHABLE", "PROBLEM")
+	for _, node := range nodes {
+		r.addRow(node.Name, formatBool(node.Reachable), node.UnavailableReason)
+	}
+}
+
+func newClusterForgetCommand() *cobra.Command {
+	s := new(session)
+	return s.bindCommand(&cobra.Command{
+		Use:     "forget NAME",
+		Short:   "Stop expecting a controller, gateway or api node that is shut down for good",
+		Long:    "Stop listing a controller, gateway or api node as down. If it starts again, it is expected again.",
+		Example: "  ampgrant cluster forget gateway-3",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, arguments []string) error {
+		if err := s.api.ForgetNode(ctx, arguments[0]); err != nil {
+			return err
+		}
+		return s.printMessage(membershipChange{Removed: arguments[0]}, "Forgot %s.", arguments[0])
+	})
+}
+
+// membershipChange is the JSON output of add, remove, replace and forget.
 type membershipChange struct {
 	Removed string              `json:"removed,omitempty"`
 	Added   *client.StoreMember `json:"added,omitempty"`

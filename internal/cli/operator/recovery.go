@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -49,62 +50,61 @@ func newClusterBackupCommand() *cobra.Command {
 }
 
 func newClusterRestoreCommand() *cobra.Command {
-	return bindRecovery(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "restore FILE --member NAME=ADDRESS=DIR... --confirm-stopped",
 		Short: "Create a cluster from a backup, offline",
 		Long: `Create a cluster from a backup. Later writes are lost, token revocations included.
 Topology changes after the backup are not accounted for; docs/cli.md says what to do.` + recoveryHelp,
 		Example: "  ampgrant cluster restore ampgrant.backup --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
-	}, func(path string, members []store.RecoveredMember) (store.Recovery, error) {
-		file, err := os.Open(path)
-		if err != nil {
-			return store.Recovery{}, err
-		}
-		defer file.Close()
-		return store.RestoreBackup(file, members)
-	})
-}
-
-func newClusterOverrideCommand() *cobra.Command {
-	return bindRecovery(&cobra.Command{
-		Use:   "override SOURCE_DIR --member NAME=ADDRESS=DIR... --confirm-stopped",
-		Short: "Create a cluster from one member's disk, offline, when the others will not return",
-		Long: `Create a cluster from the data directory of one member, when recovery waits for
-members that will not return. Writes that this member lacks are lost.` + recoveryHelp,
-		Example: "  ampgrant cluster override /var/lib/ampgrant --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
-	}, store.OverrideRecovery)
-}
-
-// bindRecovery makes command call createCluster with its argument and its members.
-func bindRecovery(command *cobra.Command, createCluster func(source string, members []store.RecoveredMember) (store.Recovery, error)) *cobra.Command {
-	p := new(printer)
-	var memberTexts []string
-	var isConfirmed bool
-	command.Args = cobra.ExactArgs(1)
-	command.Flags().StringArrayVar(&memberTexts, "member", nil, "a member of the new cluster as `NAME=ADDRESS=DIR`; repeat for each")
-	command.Flags().BoolVar(&isConfirmed, "confirm-stopped", false, "attest that every member of the old cluster is stopped")
+		Args:    cobra.ExactArgs(1),
+	}
+	p, flags := new(printer), addRecoveryFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("member"))
 	return p.bindOfflineCommand(command, func(_ context.Context, arguments []string) error {
-		members, err := parseRecoveredMembers(memberTexts)
+		members, err := parseRecoveredMembers(flags.memberTexts)
+		if err := cmp.Or(err, flags.checkConfirmation()); err != nil {
+			return err
+		}
+		file, err := os.Open(arguments[0])
 		if err != nil {
 			return err
 		}
-		if !isConfirmed {
-			return newExitError(ExitRefused, "two running clusters can overdraw a circuit; stop every old member, and add --confirm-stopped")
-		}
-		recovery, err := createCluster(arguments[0], members)
+		defer file.Close()
+		recovery, err := store.RestoreBackup(file, members)
 		if err != nil {
 			return err
 		}
-		return p.printResult(recovery, func(r *report) {
-			r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
-			r.addLine("Valid tokens: %s. Revoke again any that you revoked after that revision.", strings.Join(recovery.TokenIDs, ", "))
-			r.addLine("If the topology changed after that revision, circuits can be overdrawn: keep the gateways stopped for 31 s, and until you have applied the current one.")
-			for _, directory := range recovery.ArchiveDirectories {
-				r.addLine("Archived the previous state in %s.", directory)
-			}
-		})
+		return p.printResult(recovery, func(r *report) { r.addRecovery(recovery) })
 	})
+}
+
+// recoveryFlags are common to restore and override.
+type recoveryFlags struct {
+	memberTexts []string
+	isConfirmed bool
+}
+
+func addRecoveryFlags(command *cobra.Command) *recoveryFlags {
+	flags := new(recoveryFlags)
+	command.Flags().StringArrayVar(&flags.memberTexts, "member", nil, "a member of the new cluster as `NAME=ADDRESS=DIR`; repeat for each")
+	command.Flags().BoolVar(&flags.isConfirmed, "confirm-stopped", false, "attest that every member of the old cluster is stopped")
+	return flags
+}
+
+func (f *recoveryFlags) checkConfirmation() error {
+	if !f.isConfirmed {
+		return newExitError(ExitRefused, "two running clusters can overdraw a circuit; stop every old member, and add --confirm-stopped")
+	}
+	return nil
+}
+
+func (r *report) addRecovery(recovery store.Recovery) {
+	r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
+	r.addLine("Valid tokens: %s. Revoke again any that you revoked after that revision.", strings.Join(recovery.TokenIDs, ", "))
+	r.addLine("If the topology changed after that revision, circuits can be overdrawn: keep the gateways stopped for 31 s, and until you have applied the current one.")
+	for _, directory := range recovery.ArchiveDirectories {
+		r.addLine("Archived the previous state in %s.", directory)
+	}
 }
 
 func parseRecoveredMembers(texts []string) ([]store.RecoveredMember, error) {

@@ -47,13 +47,18 @@ func (t transportCredentials) runHandshake(
 	if err != nil {
 		return nil, nil, err
 	}
-	secure, info, err := handshake(credentials.NewTLS(t.getConfig()), wrapped)
+	secure, info, err := handshake(credentials.NewTLS(offerVersions(t.getConfig())), wrapped)
 	if err != nil {
 		t.node.LogHandshakeFailure(plain.RemoteAddr().String(), err)
 		return nil, nil, err
 	}
-	peer, err := pki.GetPeer(info.(credentials.TLSInfo).State)
+	state := info.(credentials.TLSInfo).State
+	peer, err := pki.GetPeer(state)
+	if err == nil {
+		err = checkPeerVersion(peer, state)
+	}
 	if err != nil {
+		t.node.LogHandshakeFailure(plain.RemoteAddr().String(), err)
 		return nil, nil, errors.Join(err, secure.Close())
 	}
 	stopWatch := t.node.Credentials.AfterDistrust(peer, func(cause error) {

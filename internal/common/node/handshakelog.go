@@ -37,6 +37,7 @@ var handshakeCauses = [...]handshakeCause{
 	{"expired", slog.LevelWarn, []string{"expired or is not yet valid"}},
 	{"revoked", slog.LevelWarn, []string{"is revoked"}},
 	{"unknown_ca", slog.LevelWarn, []string{"unknown authority", "no longer trusted"}},
+	{"version", slog.LevelError, []string{"speaks none of this node's versions"}},
 	{"timeout", slog.LevelInfo, []string{"i/o timeout", "deadline exceeded"}},
 	{"disconnected", slog.LevelInfo, []string{"EOF", "connection reset", "broken pipe"}},
 	{"other", slog.LevelWarn, []string{""}},

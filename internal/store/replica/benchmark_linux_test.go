@@ -30,13 +30,14 @@ type latencyRecorder struct {
 
 var fleetSnapshot = make([]byte, 8<<20)
 
-func (m *latencyMachine) Apply(proposals [][]byte) {
+func (m *latencyMachine) Apply(proposals [][]byte) error {
 	for _, data := range proposals {
 		if r := m.recorder; m.isLeader {
 			r.latencies = append(r.latencies, time.Since(r.start)-time.Duration(binary.BigEndian.Uint64(data)))
 			r.pending.Done()
 		}
 	}
+	return nil
 }
 
 func (m *latencyMachine) Snapshot() func(io.Writer) error {

@@ -33,12 +33,13 @@ type listMachine struct {
 	values []string
 }
 
-func (m *listMachine) Apply(proposals [][]byte) {
+func (m *listMachine) Apply(proposals [][]byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, data := range proposals {
 		m.values = append(m.values, string(data))
 	}
+	return nil
 }
 
 func (m *listMachine) Snapshot() func(io.Writer) error {

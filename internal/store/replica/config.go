@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 )
 
-// The default timing suits round trips of up to about 50 ms between members.
+// The default timing suits round trips of up to about 100 ms between members.
 const (
 	DefaultHeartbeatInterval = 25 * time.Millisecond
 	DefaultElectionTimeout   = 250 * time.Millisecond
@@ -30,8 +31,9 @@ const (
 // StateMachine is the replicated state. Its methods and the callbacks in Config
 // are called one at a time, in log order.
 type StateMachine interface {
-	// Apply applies committed proposals in order. It may retain them but not modify them.
-	Apply(proposals [][]byte)
+	// Apply applies committed proposals in order. It may retain them but not modify
+	// them. An error stops the replica, which would diverge if it skipped a proposal.
+	Apply(proposals [][]byte) error
 	// Snapshot captures the current state cheaply. serialize runs on another
 	// goroutine, concurrently with later calls of Apply.
 	Snapshot() (serialize func(io.Writer) error)
@@ -66,6 +68,7 @@ type Config struct {
 func (c Config) buildCoreConfig() (consensus.Config, error) {
 	core := consensus.Config{
 		Name:              c.Node.Name,
+		Version:           wire.Version,
 		Peers:             c.Peers,
 		HeartbeatInterval: cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval),
 		ElectionTimeout:   cmp.Or(c.ElectionTimeout, DefaultElectionTimeout),

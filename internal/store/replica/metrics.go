@@ -27,9 +27,11 @@ func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *m
 	addStatusGauge("raft_commit_index", "The highest committed log index.", func(s Status) float64 { return float64(s.CommitIndex) })
 	addStatusGauge("raft_applied_index", "The highest applied log index.", func(s Status) float64 { return float64(s.AppliedIndex) })
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
-		func(s Status) float64 { return convertBool(s.State == "recovering") })
+		func(s Status) float64 { return convertBool(s.IsRecovering()) })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
 	addStatusGauge("healthy_members", "Members that are reachable from this node and that vote.", countHealthyMembers)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "checksum_mismatches_total", Help: "State checksums from which another member's differed."},
+		func() float64 { return float64(getStatus().ChecksumMismatchCount) })
 	return &metrics{
 		isLeader:  factory.NewGauge(prometheus.GaugeOpts{Name: "is_leader", Help: "1 while this node leads the store."}),
 		hasLeader: factory.NewGauge(prometheus.GaugeOpts{Name: "has_leader", Help: "1 while this node knows a leader."}),

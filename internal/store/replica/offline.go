@@ -40,36 +40,53 @@ func Bootstrap(dataDirectory, name, clusterID string, members map[string]string,
 	})
 }
 
+// ErrNoLog reports a data directory that is empty or corrupt.
+var ErrNoLog = errors.New("no usable log")
+
+// StoppedNode describes a data directory.
+type StoppedNode struct {
+	// Status is the node's view of the cluster.
+	Status
+	End LogEnd
+	// ReportedEnds has, by name, what the members reported since there was last a leader.
+	ReportedEnds map[string]LogEnd
+}
+
 // Replay loads the newest state in a stopped node's data directory into
-// stateMachine, uncommitted entries included, and returns the node's view of
-// the cluster. It changes nothing.
-func Replay(dataDirectory string, stateMachine StateMachine) (status Status, err error) {
+// stateMachine, uncommitted entries included. It changes nothing.
+func Replay(dataDirectory string, stateMachine StateMachine) (stopped StoppedNode, err error) {
 	if _, err := os.Stat(dataDirectory); err != nil {
-		return status, err
+		return stopped, err
 	}
 	err = withDirectory(dataDirectory, func(directory *disk.Directory) error {
 		stored, err := directory.Read()
-		if err != nil {
+		switch {
+		case errors.Is(err, disk.ErrCorrupt):
+			return fmt.Errorf("%w: %w", ErrNoLog, err)
+		case err != nil:
+			return err
+		case stored.Snapshot == nil:
+			return fmt.Errorf("%w: data directory %s holds no store", ErrNoLog, dataDirectory)
+		}
+		last := stored.Snapshot.GetLast()
+		if err := replayLog(directory, last.GetIndex(), stored.Entries, stateMachine); err != nil {
 			return err
 		}
-		if stored.Snapshot == nil {
-			return fmt.Errorf("data directory %s holds no store", dataDirectory)
+		stopped.End = LogEnd{last.GetTerm(), last.GetIndex()}
+		if count := len(stored.Entries); count > 0 {
+			stopped.End = LogEnd{stored.Entries[count-1].GetTerm(), stored.Entries[count-1].GetIndex()}
 		}
-		snapshotIndex := stored.Snapshot.GetLast().GetIndex()
-		if err := directory.RestoreSnapshot(snapshotIndex, stateMachine.Restore); err != nil {
-			return err
-		}
-		applyEntries(stateMachine, stored.Entries)
 		config := consensus.Config{Name: stored.Identity.GetName(), Random: newRandom(), Logger: raftLogger{slog.New(slog.DiscardHandler)}}
 		core, err := consensus.New(config, stored, nil)
 		if err != nil {
 			return err
 		}
-		status = core.GetStatus()
-		status.AppliedIndex = snapshotIndex + uint64(len(stored.Entries))
-		return nil
+		stopped.Status = core.GetStatus()
+		stopped.AppliedIndex = stopped.End.Index
+		stopped.ReportedEnds, err = readLogEnds(dataDirectory, stopped.ClusterID)
+		return err
 	})
-	return status, err
+	return stopped, err
 }
 
 // Archive moves a stopped node's log into a subdirectory of dataDirectory, so
@@ -83,19 +100,33 @@ func Archive(dataDirectory string) (path string, err error) {
 }
 
 func withDirectory(dataDirectory string, use func(*disk.Directory) error) error {
+	owner, err := findOwner(dataDirectory)
+	if err != nil {
+		return err
+	}
 	directory, err := disk.Lock(dataDirectory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(directory), directory.Close())
+	return errors.Join(use(directory), directory.Close(), transferRootFiles(dataDirectory, owner))
 }
 
-func applyEntries(stateMachine StateMachine, entries []*raftpb.Entry) {
+func replayLog(directory *disk.Directory, snapshotIndex uint64, entries []*raftpb.Entry, stateMachine StateMachine) error {
+	if err := directory.RestoreSnapshot(snapshotIndex, stateMachine.Restore); err != nil {
+		return err
+	}
+	return applyEntries(stateMachine, entries)
+}
+
+func applyEntries(stateMachine StateMachine, entries []*raftpb.Entry) error {
 	proposals := make([][]byte, 0, len(entries))
 	for _, entry := range entries {
 		if consensus.IsProposal(entry) {
 			proposals = append(proposals, entry.GetData())
 		}
 	}
-	stateMachine.Apply(proposals)
+	if err := stateMachine.Apply(proposals); err != nil {
+		return fmt.Errorf("apply the log entries from index %d: %w", entries[0].GetIndex(), err)
+	}
+	return nil
 }

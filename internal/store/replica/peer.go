@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,13 +32,28 @@ const (
 // peer sends to one other node. A full queue drops messages, so a paused peer
 // delays no other peer.
 type peer struct {
-	replica  *Replica
-	name     string
-	address  string
-	client   rpc.RaftClient
-	queue    chan outgoingMessage
-	lifetime context.Context
-	stop     context.CancelFunc
+	replica *Replica
+	name    string
+	address string
+	// entryLink carries appends and snapshots, and controlLink everything else. Behind a
+	// large append, a heartbeat or its answer would be late and cause an election.
+	entryLink, controlLink *peerLink
+	lifetime               context.Context
+	stop                   context.CancelFunc
+}
+
+// peerLink is one TCP connection to a peer.
+type peerLink struct {
+	*peer
+	connection *grpc.ClientConn
+	queue      chan outgoingMessage
+	// lastAppend identifies the latest queued append. It needs the replica's mutex.
+	lastAppend appendID
+}
+
+type appendID struct {
+	to, term, index uint64
+	entryCount      int
 }
 
 type outgoingMessage struct {
@@ -79,28 +95,52 @@ func (r *Replica) updatePeers() {
 		if r.peers[name] != nil {
 			continue
 		}
-		connection, err := r.config.Node.Dial(address, pki.RoleStore)
-		if err != nil {
+		p := &peer{replica: r, name: name, address: address}
+		p.lifetime, p.stop = context.WithCancel(r.lifetime)
+		var entryErr, controlErr error
+		p.entryLink, entryErr = p.startLink()
+		p.controlLink, controlErr = p.startLink()
+		if err := cmp.Or(entryErr, controlErr); err != nil {
 			r.config.Node.Logger.Error("cannot dial a peer", "peer", name, "address", address, "error", err)
+			p.stop()
 			continue
 		}
-		p := &peer{replica: r, name: name, address: address, client: rpc.NewRaftClient(connection), queue: make(chan outgoingMessage, peerQueueLength)}
-		p.lifetime, p.stop = context.WithCancel(r.lifetime)
 		r.peers[name] = p
-		r.transfers.Go(func() { p.run(connection) })
 	}
 }
 
+func (p *peer) startLink() (*peerLink, error) {
+	connection, err := p.replica.config.Node.Dial(p.address, pki.RoleStore)
+	if err != nil {
+		return nil, err
+	}
+	link := &peerLink{peer: p, connection: connection, queue: make(chan outgoingMessage, peerQueueLength)}
+	p.replica.transfers.Go(link.run)
+	return link, nil
+}
+
+// enqueue needs the replica's mutex.
 func (p *peer) enqueue(message outgoingMessage) {
+	link := p.controlLink
+	if raft := message.Raft; raft.GetType() == raftpb.MsgApp {
+		link = p.entryLink
+		// While it probes a follower, Raft repeats its append after each answer to a
+		// heartbeat, which can be faster than the link.
+		id := appendID{raft.GetTo(), raft.GetTerm(), raft.GetIndex(), len(raft.GetEntries())}
+		if id == link.lastAppend && len(link.queue) > 0 {
+			return
+		}
+		link.lastAppend = id
+	}
 	select {
-	case p.queue <- message:
+	case link.queue <- message:
 	default:
 		p.replica.metrics.droppedMessages.Inc()
 	}
 }
 
-func (p *peer) run(connection *grpc.ClientConn) {
-	defer connection.Close()
+func (p *peerLink) run() {
+	defer p.connection.Close()
 	var loggedError string
 	for {
 		err := p.streamMessages()
@@ -121,10 +161,10 @@ func (p *peer) run(connection *grpc.ClientConn) {
 }
 
 // streamMessages sends the queue over one stream until that fails.
-func (p *peer) streamMessages() error {
+func (p *peerLink) streamMessages() error {
 	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
-	stream, err := p.client.SendMessages(ctx)
+	stream, err := rpc.NewRaftClient(p.connection).SendMessages(ctx)
 	if err != nil {
 		return err
 	}
@@ -180,7 +220,7 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 	defer cancel()
 	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
 	defer stallTimer.Stop()
-	stream, err := p.client.SendSnapshot(ctx)
+	stream, err := rpc.NewRaftClient(p.entryLink.connection).SendSnapshot(ctx)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ var (
 	ErrOverloaded = consensus.ErrOverloaded
 	// ErrInvalidChange reports a membership change that was refused.
 	ErrInvalidChange = consensus.ErrInvalidChange
+	// ErrDiverged reports that this node's state machine is not that of the majority.
+	ErrDiverged = consensus.ErrDiverged
 )
 
 type (
@@ -140,10 +142,11 @@ func (r *Replica) Register(server *grpc.Server) {
 }
 
 // Run replicates until ctx ends, then transfers leadership and returns nil.
-// Keep the gRPC server running until it returns. It returns an error if the disk fails.
+// Keep the gRPC server running until it returns. It returns an error if the disk
+// or the state machine fails.
 func (r *Replica) Run(ctx context.Context) error {
 	var group errgroup.Group
-	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, func() error { return r.runClock(ctx) }} {
+	for _, loop := range []func() error{r.runWrites, r.runTasks, r.runSnapshots, r.recordLogEnds, func() error { return r.runClock(ctx) }} {
 		group.Go(func() error {
 			err := loop()
 			r.stop(err)
@@ -166,6 +169,10 @@ func (r *Replica) Run(ctx context.Context) error {
 	if errors.Is(err, consensus.ErrMarkDisproved) {
 		err = errors.Join(fmt.Errorf("%w; start the store again and it will rejoin", err), r.markFile.Clear())
 	}
+	if errors.Is(err, ErrDiverged) {
+		path, moveErr := r.directory.Quarantine()
+		err = errors.Join(fmt.Errorf("%w; its data was moved to %s; start the store again and it will rejoin", err, path), moveErr)
+	}
 	return errors.Join(err, r.closeFiles())
 }
 
@@ -186,6 +193,9 @@ func (r *Replica) runClock(ctx context.Context) error {
 				r.core.Drain()
 			}
 			r.core.Tick()
+			if err := r.core.CompareChecksums(); err != nil {
+				r.stop(err)
+			}
 			isDone = !drainDeadline.IsZero() && (r.core.IsDrained() || time.Now().After(drainDeadline))
 		})
 	}

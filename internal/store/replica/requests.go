@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
 // Propose queues data for the log without blocking and takes ownership of it.
@@ -62,6 +63,23 @@ func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.core.GetStatus()
+}
+
+// RecordChecksum takes the checksum of the state machine after the proposal with this
+// id. If a majority reports another one, Run discards the data and returns ErrDiverged.
+func (r *Replica) RecordChecksum(proposalID uint64, checksum []byte) {
+	r.update(func() { r.core.RecordChecksum(&replicapb.StateChecksum{ProposalId: proposalID, Value: checksum}) })
+}
+
+// ReplayLog is Replay for a node that is running and still recovering.
+func (r *Replica) ReplayLog(stateMachine StateMachine) error {
+	r.mutex.Lock()
+	snapshotIndex, entries, err := r.core.GetLog()
+	r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return replayLog(r.directory, snapshotIndex, entries, stateMachine)
 }
 
 // AddMember adds a member, which becomes a learner when it starts and a voter

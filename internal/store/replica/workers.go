@@ -108,7 +108,7 @@ func (r *Replica) runTask(task consensus.Task) error {
 	case task.Leadership != nil:
 		r.publishLeadership(*task.Leadership)
 	default:
-		applyEntries(machine, task.Entries)
+		return applyEntries(machine, task.Entries)
 	}
 	return nil
 }

@@ -114,6 +114,13 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 			_ = wait.Sleep(ctx, retryInterval)
 		}
 	})
+	t.goroutines.Go(func() {
+		for ctx.Err() == nil {
+			err := t.reportNode(ctx, member.store)
+			t.node.Logger.Debug("reports to store member ended", "address", address, "error", err)
+			_ = wait.Sleep(ctx, retryInterval)
+		}
+	})
 	return nil
 }
 

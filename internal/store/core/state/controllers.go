@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -71,13 +72,18 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	default:
 		return
 	}
-	s.revision++
-	s.effects.DirectoryChanged = true
 	plan := s.newAssignmentPlan()
 	plan.assignUnowned()
 	if isRegistration || isResumption {
 		plan.balanceLoads()
 	}
+	s.executePlan(plan)
+}
+
+// executePlan takes one revision.
+func (s *State) executePlan(plan *assignmentPlan) {
+	s.revision++
+	s.effects.DirectoryChanged = true
 	for _, depot := range s.sortedDepots {
 		if owner := plan.owners[depot]; owner != depot.owner {
 			s.startEpoch(depot, owner)
@@ -85,13 +91,12 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	}
 }
 
-// getWeight is a depot's share of a controller's load.
-func (d *depot) getWeight() int {
-	return 1 + len(d.records)
+func (s *State) compareHeaviestFirst(a, b *depot) int {
+	return cmp.Or(cmp.Compare(s.getWeight(b), s.getWeight(a)), cmp.Compare(a.id, b.id))
 }
 
-func compareHeaviestFirst(a, b *depot) int {
-	return cmp.Or(cmp.Compare(b.getWeight(), a.getWeight()), cmp.Compare(a.id, b.id))
+func compareIDHashes(a, b *depot) int {
+	return cmp.Compare(crc32.ChecksumIEEE([]byte(a.id)), crc32.ChecksumIEEE([]byte(b.id)))
 }
 
 type controllerLoad struct {
@@ -106,6 +111,7 @@ func compareLoads(a, b *controllerLoad) int {
 
 // assignmentPlan computes new owners without changing the state.
 type assignmentPlan struct {
+	state *State
 	// loads has the eligible controllers in name order, which breaks all ties.
 	loads   []*controllerLoad
 	owners  map[*depot]*controller
@@ -115,7 +121,7 @@ type assignmentPlan struct {
 // newAssignmentPlan leaves each depot with its owner if that owner is eligible. A
 // draining controller is eligible only if all controllers are draining.
 func (s *State) newAssignmentPlan() *assignmentPlan {
-	plan := &assignmentPlan{owners: map[*depot]*controller{}}
+	plan := &assignmentPlan{state: s, owners: map[*depot]*controller{}}
 	eligible := getSortedValues(s.controllers)
 	if slices.ContainsFunc(eligible, func(c *controller) bool { return !c.isDraining }) {
 		eligible = slices.DeleteFunc(eligible, func(c *controller) bool { return c.isDraining })
@@ -135,7 +141,7 @@ func (s *State) newAssignmentPlan() *assignmentPlan {
 
 func (p *assignmentPlan) assignDepot(depot *depot, load *controllerLoad) {
 	p.owners[depot] = load.controller
-	load.weight += depot.getWeight()
+	load.weight += p.state.getWeight(depot)
 	load.depots = append(load.depots, depot)
 }
 
@@ -144,7 +150,7 @@ func (p *assignmentPlan) assignUnowned() {
 	if len(p.loads) == 0 {
 		return
 	}
-	slices.SortFunc(p.unowned, compareHeaviestFirst)
+	slices.SortFunc(p.unowned, p.state.compareHeaviestFirst)
 	for _, depot := range p.unowned {
 		p.assignDepot(depot, slices.MinFunc(p.loads, compareLoads))
 	}
@@ -154,17 +160,24 @@ func (p *assignmentPlan) assignUnowned() {
 // move does not reverse their order. Each move lowers the sum of the squared
 // loads, so the loop ends.
 func (p *assignmentPlan) balanceLoads() {
+	// Depots with adjacent ids are often alike. In id order, one controller would get all
+	// the busy ones before any work has been measured.
+	if p.state.IsVersionAtLeast(Version2) {
+		for _, load := range p.loads {
+			slices.SortStableFunc(load.depots, compareIDHashes)
+		}
+	}
 	for {
 		source, destination := slices.MaxFunc(p.loads, compareLoads), slices.MinFunc(p.loads, compareLoads)
 		index := slices.IndexFunc(source.depots, func(depot *depot) bool {
-			return 2*depot.getWeight() <= source.weight-destination.weight
+			return 2*p.state.getWeight(depot) <= source.weight-destination.weight
 		})
 		if index < 0 {
 			return
 		}
 		moved := source.depots[index]
 		source.depots = slices.Delete(source.depots, index, index+1)
-		source.weight -= moved.getWeight()
+		source.weight -= p.state.getWeight(moved)
 		p.assignDepot(moved, destination)
 	}
 }

@@ -24,6 +24,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 			id: ControllerID{entry.Name, entry.Incarnation}, address: entry.Address, isDraining: entry.Draining,
 		}
 	}
+	s.depotWork = snapshot.DepotWork.GetChangeCounts()
 	s.updateExpectedNodes(snapshot.Nodes, nil)
 	for _, stored := range snapshot.Depots {
 		s.restoreDepot(stored)

@@ -59,6 +59,9 @@ func (s *State) TakeSnapshot() *Snapshot {
 		routineAudit:               s.audit.routine.clone(),
 		criticalAudit:              s.audit.critical.clone(),
 	}
+	if s.HasDepotWork() {
+		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
+	}
 	for index, depot := range s.sortedDepots {
 		depot.isRecordsShared = true
 		snapshot.depots[index] = *depot

@@ -33,9 +33,11 @@ type State struct {
 	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
 	recovery *wire.Recovery
 
-	rules         ruleSet
-	timers        ruleTimers
-	controllers   map[string]*controller
+	rules       ruleSet
+	timers      ruleTimers
+	controllers map[string]*controller
+	// depotWork holds the average of each depot's wire.DepotWork, unless that is 0.
+	depotWork     map[string]uint32
 	expectedNodes map[string]*wire.ExpectedNode
 	tokens        map[string]*wire.Token
 	// revokedKeyIDs is sorted. A change replaces it, because snapshots and directories share it.
@@ -92,6 +94,9 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	for _, command := range entry.ControllerCommands {
 		s.applyControllerCommand(command)
+	}
+	if entry.DepotWork != nil {
+		s.applyDepotWork(entry.DepotWork)
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()

@@ -22,6 +22,8 @@ const (
 // source and waits up to twice the timeout. Only a leader calls RawNode.Tick.
 type electionState struct {
 	leaderContactTime time.Duration
+	// leaderTimeout is the silence from leaderContactTime after which the leader counts as failed.
+	leaderTimeout     time.Duration
 	campaignTime      time.Duration
 	nextHeartbeatTime time.Duration
 	// fastDiskTime is when the write latency was last under two ticks.
@@ -30,6 +32,9 @@ type electionState struct {
 	leaderlessTermCount int
 	isTransferring      bool
 	isDraining          bool
+	// hasYielded is set from observePreVote until there is a leader, and isYielding until
+	// that or this node's next campaign.
+	hasYielded, isYielding bool
 }
 
 // Drain makes the node transfer its leadership and never campaign again.
@@ -68,19 +73,20 @@ func (n *Node) tickElection() {
 		return
 	}
 	e.isTransferring = false
-	if n.leaderID != raft.None && n.now-e.leaderContactTime >= n.config.ElectionTimeout {
+	if n.leaderID != raft.None && n.now-e.leaderContactTime >= e.leaderTimeout {
 		n.forgetLeader()
 	}
 	// Waiting for the disk keeps a slow one from aborting its own election.
 	if n.now >= e.campaignTime && n.isEligibleToLead() && n.isWriterIdle() {
 		e.campaignTime = n.now + n.drawDelay(n.config.ElectionTimeout/2)
+		e.isYielding = false
 		requireSuccess("campaign", n.raft.Campaign())
 	}
 }
 
 func (n *Node) tickLeader() {
 	e := &n.election
-	e.leaderContactTime, e.leaderlessTermCount = n.now, 0
+	e.recordLeaderContact(n.now, n.config.ElectionTimeout)
 	e.campaignTime = n.now + n.config.ElectionTimeout
 	if n.now >= e.nextHeartbeatTime {
 		e.nextHeartbeatTime = n.now + n.config.HeartbeatInterval
@@ -135,11 +141,35 @@ func (n *Node) forgetLeader() {
 	n.advance()
 }
 
-func (n *Node) observeLeaderMessage(message *raftpb.Message) {
+func (n *Node) observeLeaderMessage(from string, message *raftpb.Message) {
 	isFromLeader := message.GetFrom() == n.leaderID && message.GetTerm() == n.log.hardState.GetTerm()
 	if isFromLeader && message.GetType() != raftpb.MsgPreVote {
-		n.election.leaderContactTime, n.election.leaderlessTermCount = n.now, 0
-		n.scheduleCampaign(n.config.ElectionTimeout)
+		n.election.recordLeaderContact(n.now, n.peers.getOrAdd(from).timeout.GetTimeout(n.config.ElectionTimeout, n.now))
+		n.scheduleCampaign(n.election.leaderTimeout)
+	}
+}
+
+func (e *electionState) recordLeaderContact(now, timeout time.Duration) {
+	e.leaderContactTime, e.leaderTimeout, e.leaderlessTermCount = now, timeout, 0
+	e.hasYielded, e.isYielding = false, false
+}
+
+// observePreVote lets a peer's campaign go first if its log is better, or as good and
+// its name is lower. When a round trip exceeds the stagger of scheduleCampaign, both
+// would otherwise win their pre-votes and split the vote. A node yields only once
+// between two leaders, since that peer may be unable to receive the answers.
+func (n *Node) observePreVote(from string, message *raftpb.Message) {
+	e := &n.election
+	if message.GetType() != raftpb.MsgPreVote || n.leaderID != raft.None || e.hasYielded {
+		return
+	}
+	own, other := n.log.getLast(), &replicapb.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	if message.GetTerm() <= n.log.hardState.GetTerm() || isBehind(other, own) {
+		return
+	}
+	if isBehind(own, other) || from < n.config.Name {
+		e.hasYielded, e.isYielding = true, true
+		e.campaignTime = max(e.campaignTime, n.now+n.config.ElectionTimeout/2)
 	}
 }
 

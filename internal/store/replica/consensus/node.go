@@ -49,6 +49,8 @@ var (
 // Config configures a Node.
 type Config struct {
 	Name string
+	// Version is the highest cluster version that the state machine supports.
+	Version uint32
 	// Peers maps names to addresses that are used until a configuration has them.
 	Peers             map[string]string
 	HeartbeatInterval time.Duration
@@ -102,6 +104,7 @@ type Node struct {
 	applier   applierState
 	proposals proposalState
 	reads     readState
+	checksums checksumState
 }
 
 // New returns a node that starts from stored. mark is nil if there is none.
@@ -127,6 +130,16 @@ func New(config Config, stored Stored, mark *replicapb.Mark) (*Node, error) {
 // GetClusterID returns the cluster's ID, or "" until an empty node has joined one.
 func (n *Node) GetClusterID() string {
 	return n.clusterID
+}
+
+// GetLog returns the index of the snapshot and all entries after it, committed or not.
+// Only a recovering node is sure to have them in memory.
+func (n *Node) GetLog() (snapshotIndex uint64, entries []*raftpb.Entry, err error) {
+	if n.raft != nil || n.log.snapshot == nil {
+		return 0, nil, errors.New("the node has recovered, or has no log")
+	}
+	snapshotIndex = n.log.snapshot.GetLast().GetIndex()
+	return snapshotIndex, n.log.getEntries(snapshotIndex+1, n.log.getLast().GetIndex()), nil
 }
 
 // Tick advances time by the tick interval.
@@ -157,10 +170,14 @@ func (n *Node) Step(from string, message *raftpb.Message) error {
 			ErrMarkDisproved, from, message.GetCommit(), n.log.getLast().GetIndex())
 	}
 	n.peers.getOrAdd(from).raftID = message.GetFrom()
+	if n.election.isYielding && message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() {
+		return nil
+	}
 	// Raft refuses only responses from IDs that are no longer members.
 	_ = n.raft.Step(message)
 	n.advance()
-	n.observeLeaderMessage(message)
+	n.observeLeaderMessage(from, message)
+	n.observePreVote(from, message)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/veltra-depots/ampgrant/internal/store/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
@@ -26,6 +27,8 @@ type peer struct {
 	beacon              *replicapb.Beacon
 	beaconTime          time.Duration
 	nextEmptyAppendTime time.Duration
+	// timeout applies while the peer leads. It follows the delays of its beacons.
+	timeout detector.AdaptiveTimeout
 }
 
 type peerTable struct {
@@ -60,6 +63,8 @@ func (n *Node) ReceiveBeacon(from, clusterID string, beacon *replicapb.Beacon) {
 	p := n.peers.getOrAdd(from)
 	if p.beacon.GetIncarnation() != beacon.GetIncarnation() {
 		n.renewChallenge()
+	} else {
+		p.timeout.ObserveSilence(n.now-p.beaconTime-heartbeatsPerBeacon*n.config.HeartbeatInterval, n.config.ElectionTimeout, n.now)
 	}
 	if p.beacon == nil || p.beacon.GetChallenge() != beacon.GetChallenge() {
 		n.peers.nextBeaconTime = n.now
@@ -133,6 +138,8 @@ func (n *Node) buildBeacon() *replicapb.Beacon {
 		Challenge:          n.recovery.challenge,
 		WriteLatencyMicros: n.getWriteLatency().Microseconds(),
 		IsDraining:         n.election.isDraining,
+		Version:            n.config.Version,
+		StateChecksum:      n.checksums.latest,
 	}
 }
 

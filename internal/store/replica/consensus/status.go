@@ -27,6 +27,13 @@ type Status struct {
 	// WaitingFor names the nodes whose return would let recovery finish.
 	WaitingFor []string
 	Members    []MemberStatus
+	// ChecksumMismatchCount counts this node's state checksums from which a peer's differed.
+	ChecksumMismatchCount int
+}
+
+// IsRecovering reports whether the node counts toward no quorum because its disk may be old.
+func (s Status) IsRecovering() bool {
+	return s.State == formatState(replicapb.Beacon_STATE_RECOVERING)
 }
 
 // MemberStatus describes one member.
@@ -42,18 +49,22 @@ type MemberStatus struct {
 	// LagEntries is how far the member's log was behind the commit index at its
 	// last report.
 	LagEntries uint64
+	// Version, LastTerm and LastIndex are 0 if the member is unreachable.
+	Version             uint32
+	LastTerm, LastIndex uint64
 }
 
 // GetStatus returns the node's status.
 func (n *Node) GetStatus() Status {
 	status := Status{
-		Name:         n.config.Name,
-		ClusterID:    n.clusterID,
-		State:        formatState(n.getState()),
-		Leader:       n.applier.leadership.Name,
-		Term:         n.log.hardState.GetTerm(),
-		CommitIndex:  n.log.hardState.GetCommit(),
-		AppliedIndex: n.applier.appliedIndex,
+		Name:                  n.config.Name,
+		ClusterID:             n.clusterID,
+		State:                 formatState(n.getState()),
+		Leader:                n.applier.leadership.Name,
+		Term:                  n.log.hardState.GetTerm(),
+		CommitIndex:           n.log.hardState.GetCommit(),
+		AppliedIndex:          n.applier.appliedIndex,
+		ChecksumMismatchCount: n.checksums.mismatchCount,
 	}
 	for _, member := range getFirst(n.getNewestConfigurations()).GetMembers() {
 		status.Members = append(status.Members, n.getMemberStatus(member))
@@ -81,6 +92,9 @@ func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
 		State:      formatState(beacon.GetState()),
 		Healthy:    isLiveVoter(member, beacon),
 		LagEntries: commitIndex - min(commitIndex, lastIndex),
+		Version:    beacon.GetVersion(),
+		LastTerm:   beacon.GetLast().GetTerm(),
+		LastIndex:  beacon.GetLast().GetIndex(),
 	}
 }
 

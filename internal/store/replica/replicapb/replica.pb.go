@@ -709,9 +709,7 @@ type Envelope struct {
 	ClusterId string  `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Beacon    *Beacon `protobuf:"bytes,2,opt,name=beacon,proto3" json:"beacon,omitempty"`
 	// Encoded raftpb.Message values.
-	Messages [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
-	// The last of messages continues in the first message of the next envelope.
-	IsContinued   bool `protobuf:"varint,4,opt,name=is_continued,json=isContinued,proto3" json:"is_continued,omitempty"`
+	Messages      [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,13 +763,6 @@ func (x *Envelope) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
-}
-
-func (x *Envelope) GetIsContinued() bool {
-	if x != nil {
-		return x.IsContinued
-	}
-	return false
 }
 
 // SnapshotChunk is a part of a snapshot file.
@@ -928,13 +919,12 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\rStateChecksum\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"z\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x1b.ampgrant.replica.v1.BeaconR\x06beacon\x12\x1a\n" +
-	"\bmessages\x18\x03 \x03(\fR\bmessages\x12!\n" +
-	"\fis_continued\x18\x04 \x01(\bR\visContinued\"^\n" +
+	"\bmessages\x18\x03 \x03(\fR\bmessages\"^\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1d.ampgrant.replica.v1.EnvelopeR\benvelope\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\t\n" +

@@ -208,7 +208,6 @@ func (m *Envelope) CloneVT() *Envelope {
 	r := new(Envelope)
 	r.ClusterId = m.ClusterId
 	r.Beacon = m.Beacon.CloneVT()
-	r.IsContinued = m.IsContinued
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -557,9 +556,6 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
-	}
-	if this.IsContinued != that.IsContinued {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1166,16 +1162,6 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsContinued {
-		i--
-		if m.IsContinued {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Messages) > 0 {
 		for iNdEx := len(m.Messages) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Messages[iNdEx])
@@ -1520,9 +1506,6 @@ func (m *Envelope) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.IsContinued {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3043,26 +3026,6 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			m.Messages = append(m.Messages, make([]byte, postIndex-iNdEx))
 			copy(m.Messages[len(m.Messages)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsContinued", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsContinued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// listMembersTimeout is how long unreachable stores delay the cluster's status.
+const listMembersTimeout = time.Second
+
+func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.ClusterStatus], error) {
+	d := s.getStatusAuthenticator(true).directory.getLatest()
+	status := client.ClusterStatus{APINode: s.node.Name, HasQuorum: s.store.IsDirectoryFresh()}
+	var calls sync.WaitGroup
+	calls.Go(func() { status.Stores = s.listStores(ctx) })
+	responses := fetchSummaries(ctx, d)
+	calls.Wait()
+
+	view := s.store.GetClusterView()
+	status.ClusterVersion = view.ClusterVersion
+	status.Gateways, status.APIs = selectNodes(view.Nodes, pki.RoleGateway), selectNodes(view.Nodes, pki.RoleAPI)
+	controllers := map[string]client.ControllerStatus{}
+	for _, node := range selectNodes(view.Nodes, pki.RoleController) {
+		controllers[node.Name] = client.ControllerStatus{Name: node.Name, Reachable: node.Reachable, UnavailableReason: node.UnavailableReason, Version: node.Version}
+	}
+	for _, entry := range d.entries.GetControllers() {
+		controller := controllers[entry.Name]
+		controller.Name, controller.Address, controller.Draining = entry.Name, entry.Address, entry.Draining
+		_, controller.Reachable = responses[entry.Name]
+		controllers[entry.Name] = controller
+	}
+	depotCounts := map[string]int{}
+	for _, depot := range d.depots {
+		if !caller.CanAccessDepot(depot.Id, depot.Labels) {
+			continue
+		}
+		depotCounts[depot.Owner]++
+		status.DepotCount++
+		if !controllers[depot.Owner].Reachable {
+			status.UnownedDepotCount++
+		}
+	}
+	status.Controllers = convertAll(slices.Sorted(maps.Keys(controllers)), func(name string) client.ControllerStatus {
+		controller := controllers[name]
+		controller.DepotCount = depotCounts[name]
+		return controller
+	})
+	status.Problems = listProblems(&status)
+	status.Healthy = len(status.Problems) == 0
+	return &output[client.ClusterStatus]{status}, nil
+}
+
+// listStores returns an empty list if no store answers.
+func (s *server) listStores(ctx context.Context) []client.StoreStatus {
+	ctx, cancel := context.WithTimeout(ctx, listMembersTimeout)
+	defer cancel()
+	members, err := s.store.ListMembers(ctx)
+	if err != nil {
+		s.node.Logger.Debug("cannot list the store's members", "error", err)
+	}
+	return convertAll(members, func(member *wire.Member) client.StoreStatus {
+		return client.StoreStatus{
+			StoreMember:       client.StoreMember{Name: member.Name, Address: member.Address},
+			Voter:             member.Voter,
+			Leader:            member.Leader,
+			Reachable:         member.Reachable,
+			UnavailableReason: member.UnavailableReason,
+			Version:           member.Version,
+			LastTerm:          member.LastTerm,
+			LastIndex:         member.LastIndex,
+		}
+	})
+}
+
+func selectNodes(nodes []*wire.NodeStatus, role pki.Role) []client.NodeStatus {
+	selected := []client.NodeStatus{}
+	for _, node := range nodes {
+		if node.Role == string(role) {
+			selected = append(selected, client.NodeStatus{Name: node.Name, Reachable: node.Reachable, UnavailableReason: node.UnavailableReason, Version: node.Version})
+		}
+	}
+	return selected
+}
+
+func listProblems(status *client.ClusterStatus) []string {
+	problems := []string{}
+	addProblem := func(isPresent bool, format string, arguments ...any) {
+		if isPresent {
+			problems = append(problems, fmt.Sprintf(format, arguments...))
+		}
+	}
+	checkNode := func(role pki.Role, name string, isReachable bool, unavailableReason string) {
+		addProblem(!isReachable, "The %s node %s is down.", role, name)
+		addProblem(isReachable && unavailableReason != "", "The %s node %s is not ready: %s.", role, name, unavailableReason)
+	}
+	addProblem(!status.HasQuorum, "The api node %s reaches no store leader.", status.APINode)
+	addProblem(len(status.Stores) == 0, "No store node answers, so the state of the gateways and api nodes is unknown.")
+	for _, store := range status.Stores {
+		checkNode(pki.RoleStore, store.Name, store.Reachable, store.UnavailableReason)
+	}
+	for _, controller := range status.Controllers {
+		checkNode(pki.RoleController, controller.Name, controller.Reachable, controller.UnavailableReason)
+	}
+	for _, gateway := range status.Gateways {
+		checkNode(pki.RoleGateway, gateway.Name, gateway.Reachable, gateway.UnavailableReason)
+	}
+	for _, api := range status.APIs {
+		checkNode(pki.RoleAPI, api.Name, api.Reachable, api.UnavailableReason)
+	}
+	addProblem(len(status.Controllers) == 0, "No controller has joined the cluster.")
+	addProblem(len(status.Gateways) == 0 && len(status.Stores) > 0, "No gateway has joined the cluster.")
+	addProblem(status.UnownedDepotCount > 0, "Depots without a live controller: %d of %d.", status.UnownedDepotCount, status.DepotCount)
+	return problems
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+// defaultChecksumInterval is the default of Config.ChecksumInterval. A checksum costs
+// about as much CPU as a snapshot, and writes nothing.
+const defaultChecksumInterval = time.Minute
+
+// checksumJob is the state just after an entry that requests a checksum.
+type checksumJob struct {
+	proposalID uint64
+	snapshot   *state.Snapshot
+}
+
+// queueChecksum skips the request while another one waits, as in the replay of a log.
+func (m *machine) queueChecksum(proposalID uint64) {
+	if len(m.checksumJobs) == 0 {
+		m.checksumJobs <- checksumJob{proposalID: proposalID, snapshot: m.takeSnapshot()}
+	}
+}
+
+// computeChecksums passes each checksum to the replica, which compares it with its peers'.
+func (s *server) computeChecksums(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case job := <-s.machine.checksumJobs:
+			var checksum []byte
+			governor.RunParallel(func() { checksum, err = job.snapshot.ComputeChecksum() })
+			if err == nil {
+				s.replica.RecordChecksum(job.proposalID, checksum)
+				s.metrics.checksums.Inc()
+			}
+		}
+	}
+	return err
+}

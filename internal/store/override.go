@@ -1,0 +1,115 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
+
+// MemberLog is what an override knows about one voter's log.
+type MemberLog struct {
+	Name string `json:"name"`
+	// End is nil if the log is unknown, empty or corrupt.
+	End *replica.LogEnd `json:"end,omitempty"`
+	// DataDirectory is empty if End is only what the member reported before it stopped.
+	DataDirectory string `json:"data_directory,omitempty"`
+}
+
+// OverridePlan says which log an override would keep, and what that may lose.
+type OverridePlan struct {
+	// Source is the best of the given logs.
+	Source MemberLog `json:"source"`
+	// SourceRevision and SourceTime belong to its last entry.
+	SourceRevision uint64    `json:"source_revision"`
+	SourceTime     time.Time `json:"source_time"`
+	// Logs has each voter of Source's configuration, in name order.
+	Logs []MemberLog `json:"logs"`
+	// BetterMember names a member that reported a better log than Source.
+	BetterMember string `json:"better_member,omitempty"`
+	// IsComplete means that Source is the best of so many logs that each acknowledged
+	// write is in one of them, unless that disk was rolled back.
+	IsComplete bool `json:"is_complete"`
+	// SkippedDirectories maps each directory without a usable log to the reason.
+	SkippedDirectories map[string]string `json:"skipped_directories,omitempty"`
+	// DefaultMembers are the members whose directories were given.
+	DefaultMembers []RecoveredMember `json:"-"`
+
+	recovered *state.State
+}
+
+// PlanOverride compares the logs in the data directories of stopped members, for when
+// the members that recovery waits for will not return. It changes nothing.
+func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
+	plan := &OverridePlan{SkippedDirectories: map[string]string{}}
+	logs := map[string]MemberLog{}
+	var best replica.StoppedNode
+	for _, directory := range dataDirectories {
+		replayed := newMachine()
+		stopped, err := replica.Replay(directory, replayed)
+		switch {
+		case errors.Is(err, replica.ErrNoLog):
+			plan.SkippedDirectories[directory] = err.Error()
+			continue
+		case err != nil:
+			return nil, fmt.Errorf("replay %s: %w", directory, err)
+		case stopped.ClusterID != cmp.Or(best.ClusterID, stopped.ClusterID):
+			return nil, fmt.Errorf("%s is of cluster %s, but %s is of cluster %s", directory, stopped.ClusterID, plan.Source.DataDirectory, best.ClusterID)
+		}
+		for name, end := range stopped.ReportedEnds {
+			if logs[name].DataDirectory == "" && end.Index > 0 {
+				logs[name] = MemberLog{Name: name, End: &end}
+			}
+		}
+		logs[stopped.Name] = MemberLog{Name: stopped.Name, End: &stopped.End, DataDirectory: directory}
+		if stopped.End.Compare(best.End) > 0 {
+			best, plan.Source, plan.recovered = stopped, logs[stopped.Name], replayed.state
+		}
+	}
+	if plan.recovered == nil {
+		return nil, fmt.Errorf("no directory holds a usable log; restore a backup: %v", slices.Sorted(maps.Values(plan.SkippedDirectories)))
+	}
+	plan.SourceRevision, plan.SourceTime = plan.recovered.GetRevision(), time.UnixMicro(plan.recovered.GetUnixMicros()).UTC()
+	plan.compareLogs(best.Members, logs)
+	return plan, nil
+}
+
+func (p *OverridePlan) compareLogs(members []replica.MemberStatus, logs map[string]MemberLog) {
+	bestEnd, unknownCount := *p.Source.End, 0
+	for _, member := range members {
+		log := logs[member.Name]
+		log.Name = member.Name
+		if log.DataDirectory != "" {
+			p.DefaultMembers = append(p.DefaultMembers, RecoveredMember{Name: member.Name, Address: member.Address, DataDirectory: log.DataDirectory})
+		}
+		if member.RaftID == 0 {
+			continue
+		}
+		p.Logs = append(p.Logs, log)
+		if log.End == nil {
+			unknownCount++
+		} else if log.End.Compare(bestEnd) > 0 {
+			bestEnd, p.BetterMember = *log.End, member.Name
+		}
+	}
+	p.IsComplete = p.BetterMember == "" && unknownCount <= len(p.Logs)/2
+}
+
+// Execute is RestoreBackup from the plan's source. It keeps all that this log has,
+// committed or not. A given directory may be one of members'.
+func (p *OverridePlan) Execute(members []RecoveredMember) (Recovery, error) {
+	if _, err := indexAddresses(members); err != nil {
+		return Recovery{}, err
+	}
+	for _, member := range members {
+		if err := replica.CreateDirectoryLike(member.DataDirectory, p.Source.DataDirectory); err != nil {
+			return Recovery{}, err
+		}
+	}
+	return createGeneration(p.recovered, members)
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
+
+// nodeUpdateInterval is how soon a new node becomes an expected one.
+const nodeUpdateInterval = 100 * time.Millisecond
+
+// commitEntry returns once the entry is applied. Its error is a gRPC status.
+func (t *leaderTerm) commitEntry(ctx context.Context, entry *wire.Entry) error {
+	applied := make(chan struct{})
+	submitted := &proposal{entry: entry, handleEffects: func(*state.Effects) { close(applied) }}
+	if err := t.proposer.submitProposal(submitted, laneControl); err != nil {
+		return status.Errorf(codes.Unavailable, "propose: %v", err)
+	}
+	select {
+	case <-applied:
+		return nil
+	case <-t.ctx.Done():
+		return errNotLeader
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// proposePeriodically commits what buildEntry returns, unless that is nil, until the
+// term ends. After a failure, the next entry makes up for the lost one.
+func (t *leaderTerm) proposePeriodically(interval time.Duration, buildEntry func() *wire.Entry) {
+	for wait.Sleep(t.ctx, interval) == nil {
+		if entry := buildEntry(); entry != nil {
+			_ = t.commitEntry(t.ctx, entry)
+		}
+	}
+}
+
+// startPeriodicProposals starts the leader's work that is not urgent.
+func (s *server) startPeriodicProposals(term *leaderTerm) {
+	start := func(interval time.Duration, buildEntry func() *wire.Entry) {
+		s.goroutines.Go(func() { term.proposePeriodically(interval, buildEntry) })
+	}
+	start(s.checksumInterval, func() *wire.Entry { return &wire.Entry{RequestsChecksum: true} })
+	start(nodeUpdateInterval, func() *wire.Entry { return s.buildNodeUpdate(term) })
+	start(state.WorkInterval, term.buildWorkUpdate)
+}
+
+// buildNodeUpdate records new nodes and their versions, and raises the cluster version.
+func (s *server) buildNodeUpdate(term *leaderTerm) *wire.Entry {
+	entry := &wire.Entry{}
+	expected := readState(s.machine, (*state.State).ListExpectedNodes)
+	nodes := s.presence.listNodes(expected, time.Now())
+	for _, node := range nodes {
+		current := &wire.ExpectedNode{Name: node.Name, Role: node.Role, Version: node.Version}
+		if !slices.ContainsFunc(expected, current.EqualVT) {
+			entry.PutNodes = append(entry.PutNodes, current)
+		}
+	}
+	isRaised := term.proposer.raiseClusterVersion(findCommonVersion(wire.Version, s.replica.GetStatus().Members, nodes))
+	if len(entry.PutNodes) == 0 && !isRaised {
+		return nil
+	}
+	return entry
+}
+
+// findCommonVersion returns the highest version that every node supports. A member
+// that is silent has version 0, and another node that is down has its last known one.
+func findCommonVersion(own uint32, members []replica.MemberStatus, nodes []*wire.NodeStatus) uint32 {
+	for _, member := range members {
+		own = min(own, member.Version)
+	}
+	for _, node := range nodes {
+		own = min(own, node.Version)
+	}
+	return own
+}
+
+// countWorkLocked counts what an applied entry says about the work of controllers.
+func (t *leaderTerm) countWorkLocked(entry *wire.Entry) {
+	for _, write := range entry.DepotWrites {
+		t.changeCounts[write.DepotId] += uint32(len(write.Records))
+	}
+}
+
+// buildWorkUpdate ends a measurement interval.
+func (t *leaderTerm) buildWorkUpdate() *wire.Entry {
+	t.mutex.Lock()
+	work := &wire.DepotWork{ChangeCounts: t.changeCounts}
+	t.changeCounts = map[string]uint32{}
+	t.mutex.Unlock()
+	if len(work.ChangeCounts) == 0 && !readState(t.machine, (*state.State).HasDepotWork) {
+		return nil
+	}
+	return &wire.Entry{DepotWork: work}
+}
