@@ -130,6 +130,14 @@ type DepotSummary struct {
 	Labels            map[string]string `protobuf:"bytes,17,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Connected chargers whose limit in force lets their vehicle charge.
 	ChargingCount int32 `protobuf:"varint,25,opt,name=charging_count,json=chargingCount,proto3" json:"charging_count,omitempty"`
+	// How long the longest-standing excess over one cap has lasted.
+	OverCapMs int64 `protobuf:"varint,30,opt,name=over_cap_ms,json=overCapMs,proto3" json:"over_cap_ms,omitempty"`
+	// Scheduled caps that some charger has not confirmed.
+	UnsecuredRuleCount int32 `protobuf:"varint,31,opt,name=unsecured_rule_count,json=unsecuredRuleCount,proto3" json:"unsecured_rule_count,omitempty"`
+	// If set, the check that has failed and has stopped the depot's grants.
+	AssertionFailure string `protobuf:"bytes,32,opt,name=assertion_failure,json=assertionFailure,proto3" json:"assertion_failure,omitempty"`
+	// Chargers to which a device is bound.
+	BoundCount    int32 `protobuf:"varint,33,opt,name=bound_count,json=boundCount,proto3" json:"bound_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +294,34 @@ func (x *DepotSummary) GetLabels() map[string]string {
 func (x *DepotSummary) GetChargingCount() int32 {
 	if x != nil {
 		return x.ChargingCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetOverCapMs() int64 {
+	if x != nil {
+		return x.OverCapMs
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetUnsecuredRuleCount() int32 {
+	if x != nil {
+		return x.UnsecuredRuleCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetAssertionFailure() string {
+	if x != nil {
+		return x.AssertionFailure
+	}
+	return ""
+}
+
+func (x *DepotSummary) GetBoundCount() int32 {
+	if x != nil {
+		return x.BoundCount
 	}
 	return 0
 }
@@ -1368,7 +1404,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xf5\x05\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\x95\a\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1389,7 +1425,12 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0eover_cap_count\x18\x0f \x01(\x05R\foverCapCount\x12.\n" +
 	"\x13confirmation_age_ms\x18\x10 \x01(\x03R\x11confirmationAgeMs\x12B\n" +
 	"\x06labels\x18\x11 \x03(\v2*.ampgrant.wire.v1.DepotSummary.LabelsEntryR\x06labels\x12%\n" +
-	"\x0echarging_count\x18\x19 \x01(\x05R\rchargingCount\x1a9\n" +
+	"\x0echarging_count\x18\x19 \x01(\x05R\rchargingCount\x12\x1e\n" +
+	"\vover_cap_ms\x18\x1e \x01(\x03R\toverCapMs\x120\n" +
+	"\x14unsecured_rule_count\x18\x1f \x01(\x05R\x12unsecuredRuleCount\x12+\n" +
+	"\x11assertion_failure\x18  \x01(\tR\x10assertionFailure\x12\x1f\n" +
+	"\vbound_count\x18! \x01(\x05R\n" +
+	"boundCount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +

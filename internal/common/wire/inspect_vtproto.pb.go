@@ -80,6 +80,10 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.OverCapCount = m.OverCapCount
 	r.ConfirmationAgeMs = m.ConfirmationAgeMs
 	r.ChargingCount = m.ChargingCount
+	r.OverCapMs = m.OverCapMs
+	r.UnsecuredRuleCount = m.UnsecuredRuleCount
+	r.AssertionFailure = m.AssertionFailure
+	r.BoundCount = m.BoundCount
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -585,6 +589,18 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 		}
 	}
 	if this.ChargingCount != that.ChargingCount {
+		return false
+	}
+	if this.OverCapMs != that.OverCapMs {
+		return false
+	}
+	if this.UnsecuredRuleCount != that.UnsecuredRuleCount {
+		return false
+	}
+	if this.AssertionFailure != that.AssertionFailure {
+		return false
+	}
+	if this.BoundCount != that.BoundCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1285,6 +1301,36 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BoundCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.AssertionFailure) > 0 {
+		i -= len(m.AssertionFailure)
+		copy(dAtA[i:], m.AssertionFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AssertionFailure)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.UnsecuredRuleCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsecuredRuleCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.OverCapMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverCapMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ChargingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargingCount))
@@ -2469,6 +2515,19 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.ChargingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChargingCount))
 	}
+	if m.OverCapMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverCapMs))
+	}
+	if m.UnsecuredRuleCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsecuredRuleCount))
+	}
+	l = len(m.AssertionFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BoundCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BoundCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3493,6 +3552,95 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChargingCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverCapMs", wireType)
+			}
+			m.OverCapMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverCapMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsecuredRuleCount", wireType)
+			}
+			m.UnsecuredRuleCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsecuredRuleCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssertionFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AssertionFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundCount", wireType)
+			}
+			m.BoundCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BoundCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
