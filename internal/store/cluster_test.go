@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -39,6 +40,7 @@ type member struct {
 	name, dataDirectory, runtimeDirectory string
 	proxy                                 net.Listener
 	stop                                  func()
+	registry                              *prometheus.Registry
 
 	mutex   sync.Mutex
 	backend string
@@ -161,13 +163,19 @@ func (c *cluster) getAddresses() map[string]string {
 	return addresses
 }
 
-func (c *cluster) startMember(started *member) {
+func (c *cluster) configureMember(started *member) store.Config {
 	config := store.Config{
 		Node: nodetest.New(c.t, c.authority, pki.RoleStore, started.name), Listener: listenOnLoopback(c.t),
 		DataDirectory: started.dataDirectory, RuntimeDirectory: started.runtimeDirectory, Peers: c.getAddresses(),
-		ControllerTimeout: time.Second,
+		ControllerTimeout: time.Second, ChecksumInterval: time.Second,
 	}
 	started.setBackend(config.Listener.Addr().String())
+	started.registry = config.Node.Registry
+	return config
+}
+
+func (c *cluster) startMember(started *member) {
+	config := c.configureMember(started)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- store.Run(ctx, config) }()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -69,4 +70,47 @@ func TestPausedLeaderExpiresNoController(t *testing.T) {
 	test.now = test.now.Add(time.Minute)
 	assert.Empty(t, test.runFor(DefaultControllerTimeout/2, controllerA))
 	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(DefaultControllerTimeout, controllerA))
+}
+
+func TestControllerThatStallsRepeatedlyExpiresOnce(t *testing.T) {
+	test := newLivenessTest()
+	var expired []state.ControllerID
+	for range 60 {
+		test.runFor(time.Second, controllerA, controllerB)
+		expired = append(expired, test.runFor(DefaultControllerTimeout*3/2, controllerA)...)
+	}
+	assert.Equal(t, []state.ControllerID{controllerB}, expired)
+}
+
+func TestFlappingControllerIsReadmittedLaterEachTime(t *testing.T) {
+	test := newLivenessTest()
+	test.runFor(time.Second, controllerA, controllerB)
+	expireB := func() {
+		test.setRegistered([]*wire.ControllerEntry{{Name: "a"}, {Name: "b"}}, test.now)
+		test.runFor(timerInterval, controllerA, controllerB)
+		assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(DefaultControllerTimeout, controllerA))
+		test.setRegistered([]*wire.ControllerEntry{{Name: "a"}}, test.now)
+	}
+	const outage = 1500 * time.Millisecond
+	for _, expectedDelay := range []time.Duration{outage, 2 * time.Second, 4 * time.Second, 8 * time.Second} {
+		expireB()
+		expiredAt := test.now
+		test.runFor(outage, controllerA)
+		for test.isReadmissionDelayed(controllerB, test.now) {
+			test.runFor(timerInterval, controllerA, controllerB)
+		}
+		assert.Equal(t, expectedDelay, test.now.Sub(expiredAt))
+	}
+	expireB()
+	assert.True(t, test.isReadmissionDelayed(controllerB, test.now))
+	test.runFor(DefaultControllerTimeout)
+	assert.False(t, test.isReadmissionDelayed(controllerB, test.now), "no other controller is live")
+}
+
+func TestNewLeaderCountsTheSilenceBeforeItsTerm(t *testing.T) {
+	test, presence := newLivenessTest(), &presenceTable{controllerTimeout: DefaultControllerTimeout}
+	presence.recordReport(&nodePresence{peer: pki.Peer{Name: "a"}}, &wire.NodeReport{}, test.now)
+	presence.recordReport(&nodePresence{peer: pki.Peer{Name: "b"}}, &wire.NodeReport{}, test.now.Add(-DefaultControllerTimeout))
+	test.inheritReports(presence, test.now)
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(timerInterval, controllerA))
 }

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -62,5 +63,15 @@ func TestEntryWithAnUnknownPartChangesNothing(t *testing.T) {
 		_, err := replica.Apply(entry)
 		require.ErrorContains(t, err, "this build does not know")
 		assert.Equal(t, expected, computeChecksum(t, replica))
+	}
+}
+
+func BenchmarkChecksumOf600000Chargers(b *testing.B) {
+	h := newHarness(b)
+	for depots := range slices.Chunk(newFleet(4_000, 150), 400) {
+		h.putDepots(depots...)
+	}
+	for b.Loop() {
+		computeChecksum(b, h.state)
 	}
 }

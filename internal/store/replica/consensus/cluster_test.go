@@ -44,6 +44,7 @@ type network struct {
 	// blocked holds the directed links that lose everything.
 	blocked     map[[2]string]bool
 	lossRate    float64
+	minDelay    time.Duration
 	maxDelay    time.Duration
 	outlierRate float64
 	// isHeld, if set, selects packets that stay in the network for now.
@@ -233,7 +234,7 @@ func (c *cluster) send(sender *process, message Message) {
 		packet.stateDigest = sender.snapshots[message.Raft.GetSnapshot().GetMetadata().GetIndex()]
 	}
 	for isFirst := true; isFirst || c.random.Float64() < n.lossRate/4; isFirst = false {
-		packet.arrivalTime = c.now + c.drawDuration(n.maxDelay)
+		packet.arrivalTime = c.now + n.minDelay + c.drawDuration(n.maxDelay)
 		if c.random.Float64() < n.outlierRate {
 			packet.arrivalTime += c.drawDuration(8 * electionTimeout)
 		}

@@ -89,7 +89,7 @@ func (n *Node) tickLeader() {
 	e.recordLeaderContact(n.now, n.config.ElectionTimeout)
 	e.campaignTime = n.now + n.config.ElectionTimeout
 	if n.now >= e.nextHeartbeatTime {
-		e.nextHeartbeatTime = n.now + n.config.HeartbeatInterval
+		e.nextHeartbeatTime = n.now + n.getLeaderTickInterval()
 		n.raft.Tick()
 		n.advance()
 	}
@@ -106,6 +106,17 @@ func (n *Node) tickLeader() {
 	if successor := n.findSuccessor(); successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
 	}
+}
+
+// getLeaderTickInterval stretches the heartbeat interval like the longest timeout of a
+// peer. Raft counts in these ticks how long a leader may lack a quorum before it steps
+// down, and late followers are as little a reason for that as a late leader is.
+func (n *Node) getLeaderTickInterval() time.Duration {
+	longest := n.config.ElectionTimeout
+	for _, p := range n.peers.list {
+		longest = max(longest, p.timeout.GetTimeout(n.config.ElectionTimeout, n.now))
+	}
+	return time.Duration(float64(n.config.HeartbeatInterval) * (float64(longest) / float64(n.config.ElectionTimeout)))
 }
 
 // findSuccessor returns the beacon of the live voter with the fastest disk, or nil.

@@ -62,3 +62,38 @@ func TestElectionSucceedsWhenAllDisksAreSlow(t *testing.T) {
 	s.kill(s.leader)
 	s.write()
 }
+
+func TestDistantMembersElectALeaderInOneTerm(t *testing.T) {
+	for _, roundTrip := range []time.Duration{60 * time.Millisecond, 120 * time.Millisecond} {
+		for phase := range heartbeatInterval / stepInterval {
+			s := newScenario(t, 3)
+			s.network.minDelay = roundTrip / 2
+			s.runFor(2*electionTimeout + phase*stepInterval)
+			expectedTerm := s.leader.process.leadership.Term + 1
+			s.kill(s.leader)
+			assert.LessOrEqual(t, s.measureFailover(), electionTimeout+3*heartbeatInterval+4*roundTrip, "round trip %v", roundTrip)
+			assert.Equal(t, expectedTerm, s.findLeader().process.leadership.Term, "round trip %v", roundTrip)
+		}
+	}
+}
+
+// Each member in turn is silent for longer than the election timeout, as on a starved machine.
+func TestRepeatedStallsStopCausingElections(t *testing.T) {
+	s := newScenario(t, 3)
+	stallEachMember := func() {
+		for _, m := range s.machines {
+			s.partition([]*machine{m})
+			s.runFor(electionTimeout * 3 / 2)
+			s.healNetwork()
+			s.runFor(electionTimeout)
+		}
+	}
+	stallEachMember()
+	s.waitUntilHealthy()
+	expected := s.findLeader().process.leadership
+	for range 20 {
+		stallEachMember()
+	}
+	s.waitUntilHealthy()
+	assert.Equal(t, expected, s.findLeader().process.leadership)
+}
