@@ -54,6 +54,7 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 		return controller
 	})
 	status.Problems = listProblems(&status)
+	addRecovery(&status, d.entries.GetRecovery())
 	status.Healthy = len(status.Problems) == 0
 	return &output[client.ClusterStatus]{status}, nil
 }

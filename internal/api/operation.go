@@ -160,6 +160,9 @@ func (s *server) admitRequest(request *http.Request, op *operation, cost int64) 
 	case op.access == accessWriter && caller.Role == token.RoleViewer:
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token cannot write")
 	}
+	if refusal := s.checkRecoveryAccess(request, op, caller); refusal != nil {
+		return nil, refusal
+	}
 	if refusal := checkRequest(request, op.maxBodyBytes); refusal != nil {
 		return nil, refusal
 	}

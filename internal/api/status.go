@@ -95,6 +95,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 		if !exists {
 			summary.DepotHeader = client.DepotHeader{ID: id, Labels: entry.Labels, Condition: client.ConditionNoOwner, Owner: entry.Owner, Epoch: entry.Epoch}
 		}
+		d.markRestored(&summary.DepotHeader)
 		depots = append(depots, summary)
 	}
 	slices.SortFunc(depots, compareSeverity)
@@ -102,7 +103,7 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 }
 
 var conditionsBySeverity = []client.Condition{
-	client.ConditionNoOwner, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionUnresponsive,
+	client.ConditionNoOwner, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored, client.ConditionUnresponsive,
 	client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
 }
 
@@ -150,6 +151,7 @@ func (s *server) getDepotStatus(ctx context.Context, caller *wire.Token, input *
 	if err != nil {
 		return nil, err
 	}
+	s.directory.getLatest().markRestored(&status.DepotHeader)
 	return &output[client.DepotStatus]{status}, nil
 }
 

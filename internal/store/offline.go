@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
@@ -41,7 +43,9 @@ type Recovery struct {
 	// first of the new generation.
 	RecoveredRevision uint64 `json:"recovered_revision"`
 	Revision          uint64 `json:"revision"`
-	// TokenIDs lists the valid tokens, which include any that were revoked later.
+	// Token is a new admin token, the only one that can confirm the recovery.
+	Token string `json:"token"`
+	// TokenIDs lists the recovered tokens, which include any that were revoked later.
 	TokenIDs []string `json:"token_ids"`
 	// ArchiveDirectories hold what was in the data directories before.
 	ArchiveDirectories []string `json:"archive_directories,omitempty"`
@@ -64,13 +68,14 @@ func createGeneration(recovered *state.State, members []RecoveredMember) (Recove
 		return Recovery{}, err
 	}
 	recovery := Recovery{ClusterID: rand.Text(), RecoveredRevision: recovered.GetRevision()}
-	if err := recovered.StartGeneration(time.Now().UnixMicro()); err != nil {
-		return Recovery{}, err
-	}
-	recovery.Revision = recovered.GetRevision()
 	for _, record := range recovered.BuildDirectory(true).Tokens {
 		recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
 	}
+	bearer, adminToken := token.Generate("recovery-"+strings.ToLower(recovery.ClusterID[:8]), token.RoleAdmin)
+	if err := recovered.StartGeneration(time.Now().UnixMicro(), adminToken); err != nil {
+		return Recovery{}, err
+	}
+	recovery.Revision, recovery.Token = recovered.GetRevision(), bearer
 	snapshot := recovered.TakeSnapshot()
 	for _, member := range members {
 		if files, _ := os.ReadDir(member.DataDirectory); len(files) > 0 {

@@ -20,6 +20,8 @@ type ClusterStatus struct {
 	// Problems has one sentence for a lost quorum, for each node that is down or not
 	// ready, for each role without a node, and for depots without a live controller.
 	Problems []string `json:"problems"`
+	// Recovery is set from a restore or override until its confirmation.
+	Recovery *Recovery `json:"recovery,omitempty"`
 	// ClusterVersion is 0 if no store answers.
 	ClusterVersion uint32             `json:"cluster_version"`
 	Stores         []StoreStatus      `json:"stores"`

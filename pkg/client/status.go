@@ -18,6 +18,8 @@ const (
 	ConditionUnconfirmed Condition = "unconfirmed"
 	// ConditionOverCap means that a lowered cap is not yet enforced.
 	ConditionOverCap Condition = "over_cap"
+	// ConditionRestored means that no limit rises until a restore is confirmed.
+	ConditionRestored Condition = "restored"
 	// ConditionUnresponsive means that chargers are disconnected or acknowledge late.
 	ConditionUnresponsive Condition = "unresponsive"
 	// ConditionDraining means that removed or moved chargers still hold current.
@@ -60,7 +62,7 @@ func (s *DepotSummary) HasFigures() bool {
 type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
-	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,unresponsive,draining,paused,ok"`
+	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,restored,unresponsive,draining,paused,ok"`
 	// Owner is the name of the controller.
 	Owner string `json:"owner,omitempty"`
 	Epoch uint64 `json:"epoch"`

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -59,7 +60,8 @@ func TestStoreMembersAreAddedRemovedAndReplaced(t *testing.T) {
 }
 
 // recoverStores stops all stores, runs a recovery command for members, and starts those.
-func (c *testCluster) recoverStores(commandLine, source string, members []*localcluster.Node) {
+// It returns the path of a file with the token that can confirm the recovery.
+func (c *testCluster) recoverStores(commandLine, source string, members []*localcluster.Node) (tokenFile string) {
 	c.t.Helper()
 	arguments := []string{source}
 	for _, member := range members {
@@ -70,10 +72,22 @@ func (c *testCluster) recoverStores(commandLine, source string, members []*local
 		require.NoError(c.t, store.Kill())
 	}
 	c.runRefusedCLI(commandLine, arguments...)
-	c.runCLI(commandLine+" --confirm-stopped", arguments...)
+	output := c.runCLI(commandLine+" --confirm-stopped", arguments...)
 	for _, member := range members {
 		require.NoError(c.t, member.Start())
 	}
+	return writeRecoveryToken(c.t, output)
+}
+
+func writeRecoveryToken(t *testing.T, commandOutput string) (path string) {
+	t.Helper()
+	return writeFile(t, "recovery.token", regexp.MustCompile(`recovery-\w+\.\w+`).FindString(commandOutput))
+}
+
+func (c *testCluster) confirmRecovery(tokenFile string) {
+	c.t.Helper()
+	c.waitForOutput("cluster status", "was restored")
+	assert.Contains(c.t, c.runCLI("cluster confirm --confirm-current --token-file", tokenFile), "Confirmed")
 }
 
 func TestRestoreOverdrawsNothingAndLocksNoChargerOut(t *testing.T) {
@@ -102,7 +116,7 @@ func TestRestoreOverdrawsNothingAndLocksNoChargerOut(t *testing.T) {
 	oldEpoch := c.getCharger("a").Epoch
 	c.setLinkLoss("b", 1)
 
-	c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	c.confirmRecovery(c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore)))
 	waitUntil(t, func() error {
 		if epoch := c.getCharger("a").Epoch; epoch <= oldEpoch {
 			return fmt.Errorf("expected an epoch above %d, actual %d", oldEpoch, epoch)
@@ -124,8 +138,43 @@ func TestOverrideResumesFromOneMember(t *testing.T) {
 	require.NoError(t, err)
 	version := c.putRule("before", newChargerCap("a", 20))
 
-	c.recoverStores("cluster override", leader.DataDirectory, []*localcluster.Node{leader})
+	c.confirmRecovery(c.recoverStores("cluster override", leader.DataDirectory, []*localcluster.Node{leader}))
 	c.putRule("after", newChargerCap("a", 10))
 	c.waitForLimits(limits{"a": 10})
 	assert.Equal(t, version, c.listRuleVersions()["before"])
+}
+
+func TestRestoreRaisesNothingAndTrustsNoTokenUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 64, "a", "b"))
+	c.plug("a", "b")
+	c.waitForLimits(limits{"a": 32, "b": 32})
+	leakedFile := writeFile(t, "leaked.token", c.runCLI("token create leaked --role admin"))
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	derated := writeTopology(t, newDepot("north", 32, "a", "b"))
+	c.runCLI("topology apply -f", derated)
+	c.runCLI("token revoke leaked")
+	c.waitForLimits(limits{"a": 16, "b": 16})
+
+	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	c.waitForOutput("status", `north +restored(?s:.*)cluster confirm`)
+	load := circuitLoad{32, []string{"a", "b"}}
+	for _, commandLine := range []string{
+		"cluster confirm --confirm-current", "token create other --role admin", "cluster remove store-1", "rule set slow --tier operator --charger a --max-amps 8",
+	} {
+		assert.Contains(t, c.runRefusedCLI(commandLine+" --token-file", leakedFile), "from before a restore", commandLine)
+	}
+	c.runCLI("rule set hot --tier safety --charger a --max-amps 10")
+	c.runRefusedCLI("rule delete hot --loosen-safety")
+	c.waitForLimits(limits{"a": 10})
+
+	c.runCLI("topology apply -f", derated, "--token-file", tokenFile)
+	c.runCLI("token revoke leaked --token-file", tokenFile)
+	output, _ := c.runCLIExpecting(operator.ExitRefused, "cluster confirm --token-file", tokenFile)
+	assert.Regexp(t, `(?s)north +32 A.*hot +.*viewer`, output)
+	c.confirmRecovery(tokenFile)
+	c.waitWithinRating(limits{"a": 10, "b": 22}, load)
+	c.runCLI("rule delete hot --loosen-safety")
+	c.runRefusedCLI("status --token-file", leakedFile)
 }

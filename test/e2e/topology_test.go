@@ -136,10 +136,10 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 	rephased := newDepot("north", 40, "a", "b")
 	rephased.Chargers[0].Phases, rephased.Chargers[1].Phases = []int{2}, []int{1}
 	for name, test := range map[string]struct {
-		depots   []topology.Depot
+		depots []topology.Depot
 		// southAmps is what c may hold while a is cut off: a may be wired to south already.
 		southAmps int32
-		expected limits
+		expected  limits
 	}{
 		"move":    {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "a", "c")}, 12, limits{"a": 16, "b": 32, "c": 16}},
 		"remove":  {[]topology.Depot{newDepot("north", 40, "b"), newDepot("south", 32, "c")}, 32, limits{"a": 0, "b": 32, "c": 32}},

@@ -189,6 +189,10 @@ func (w *world) isolateCharger() {
 // takeOrRestoreBackup restores only a backup that describes the present wiring and
 // devices. No protocol can account for what the store has never recorded.
 func (w *world) takeOrRestoreBackup() {
+	if w.store.isUnconfirmed && w.drawBool(0.7) {
+		w.store.confirmRestore()
+		return
+	}
 	if w.backup != nil {
 		w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
 		w.store.restoreBackup(w.backup.snapshot)

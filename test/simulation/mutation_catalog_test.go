@@ -16,6 +16,7 @@ const (
 	displacementFile = "internal/store/core/state/displacement.go"
 	foreignFile      = "internal/store/core/state/foreign.go"
 	effectsFile      = "internal/store/core/state/effects.go"
+	recoveryFile     = "internal/store/core/state/recovery.go"
 	generationFile   = "internal/store/core/state/generation.go"
 )
 
@@ -81,7 +82,7 @@ var mutations = []mutation{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
 	}},
 	{"S7 restore trusts the ceilings of the backup", []edit{
-		{generationFile, "max(record.limitCeilingAmps, slot.charger.MaxAmps)", "record.limitCeilingAmps"},
+		{recoveryFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
 	}},
 	{"S8 ceilings are not inherited", []edit{
 		{chargersFile, "LimitAmps: record.LimitCeilingAmps, FallbackAmps: record.FallbackCeilingAmps, ", ""},

@@ -123,6 +123,7 @@ func newWorld(options Options) *world {
 func (w *world) endFaults() {
 	w.logf(label("schedule"), "all faults have ended")
 	w.isHealed = true
+	w.store.confirmRestore()
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)
 	w.maxChargerLatency = min(w.maxChargerLatency, 200*time.Millisecond)
 	for _, d := range w.devices {

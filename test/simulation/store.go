@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ type store struct {
 	process
 	state     *state.State
 	directory *wire.Directory
+	// tokenID is the administrator's token, which each restore replaces.
+	tokenID string
+	// isUnconfirmed is set from a restore until its confirmation.
+	isUnconfirmed bool
 	// sessions holds each controller's stream once it has had its complete update.
 	sessions      [controllerCount]*session
 	lastRequestAt [controllerCount]time.Duration
@@ -38,7 +43,7 @@ type session struct {
 }
 
 func (w *world) startStore() {
-	s := &store{world: w, state: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}})}
+	s := &store{world: w, tokenID: adminTokenID, state: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}})}
 	s.log = pipe{process: &s.process}
 	w.store = s
 	w.schedulePeriodic(w.tickPeriod, &s.process, s.expireControllers)
@@ -169,7 +174,7 @@ func (s *store) proposeDepotWrite(writer *controller, write *wire.DepotWrite) {
 // commitWrite applies an administrator's write. It returns the version, or 0 if
 // the write was refused.
 func (s *store) commitWrite(write *wire.Write) uint64 {
-	write.TokenId = adminTokenID
+	write.TokenId = s.tokenID
 	prepared, refusal := state.PrepareWrite(write)
 	if refusal == nil {
 		result := s.commit(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
@@ -226,8 +231,17 @@ func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
 // restoreBackup loses every entry after the backup.
 func (s *store) restoreBackup(backup *wire.Snapshot) {
 	s.loadSnapshot(backup)
-	checkError(s.state.StartGeneration(s.readWallClock()))
+	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readWallClock()), true
+	checkError(s.state.StartGeneration(s.readWallClock(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
 	s.publishState()
+}
+
+// confirmRestore does nothing unless a restore is unconfirmed.
+func (s *store) confirmRestore() {
+	if s.isUnconfirmed {
+		s.logf(label("admin"), "confirms the restore")
+		s.isUnconfirmed = s.commitWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}}) == 0
+	}
 }
 
 func checkError(err error) {

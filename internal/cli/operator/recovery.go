@@ -54,7 +54,7 @@ func newClusterRestoreCommand() *cobra.Command {
 		Use:   "restore FILE --member NAME=ADDRESS=DIR... --confirm-stopped",
 		Short: "Create a cluster from a backup, offline",
 		Long: `Create a cluster from a backup. Later writes are lost, token revocations included.
-Topology changes after the backup are not accounted for; docs/cli.md says what to do.` + recoveryHelp,
+No limit rises until 'ampgrant cluster confirm' is run with the token that this command prints.` + recoveryHelp,
 		Example: "  ampgrant cluster restore ampgrant.backup --member store-1=10.0.0.1:7410=/var/lib/ampgrant --confirm-stopped",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -100,8 +100,9 @@ func (f *recoveryFlags) checkConfirmation() error {
 
 func (r *report) addRecovery(recovery store.Recovery) {
 	r.addLine("Created cluster %s from revision %d. Start all its members.", recovery.ClusterID, recovery.RecoveredRevision)
-	r.addLine("Valid tokens: %s. Revoke again any that you revoked after that revision.", strings.Join(recovery.TokenIDs, ", "))
-	r.addLine("If the topology changed after that revision, circuits can be overdrawn: keep the gateways stopped for 31 s, and until you have applied the current one.")
+	r.addLine("No limit rises until you have repeated the later changes of topology, safety rules and tokens, and run 'ampgrant cluster confirm'.")
+	r.addLine("Until then these tokens can only read and add safety caps: %s.", strings.Join(recovery.TokenIDs, ", "))
+	r.addLine("Use this new admin token, which is shown only once: %s", recovery.Token)
 	for _, directory := range recovery.ArchiveDirectories {
 		r.addLine("Archived the previous state in %s.", directory)
 	}

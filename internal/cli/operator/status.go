@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,6 +109,9 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 		}
 		r.addRow(depot.ID, depot.Condition, formatAmps(depot.ExposureAmps), formatAmps(depot.CapAmps), formatAmps(depot.RatingAmps),
 			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, depot.ChargingCount, depot.PausedCount, depot.WaitingCount, depot.Owner)
+	}
+	if slices.ContainsFunc(depots, func(depot client.DepotSummary) bool { return depot.Condition == client.ConditionRestored }) {
+		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run.")
 	}
 }
 

@@ -96,7 +96,7 @@ func TestStartGenerationAssumesTheWorst(t *testing.T) {
 	h.requireSaved(newRuleWrite("safety", "lost", newRule("safety", northScope)))
 
 	h.state = restoreCopy(t, backup)
-	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro()))
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
 	assert.Empty(t, h.state.ListControllers())
 	h.connectController("a", 1)
 
@@ -109,7 +109,7 @@ func TestStartGenerationAssumesTheWorst(t *testing.T) {
 	}
 
 	for _, unixMicros := range []int64{0, h.now.UnixMicro(), 1 << 53} {
-		assert.ErrorContains(t, h.state.StartGeneration(unixMicros), "correct the clock")
+		assert.ErrorContains(t, h.state.StartGeneration(unixMicros, newToken("recovery", "admin")), "correct the clock")
 	}
 	assert.Equal(t, north.epoch, h.state.GetRevision())
 }
@@ -117,13 +117,13 @@ func TestStartGenerationAssumesTheWorst(t *testing.T) {
 func TestRepeatedRestoresNeverReuseEpochs(t *testing.T) {
 	h := newFleetHarness(t)
 	unixMicros := h.now.UnixMicro()
-	require.NoError(t, h.state.StartGeneration(unixMicros))
+	require.NoError(t, h.state.StartGeneration(unixMicros, newToken("recovery", "admin")))
 	backup := h.state.TakeSnapshot()
 	for range 2 {
 		lostRevision := h.state.GetRevision()
 		unixMicros += 60_000_000
 		h.state = restoreCopy(t, backup)
-		require.NoError(t, h.state.StartGeneration(unixMicros))
+		require.NoError(t, h.state.StartGeneration(unixMicros, newToken("recovery", "admin")))
 		assert.Greater(t, h.state.GetRevision(), lostRevision)
 	}
 }

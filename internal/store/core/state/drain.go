@@ -161,6 +161,9 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		} else if charger.Protocol != moved.previousConfig.Protocol || !charger.KeepsSetupOf(moved.previousConfig) {
 			moved.record.isConfigured = false
 		}
+		if s.mayHoldLostGrants(charger, moved.previousConfig) {
+			moved.record.assumeLostGrants(charger)
+		}
 		s.chargers.addCounting(charger.Id, target.depot)
 		target.addActiveSlot(charger)
 		records = append(records, moved.boundRecord)

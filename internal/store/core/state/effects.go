@@ -106,6 +106,7 @@ func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.Dep
 	layout := depot.decodeLayout()
 	if depot.epoch > knownRevision {
 		update.Assignment = layout.buildAssignment()
+		update.Assignment.IsUnconfirmed = s.recovery != nil
 	}
 	update.ReplaceRules = true
 	for _, rule := range s.listDepotRules(layout) {
@@ -126,7 +127,7 @@ func (s *State) BuildDirectory(includeTokens bool) *wire.Directory {
 		})
 	}
 	if includeTokens {
-		directory.Tokens = getSortedValues(s.tokens)
+		directory.Tokens, directory.Recovery = getSortedValues(s.tokens), s.recovery
 	}
 	return directory
 }

@@ -1,6 +1,10 @@
 package state
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 const (
 	// maxRevision keeps versions exact in JSON numbers.
@@ -21,22 +25,24 @@ const (
 //   - All controllers are unregistered and all epochs end.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
 //     ceiling to its configured fallback.
-func (s *State) StartGeneration(unixMicros int64) error {
+//   - The state is unconfirmed until adminToken, which must be new, confirms it.
+func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
 	if earliest := max(int64(s.revision)+1, minRestoreUnixMicros); unixMicros < earliest || unixMicros > maxRestoreUnixMicros {
 		return fmt.Errorf("the wall clock shows %d µs since 1970, expected %d to %d; correct the clock",
 			unixMicros, earliest, int64(maxRestoreUnixMicros))
 	}
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
+	s.raiseClusterVersion(Version2)
+	s.recovery = &wire.Recovery{TokenId: adminToken.Id, RecoveredRevision: s.revision, RecoveredUnixMicros: s.clock.unixMicros}
+	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)
 	s.revision = uint64(unixMicros)
 	clear(s.controllers)
 	for _, depot := range s.sortedDepots {
 		records := depot.getWritableRecords()
 		for index, slot := range depot.decodeLayout().slots {
-			record := &records[index]
-			record.limitCeilingAmps = max(record.limitCeilingAmps, slot.charger.MaxAmps)
-			record.fallbackCeilingAmps = max(record.fallbackCeilingAmps, slot.charger.FallbackAmps)
+			records[index].assumeLostGrants(slot.charger)
 		}
 		s.startEpoch(depot, nil)
 	}

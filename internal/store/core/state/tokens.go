@@ -80,6 +80,7 @@ func (s *State) createToken(write *wire.Write, created *wire.Token) *wire.WriteR
 	}
 	s.revision++
 	s.tokens[created.Id] = created
+	s.trustLaterToken(created.Id)
 	s.effects.DirectoryChanged = true
 	s.recordAudit(write.TokenId, actionCreateToken, created.Id)
 	return &wire.WriteResult{Version: s.revision}

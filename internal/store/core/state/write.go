@@ -66,6 +66,9 @@ func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
 }
 
 func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteResult {
+	if refusal := s.checkRecoveryAccess(write, caller); refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
 	if batch := write.GetRules(); batch != nil {
 		return s.applyRuleBatch(write, caller, batch.Operations)
 	}
@@ -80,6 +83,8 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.retireCharger(write, change.RetireChargerId)
 	case *wire.Write_IsolateChargerId:
 		return s.isolateCharger(write, change.IsolateChargerId)
+	case *wire.Write_ConfirmRecovery:
+		return s.confirmRecovery(write, caller)
 	case *wire.Write_CreateToken:
 		return s.createToken(write, change.CreateToken)
 	case *wire.Write_RevokeKeyId:

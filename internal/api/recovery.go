@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func (s *server) registerRecoveryOperations(r *router) {
+	register(r, operation{
+		id: "confirm-recovery", route: "POST /v1/cluster/confirm",
+		summary: "Attest that topology, safety rules and tokens are current after a restore or override", access: accessAdmin,
+	}, s.confirmRecovery)
+}
+
+func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input *struct{ WriteParameters }) (*output[client.WriteResult], error) {
+	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	if err == nil && !input.DryRun {
+		// The caller's next request must not meet the restrictions of a stale directory.
+		ctx, cancel := context.WithTimeout(ctx, directoryLagTimeout)
+		defer cancel()
+		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRecovery() == nil })
+	}
+	return response, err
+}
+
+// checkRecoveryAccess covers the admin operations that are no writes of the state
+// machine, such as changes of membership. The store checks all others itself.
+func (s *server) checkRecoveryAccess(request *http.Request, op *operation, caller *wire.Token) *problem {
+	recovery := s.directory.getLatest().entries.GetRecovery()
+	if op.access != accessAdmin || request.Method == http.MethodGet || !recovery.Restricts(caller.Id) {
+		return nil
+	}
+	return newFieldProblem(http.StatusForbidden, "token", caller.Id, "%s", recovery.ExplainRestriction())
+}
+
+// addRecovery reports an unconfirmed restore, which may be nil, as a problem of the cluster.
+func addRecovery(status *client.ClusterStatus, recovery *wire.Recovery) {
+	if recovery == nil {
+		return
+	}
+	status.Recovery = &client.Recovery{
+		TokenID: recovery.TokenId, RecoveredRevision: recovery.RecoveredRevision, RecoveredTime: time.UnixMicro(recovery.RecoveredUnixMicros).UTC(),
+	}
+	status.Problems = append(status.Problems, fmt.Sprintf(
+		"The store was restored to its state of %s. No limit rises until 'ampgrant cluster confirm' is run with token %s.",
+		status.Recovery.RecoveredTime.Format(time.RFC3339), recovery.TokenId))
+}
+
+// markRestored gives a depot the condition of an unconfirmed restore, unless it has a more severe one.
+func (d *directory) markRestored(header *client.DepotHeader) {
+	isMoreSevere := slices.Index(conditionsBySeverity, header.Condition) < slices.Index(conditionsBySeverity, client.ConditionRestored)
+	if d.entries.GetRecovery() != nil && !isMoreSevere {
+		header.Condition = client.ConditionRestored
+	}
+}

@@ -1,0 +1,16 @@
+package wire
+
+import "slices"
+
+// Restricts reports whether the token is from before the restore. It may have been
+// revoked in the lost writes, so it can only read and add safety caps. A nil
+// Recovery restricts nothing.
+func (r *Recovery) Restricts(tokenID string) bool {
+	return r != nil && tokenID != r.TokenId && !slices.Contains(r.LaterTokenIds, tokenID)
+}
+
+// ExplainRestriction returns the message for a request that Restricts forbids.
+func (r *Recovery) ExplainRestriction() string {
+	return "is from before a restore that is not confirmed yet, and can only read and add or lower safety caps; use token " +
+		r.TokenId + ", which the restore printed"
+}

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// After a restore or override the state may lack a derating, a safety rule or the
+// revocation of a token. Until an admin confirms that it is current, owners raise
+// nothing, and the tokens that it contained are restricted.
+
+const actionConfirmRecovery = "confirm_recovery"
+
+// checkRecoveryAccess refuses the writes that an unconfirmed recovery does not allow.
+func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire.Refusal {
+	if s.recovery == nil {
+		return nil
+	}
+	if write.GetRevokeTokenId() == s.recovery.TokenId {
+		return refuse(wire.Refusal_CODE_CONFLICT, "id", s.recovery.TokenId, "is the only token that can confirm the restore; confirm it first")
+	}
+	if !s.recovery.Restricts(caller.Id) {
+		return nil
+	}
+	operations := write.GetRules().GetOperations()
+	index := slices.IndexFunc(operations, func(operation *wire.RuleOperation) bool {
+		return !tightensSafety(s.rules.getRule(operation.Id), operation.Rule)
+	})
+	if len(operations) > 0 && index < 0 {
+		return nil
+	}
+	refusal := refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "%s", s.recovery.ExplainRestriction())
+	refusal.OperationIndex = uint32(max(index, 0))
+	return refusal
+}
+
+// tightensSafety reports whether requested is a new safety rule, or differs from
+// stored only by caps that are no higher. Either may be nil.
+func tightensSafety(stored, requested *wire.Rule) bool {
+	if !requested.IsSafety() {
+		return false
+	}
+	if stored == nil {
+		return true
+	}
+	isNoHigher := func(before, after *int32) bool { return before == nil || after != nil && *after <= *before }
+	if !isNoHigher(stored.MaxAmps, requested.MaxAmps) || !isNoHigher(stored.MaxPercent, requested.MaxPercent) ||
+		!isNoHigher(stored.ChargerMaxAmps, requested.ChargerMaxAmps) {
+		return false
+	}
+	rest := requested.CloneVT()
+	rest.MaxAmps, rest.MaxPercent, rest.ChargerMaxAmps = stored.MaxAmps, stored.MaxPercent, stored.ChargerMaxAmps
+	rest.Version, rest.Reason = stored.Version, stored.Reason
+	return rest.EqualVT(stored)
+}
+
+// trustLaterToken exempts a token that is created now from the restrictions.
+func (s *State) trustLaterToken(id string) {
+	if s.recovery.Restricts(id) {
+		s.recovery = s.recovery.CloneVT()
+		s.recovery.LaterTokenIds = append(s.recovery.LaterTokenIds, id)
+	}
+}
+
+func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.WriteResult {
+	var refusal *wire.Refusal
+	switch {
+	case s.recovery == nil:
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "", "", "no restore or override awaits a confirmation")
+	case caller.Id != s.recovery.TokenId:
+		refusal = refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "only token %s, which the restore printed, can confirm it", s.recovery.TokenId)
+	}
+	if refusal != nil || write.DryRun {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	s.revision++
+	s.recovery = nil
+	s.effects.DirectoryChanged = true
+	for _, depot := range s.sortedDepots {
+		s.startEpoch(depot, depot.owner)
+	}
+	s.recordAudit(write.TokenId, actionConfirmRecovery, "")
+	return &wire.WriteResult{Version: s.revision}
+}
+
+// assumeLostGrants raises the ceilings of a charger that may hold grants of which
+// the state knows nothing.
+func (r *record) assumeLostGrants(config *wire.Charger) {
+	r.limitCeilingAmps = max(r.limitCeilingAmps, config.MaxAmps)
+	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.FallbackAmps)
+}
+
+// mayHoldLostGrants reports whether an edit may repeat a lost one that added the
+// charger or raised its bounds. previous is nil for an added charger.
+func (s *State) mayHoldLostGrants(config, previous *wire.Charger) bool {
+	return s.recovery != nil && (config.MaxAmps > previous.GetMaxAmps() || config.FallbackAmps > previous.GetFallbackAmps())
+}

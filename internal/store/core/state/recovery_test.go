@@ -1,0 +1,96 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// newRestoredHarness has the safety rule "cap" of 100 A, and the token "recovery".
+func newRestoredHarness(t *testing.T) *harness {
+	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("safety", "cap", newRule("safety", fleetScope)))
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+	h.connectController("a", 2)
+	return h
+}
+
+func withToken(tokenID string, write *wire.Write) *wire.Write {
+	write.TokenId = tokenID
+	return write
+}
+
+func newConfirmWrite(tokenID string) *wire.Write {
+	return &wire.Write{TokenId: tokenID, Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}}
+}
+
+func newRevokeWrite(tokenID, revokedID string) *wire.Write {
+	return &wire.Write{TokenId: tokenID, Change: &wire.Write_RevokeTokenId{RevokeTokenId: revokedID}}
+}
+
+func TestRestoredTokensCanOnlyTightenSafetyRules(t *testing.T) {
+	editCap := func(edit func(*wire.Rule)) *wire.Write {
+		rule := newRule("safety", fleetScope)
+		edit(rule)
+		return newRuleWrite("admin", "cap", rule)
+	}
+	h := newRestoredHarness(t)
+	for _, write := range []*wire.Write{
+		editCap(func(rule *wire.Rule) { rule.MaxAmps = new(int32(101)) }),
+		editCap(func(rule *wire.Rule) { rule.MaxAmps, rule.MaxPercent = nil, new(int32(1)) }),
+		editCap(func(rule *wire.Rule) { rule.Scope = &wire.Scope{Depot: "north"} }),
+		editCap(func(rule *wire.Rule) { rule.Tier = "utility" }),
+		editCap(func(rule *wire.Rule) { rule.EndUnixMicros = new(h.now.UnixMicro() + 1) }),
+		newRuleWrite("safety", "cap", nil),
+		newRuleWrite("utility", "other", newRule("utility", fleetScope)),
+		newBatch("admin", &wire.RuleOperation{Id: "other", Rule: newRule("safety", fleetScope)}, &wire.RuleOperation{Id: "cap"}),
+		newTopologyWrite(nil, newDepot("west")),
+		newIsolateWrite("n1"),
+		newTokenWrite(newToken("later", "admin")),
+		newRevokeWrite("admin", "viewer"),
+		newConfirmWrite("admin"),
+	} {
+		h.requireRefused(write, wire.Refusal_CODE_FORBIDDEN, "token")
+	}
+	h.requireRefused(newRuleWrite("operator", "other", newRule("safety", fleetScope)), wire.Refusal_CODE_FORBIDDEN, "tier")
+
+	h.requireSaved(editCap(func(rule *wire.Rule) { rule.MaxAmps = new(int32(99)) }))
+	h.requireSaved(newRuleWrite("safety", "other", newRule("safety", fleetScope)))
+	assert.Equal(t, []string{"cap", "other"}, h.readRuleIDs("viewer", nil))
+}
+
+func TestOnlyTheTokenOfTheRestoreConfirmsIt(t *testing.T) {
+	h := newRestoredHarness(t)
+	h.requireSaved(withToken("recovery", newTokenWrite(newToken("later", "admin"))))
+	h.requireSaved(newRuleWrite("later", "cap", nil))
+	h.requireRefused(newConfirmWrite("later"), wire.Refusal_CODE_FORBIDDEN, "token")
+	h.requireRefused(newRevokeWrite("later", "recovery"), wire.Refusal_CODE_CONFLICT, "id")
+	before := h.getDepot("north")
+	require.True(t, before.assignment.IsUnconfirmed)
+
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	assert.Greater(t, h.getDepot("north").epoch, before.epoch)
+	assert.False(t, h.getDepot("north").assignment.IsUnconfirmed)
+	assert.Nil(t, h.state.BuildDirectory(true).Recovery)
+	h.requireRefused(newConfirmWrite("recovery"), wire.Refusal_CODE_CONFLICT, "")
+	h.requireSaved(newRevokeWrite("admin", "recovery"))
+}
+
+func TestReappliedTopologyAssumesTheGrantsThatTheRestoreLost(t *testing.T) {
+	h := newRestoredHarness(t)
+	north := newDepot("north", "n1", "n2", "added")
+	north.Chargers[0].MaxAmps, north.Chargers[0].FallbackAmps = 63, 16
+
+	h.requireSaved(withToken("recovery", newTopologyWrite(nil, north)))
+
+	for chargerID, expected := range map[string][]int32{"n1": {63, 16}, "n2": {32, 6}, "added": {32, 6}} {
+		record := h.getDepot("north").getRecord(chargerID)
+		assert.Equal(t, expected, []int32{record.LimitCeilingAmps, record.FallbackCeilingAmps}, chargerID)
+	}
+	assert.True(t, h.getDepot("north").assignment.IsUnconfirmed)
+}
