@@ -5,10 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
-	"github.com/veltra-depots/ampgrant/internal/common/token"
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 const (
@@ -33,8 +29,6 @@ const (
 // that stalls or floods gets 429 and other clients do not.
 type admission struct {
 	connectionCount atomic.Int64
-	// decoderSlots has an element for each large batch that is being decoded.
-	decoderSlots chan struct{}
 
 	mutex                sync.Mutex
 	reservedBytes        map[string]int64 // by token id
@@ -43,21 +37,9 @@ type admission struct {
 
 func newAdmission() *admission {
 	return &admission{
-		decoderSlots:         make(chan struct{}, max(governor.ProcessorCount/2, 1)),
 		reservedBytes:        map[string]int64{},
 		hostConnectionCounts: map[string]int{},
 	}
-}
-
-// runDecoder calls decode for a batch. Large ones are decoded in order of arrival,
-// on half of the processors. The first of a burst then reaches the store early,
-// and the runtime has an idle processor with which to notice a safety write.
-func (a *admission) runDecoder(caller *wire.Token, bodyBytes int, decode func() error) error {
-	if bodyBytes > maxUnqueuedBytes && caller.Role != token.RoleSafety {
-		a.decoderSlots <- struct{}{}
-		defer func() { <-a.decoderSlots }()
-	}
-	return decode()
 }
 
 // estimateCost is 0 for a small write: the store's lanes limit those, and only

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 const (
@@ -46,8 +47,23 @@ type backlog struct {
 
 	mutex sync.Mutex
 	// writeCount counts the routine writes since the last probe arrived.
-	writeCount      int
+	writeCount int
+	// Operator writes are shed by the backlog of all routine writes, and utility writes
+	// only by their own, so that the lower tier cannot get the higher one refused.
+	all, utility backlogCounter
+}
+
+type backlogCounter struct {
+	// count is the number of writes that were handled while the probe was queued.
+	count           int
 	sheddingEndTime time.Time
+}
+
+func (c *backlogCounter) countWrite(now time.Time) (isAdmitted bool) {
+	if c.count++; c.count > maxBacklogCount {
+		c.sheddingEndTime = now.Add(sheddingDuration)
+	}
+	return c.count <= sheddingBacklogCount || !now.Before(c.sheddingEndTime)
 }
 
 func newBacklog() (*backlog, error) {
@@ -66,32 +82,40 @@ func (b *backlog) receiveProbes(ctx context.Context) {
 		if _, err := b.probeReader.Read(probe); err != nil {
 			return
 		}
-		b.mutex.Lock()
-		b.writeCount = 0
-		b.mutex.Unlock()
+		b.resetCounts()
 	}
 }
 
+func (b *backlog) resetCounts() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.writeCount, b.all.count, b.utility.count = 0, 0, 0
+}
+
 // countWrite counts a routine write and reports whether it may proceed.
-func (b *backlog) countWrite(now time.Time) (isAdmitted bool) {
+func (b *backlog) countWrite(now time.Time, priority wire.Priority) (isAdmitted bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.writeCount++; b.writeCount == probeSpacing {
 		_, _ = b.probeWriter.Write([]byte{0}) // The pipe is empty, so this fails only after shutdown.
 	}
-	backlogCount := b.writeCount - probeSpacing
-	if backlogCount > maxBacklogCount {
-		b.sheddingEndTime = now.Add(sheddingDuration)
+	if b.writeCount <= probeSpacing {
+		return true
 	}
-	return backlogCount <= sheddingBacklogCount || !now.Before(b.sheddingEndTime)
+	isAdmitted = b.all.countWrite(now)
+	if priority == wire.Priority_PRIORITY_UTILITY {
+		return b.utility.countWrite(now)
+	}
+	return isAdmitted
 }
 
 // admitRoutineWrite delays a refusal, which costs nearly as much as a write. A client
 // that ignores Retry-After would otherwise keep the node saturated with refusals.
-func (b *backlog) admitRoutineWrite(ctx context.Context) error {
+func (b *backlog) admitRoutineWrite(ctx context.Context, priority wire.Priority) error {
 	// A burst of handshakes gets the CPU first, because any of them may precede a safety write.
 	hasHandshakeBacklog := b.handshakes != nil && b.handshakes.waitingCount.Load() > maxWaitingHandshakeCount
-	if b.countWrite(time.Now()) && !hasHandshakeBacklog {
+	yieldsToHandshakes := hasHandshakeBacklog && priority == wire.Priority_PRIORITY_OPERATOR
+	if b.countWrite(time.Now(), priority) && !yieldsToHandshakes {
 		return nil
 	}
 	baseDelay := getBaseRefusalDelay(b.delayedRefusalCount.Add(1), governor.ProcessorCount)

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // newStalledBacklog returns a backlog whose probe does not arrive until receiveProbes is called.
@@ -33,7 +34,7 @@ func startBacklog(t testing.TB) *backlog {
 }
 
 func countAdmittedWrites(b *backlog, now time.Time) (writeCount int) {
-	for b.countWrite(now) {
+	for b.countWrite(now, wire.Priority_PRIORITY_OPERATOR) {
 		writeCount++
 	}
 	return writeCount
@@ -43,9 +44,9 @@ func TestBacklogHasALowerLimitWhileItSheds(t *testing.T) {
 	b, _ := newStalledBacklog(t)
 	now := time.Now()
 	assert.Equal(t, probeSpacing+maxBacklogCount, countAdmittedWrites(b, now))
-	b.writeCount = 0
+	b.resetCounts()
 	assert.Equal(t, probeSpacing+sheddingBacklogCount, countAdmittedWrites(b, now))
-	b.writeCount = 0
+	b.resetCounts()
 	assert.Equal(t, probeSpacing+maxBacklogCount, countAdmittedWrites(b, now.Add(sheddingDuration)))
 }
 
@@ -56,7 +57,7 @@ func TestRefusalDelayGrowsWithTheRefusedClients(t *testing.T) {
 	assert.Less(t, 3*getBaseRefusalDelay(maxConnectionCount, 1), 5*time.Second)
 }
 
-func TestSaturatedNodeDelaysAndRefusesOnlyRoutineWrites(t *testing.T) {
+func TestSaturatedNodeDelaysAndRefusesOnlyTheFloodingTier(t *testing.T) {
 	f := newFixture(t)
 	b, receiveProbes := newStalledBacklog(t)
 	s := newServer(nodetest.New(t, f.authority, pki.RoleAPI, "api-2"), f.store, b, nil)
@@ -72,13 +73,14 @@ func TestSaturatedNodeDelaysAndRefusesOnlyRoutineWrites(t *testing.T) {
 
 	startTime, revision := time.Now(), f.store.getRevision()
 	countAdmittedWrites(b, startTime)
-	refused := putRule("utility")
+	refused := putRule("operator")
 	assert.Equal(t, http.StatusTooManyRequests, refused.Code)
 	assert.Equal(t, "1", refused.Header().Get("Retry-After"))
 	assert.GreaterOrEqual(t, time.Since(startTime), minRefusalDelay)
 	assert.Equal(t, revision, f.store.getRevision())
 	assert.Equal(t, http.StatusOK, putRule("safety").Code)
+	assert.Equal(t, http.StatusOK, putRule("utility").Code)
 
 	receiveProbes()
-	require.Eventually(t, func() bool { return putRule("utility").Code == http.StatusOK }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return putRule("operator").Code == http.StatusOK }, time.Minute, time.Millisecond)
 }

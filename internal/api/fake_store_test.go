@@ -97,7 +97,7 @@ func (s *fakeStore) Write(_ context.Context, write *wire.Write) (*wire.WriteResu
 	switch {
 	case s.faults.noQuorum:
 		return nil, storeclient.ErrNotSaved
-	case s.faults.overloaded && !write.SafetyLane:
+	case s.faults.overloaded && write.Priority != wire.Priority_PRIORITY_SAFETY:
 		return nil, storeclient.ErrOverloaded
 	}
 	prepared, refusal := state.PrepareWrite(write.CloneVT())

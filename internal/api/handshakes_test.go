@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 func newTestPacer(t *testing.T) *handshakePacer {
@@ -81,9 +83,9 @@ func TestBacklogOfHandshakesShedsRoutineWrites(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // This skips the delay of a refusal.
 	b.handshakes.waitingCount.Store(maxWaitingHandshakeCount)
-	require.NoError(t, b.admitRoutineWrite(ctx))
+	require.NoError(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR))
 	b.handshakes.waitingCount.Add(1)
-	require.ErrorContains(t, b.admitRoutineWrite(ctx), "saturated")
+	require.ErrorContains(t, b.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR), "saturated")
 }
 
 func TestAdmittedHandshakeGetsAFullTimeoutEvenAfterClose(t *testing.T) {

@@ -67,7 +67,7 @@ type revokeKeyInput struct {
 
 func (s *server) revokeKey(ctx context.Context, caller *wire.Token, input *revokeKeyInput) (*output[client.WriteResult], error) {
 	return s.changeRevocation(ctx, caller, &input.KeyParameters, func(keyID []byte) *wire.Write {
-		return &wire.Write{Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}, AllowKeyInUse: input.AllowInUse, SafetyLane: true}
+		return &wire.Write{Change: &wire.Write_RevokeKeyId{RevokeKeyId: keyID}, AllowKeyInUse: input.AllowInUse}
 	})
 }
 

@@ -49,6 +49,8 @@ type operation struct {
 	maxBodyBytes int64
 	// canWait adds the 202 response to the OpenAPI document.
 	canWait bool
+	// isLookup marks a GET whose response is always small, and which is not paced.
+	isLookup bool
 	// returnsFile documents the response as fileContentType.
 	returnsFile bool
 	// worksWithoutQuorum also accepts the tokens of quorumlessState.
@@ -96,7 +98,7 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 		definition.RequestBody = new(huma.RequestBody)
 	}
 	huma.Register(r.api, definition, func(ctx context.Context, input *Input) (*Output, error) {
-		result, err := handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input)
+		result, err := runPaced(ctx, func() (*Output, error) { return handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input) })
 		if err != nil {
 			return nil, r.convertError(op.id, err)
 		}
@@ -144,7 +146,11 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 		if cost > 0 || request.ContentLength > maxUnqueuedBytes {
 			governor.ExpectBurst()
 		}
-		next(huma.WithValue(ctx, callerKey{}, caller))
+		if paced := s.pacer.newRequest(request, &op, caller); paced != nil {
+			paced.serve(huma.WithValue(ctx, callerKey{}, caller), next)
+		} else {
+			next(huma.WithValue(ctx, callerKey{}, caller))
+		}
 		observeRequest(ctx.Status(), startTime)
 	}
 }

@@ -101,7 +101,7 @@ func (s *server) convertError(operationID string, err error) *problem {
 		return p
 	}
 	switch {
-	case errors.Is(err, storeclient.ErrOverloaded):
+	case errors.Is(err, storeclient.ErrOverloaded), errors.Is(err, storeclient.ErrTooManyQueries):
 		return newProblem(http.StatusTooManyRequests, err.Error())
 	case errors.Is(err, storeclient.ErrNotSaved), errors.Is(err, storeclient.ErrUnavailable), errors.Is(err, errOwnerUnavailable):
 		return newProblem(http.StatusServiceUnavailable, err.Error())

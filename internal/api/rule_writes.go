@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -107,14 +106,11 @@ type ruleBatchInput struct {
 
 func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {
 	var batch client.RuleBatch
-	var operations []*wire.RuleOperation
-	var notices []string
-	err := s.admission.runDecoder(caller, len(input.RawBody), func() (err error) {
-		if notices, err = document.ParseJSON(input.RawBody, &batch, func() error { return validateBatch(&batch) }); err == nil {
-			operations, err = encodeBatch(&batch)
-		}
-		return err
-	})
+	notices, err := document.ParseJSON(input.RawBody, &batch, func() error { return validateBatch(&batch) })
+	if err != nil {
+		return nil, err
+	}
+	operations, err := encodeBatch(&batch)
 	if err != nil {
 		return nil, err
 	}
@@ -176,8 +172,7 @@ func locateInBatch(refusal *wire.Refusal, operations []*wire.RuleOperation, putC
 
 func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, operations []*wire.RuleOperation, notices []string) (*ruleWriteOutput, error) {
 	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{
-		Change:     &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}},
-		SafetyLane: caller.Role == token.RoleSafety,
+		Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}},
 	})
 	if err != nil {
 		return nil, err

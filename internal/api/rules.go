@@ -20,7 +20,7 @@ func (s *server) registerRuleOperations(r *router) {
 		id: "apply-rule-batch", route: "POST /v1/rules:batch", summary: "Put and delete rules atomically",
 		access: accessWriter, bodyType: reflect.TypeFor[client.RuleBatch](), maxBodyBytes: largeBodyBytes,
 	}, s.applyRuleBatch)
-	register(r, operation{id: "get-rule", route: "GET /v1/rules/{id}", summary: "Get a rule"}, s.getRule)
+	register(r, operation{id: "get-rule", route: "GET /v1/rules/{id}", summary: "Get a rule", isLookup: true}, s.getRule)
 	register(r, operation{id: "list-rules", route: "GET /v1/rules", summary: "List rules in id order"}, s.listRules)
 	register(r, operation{
 		id: "get-rule-status", route: "GET /v1/rules/{id}/status", summary: "Get whether a rule is enforced", canWait: true,

@@ -41,6 +41,7 @@ type server struct {
 	authenticator *authenticator
 	quorumless    quorumlessState
 	admission     *admission
+	pacer         *pacer
 	backlog       *backlog
 	metrics       *metrics
 	// draining is closed when the node starts to shut down.
@@ -57,6 +58,7 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		authenticator: newAuthenticator(store, directory),
 		quorumless:    quorumlessState{authenticator: newAuthenticator(store, newDirectoryCache(localNode))},
 		admission:     admission,
+		pacer:         newPacer(),
 		backlog:       backlog,
 		metrics:       newMetrics(localNode.Registry, admission),
 		draining:      draining,

@@ -45,16 +45,30 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 	if !parameters.DryRun {
 		write.IdempotencyKey = parameters.IdempotencyKey
 	}
-	if !write.IsSafety() {
-		if err := s.backlog.admitRoutineWrite(ctx); err != nil {
-			return nil, err
-		}
+	endDecoding(ctx)
+	write.Priority = choosePriority(caller, write)
+	if err := s.admitWrite(ctx, caller, write); err != nil {
+		return nil, err
 	}
 	result, err := s.store.Write(ctx, write)
 	if err == nil && result.Refusal != nil {
 		return nil, refusalError{result.Refusal}
 	}
 	return result, err
+}
+
+// admitWrite never delays a safety write. A dry run was paced as a query.
+func (s *server) admitWrite(ctx context.Context, caller *wire.Token, write *wire.Write) error {
+	switch {
+	case write.DryRun:
+		return s.backlog.admitRoutineWrite(ctx, wire.Priority_PRIORITY_OPERATOR)
+	case write.Priority == wire.Priority_PRIORITY_SAFETY:
+		return nil
+	}
+	if err := s.backlog.admitRoutineWrite(ctx, write.Priority); err != nil {
+		return err
+	}
+	return s.pacer.admitWrite(ctx, caller, estimateWriteWork(write, s.directory.getLatest()))
 }
 
 // applyWrite is writeStore for a handler that responds with only the version.
@@ -71,6 +85,7 @@ func (s *server) applyWrite(ctx context.Context, caller *wire.Token, parameters 
 
 // readStore runs read on behalf of caller. A refusal is a refusalError.
 func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.Read) (*wire.ReadResult, error) {
+	endDecoding(ctx)
 	read.TokenId = caller.Id
 	result, err := s.store.Read(ctx, read)
 	if err == nil && result.Refusal != nil {

@@ -23,7 +23,7 @@ func (s *server) registerTokenOperations(r *router) {
 	}, s.createToken)
 	register(r, operation{id: "list-tokens", route: "GET /v1/tokens", summary: "List tokens, without secrets", access: accessAdmin}, s.listTokens)
 	register(r, operation{id: "revoke-token", route: "DELETE /v1/tokens/{id}", summary: "Revoke a token", access: accessAdmin}, s.revokeToken)
-	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token"}, getIdentity)
+	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token", isLookup: true}, getIdentity)
 }
 
 // bodyInput is the input of an operation that has only a body.

@@ -12,41 +12,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
-// lane is a class of proposals with its own backpressure.
-type lane int
-
-const (
-	laneRoutine lane = iota
-	laneSafety
-	// laneControl holds controllers' writes and the leader's own entries.
-	laneControl
-	laneCount
-)
-
-func (l lane) String() string {
-	return [laneCount]string{"routine", "safety", "control"}[l]
-}
-
-// maxPendingBytes is the backlog at which each lane refuses further proposals.
-// The routine one is about 20,000 rule writes.
-var maxPendingBytes = [laneCount]int{laneRoutine: 2 << 20, laneSafety: 16 << 20, laneControl: 64 << 20}
-
-const (
-	// routineWindowBytes bounds the routine entries in the log that are not yet
-	// applied, and so the work ahead of a safety write: about 1,000 rule writes.
-	routineWindowBytes = 128 << 10
-	// smallEntryWindowBytes replaces it for entries up to maxSmallEntryBytes. Those
-	// arrive evenly, so most of them await replication and not the state machine. It
-	// admits 50,000 writes/s while a commit takes 70 ms. See journal/scale-out.md.
-	smallEntryWindowBytes = 512 << 10
-	maxSmallEntryBytes    = 16 << 10
-	// maxQueuedEntryBytes is the backlog that a queue of large batches may reach.
-	// They count toward maxPendingBytes with routineWindowBytes each, so that one
-	// large batch does not get all other routine writes refused.
-	maxQueuedEntryBytes = 4 * wire.MaxWriteBytes
-	// headerBytes is the capacity for the header of an entry without zone offsets.
-	headerBytes = 16
-)
+// headerBytes is the capacity for the header of an entry without zone offsets.
+const headerBytes = 16
 
 // proposal is one entry on its way through the log.
 type proposal struct {
@@ -54,36 +21,20 @@ type proposal struct {
 	// handleEffects, if set, is called once the entry is applied, with
 	// machine.mutex and leaderTerm.mutex held.
 	handleEffects func(*state.Effects)
-	// handleFailure is called if a routine proposal was queued and the log then
+	// handleFailure is called if the proposal was queued and the log then
 	// refused it. It must not block.
 	handleFailure func(error)
 
 	lane lane
 	// data is the encoded entry, until it is proposed.
-	data        []byte
-	sizeBytes   int
-	submittedAt time.Time
+	data                     []byte
+	sizeBytes                int
+	submittedAt, committedAt time.Time
 }
 
-// getBacklogBytes is what the proposal counts toward maxPendingBytes.
-func (p *proposal) getBacklogBytes() int {
-	if p.lane == laneRoutine {
-		return min(p.sizeBytes, routineWindowBytes)
-	}
-	return p.sizeBytes
-}
-
-// getWindowBytes is the size of the routine entries in the log at which this one waits.
-func (p *proposal) getWindowBytes() int {
-	if p.sizeBytes <= maxSmallEntryBytes {
-		return smallEntryWindowBytes
-	}
-	return routineWindowBytes
-}
-
-// proposer orders one term's proposals. Safety and control proposals enter the log
-// at once. Routine ones wait here while the routine window is full, so the others
-// overtake them. The log's group commit does the batching.
+// proposer orders one term's proposals. Small safety writes and control proposals
+// enter the log at once. The others wait in their lane's queue while its window is
+// full, so that those overtake them. The log's group commit does the batching.
 type proposer struct {
 	log     replicatedLog
 	metrics *metrics
@@ -93,12 +44,9 @@ type proposer struct {
 	// clusterVersion is the format version of the entries, once it exceeds wire.MinPeerVersion.
 	clusterVersion uint32
 	// nextID starts at a random value, so that ids differ between terms.
-	nextID       uint64
-	inLog        map[uint64]*proposal
-	routineQueue []*proposal
-	// backlogBytes covers inLog and routineQueue.
-	backlogBytes                   [laneCount]int
-	routineInLogBytes, queuedBytes int
+	nextID uint64
+	inLog  map[uint64]*proposal
+	lanes  laneSet
 }
 
 func newProposer(log replicatedLog, metrics *metrics) *proposer {
@@ -117,17 +65,14 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) error {
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.backlogBytes[lane] >= maxPendingBytes[lane] || lane == laneRoutine && p.queuedBytes >= maxQueuedEntryBytes {
+	switch {
+	case p.lanes.isFull(lane):
 		return replica.ErrOverloaded
+	case p.lanes.mustWait(submitted):
+		p.lanes.enqueueProposal(submitted)
+		return nil
 	}
-	if lane == laneRoutine && (len(p.routineQueue) > 0 || p.routineInLogBytes >= submitted.getWindowBytes()) {
-		p.routineQueue = append(p.routineQueue, submitted)
-		p.queuedBytes += submitted.sizeBytes
-	} else if err := p.proposeLocked(submitted); err != nil {
-		return err
-	}
-	p.backlogBytes[lane] += submitted.getBacklogBytes()
-	return nil
+	return p.proposeLocked(submitted)
 }
 
 // proposeLocked stamps the entry and appends it to the log. The time is read under
@@ -152,17 +97,15 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	p.zones.markProposed(now)
 	next.data = nil
 	p.inLog[p.nextID] = next
-	switch next.lane {
-	case laneSafety:
+	p.lanes.addToLog(next)
+	if next.lane == laneSafety || next.lane == laneBulkSafety {
 		p.log.ExpediteCommit()
-	case laneRoutine:
-		p.routineInLogBytes += next.sizeBytes
 	}
 	return nil
 }
 
 // takeProposals returns the committed proposals with these ids, with nil for those
-// of another term, and refills the routine window.
+// of another term, and refills the windows.
 func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -174,22 +117,43 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 		}
 		proposals[index] = committed
 		delete(p.inLog, id)
-		p.metrics.commitSeconds[committed.lane].Observe(time.Since(committed.submittedAt).Seconds())
-		p.backlogBytes[committed.lane] -= committed.getBacklogBytes()
-		if committed.lane == laneRoutine {
-			p.routineInLogBytes -= committed.sizeBytes
-		}
+		committed.committedAt = time.Now()
+		p.metrics.commitSeconds[committed.lane].Observe(committed.committedAt.Sub(committed.submittedAt).Seconds())
+		p.lanes.removeFromLog(committed)
 	}
-	for len(p.routineQueue) > 0 && p.routineInLogBytes < p.routineQueue[0].getWindowBytes() {
-		next := p.routineQueue[0]
-		p.routineQueue[0], p.routineQueue = nil, p.routineQueue[1:]
-		p.queuedBytes -= next.sizeBytes
+	p.refillWindowsLocked()
+	return proposals
+}
+
+// finishProposal follows the application of an entry. After an exclusive one, the bulk
+// lanes of the lower tiers pause for as long as it took, so that no stream of them gets
+// more than half of the state machine's time.
+func (p *proposer) finishProposal(applied *proposal) {
+	if !applied.isExclusive() {
+		return
+	}
+	p.changeLanes(func() { p.lanes.hasExclusiveEntry = false; p.lanes.pauseCount++ })
+	time.AfterFunc(time.Since(applied.committedAt), func() { p.changeLanes(func() { p.lanes.pauseCount-- }) })
+}
+
+func (p *proposer) changeLanes(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	p.refillWindowsLocked()
+}
+
+func (p *proposer) refillWindowsLocked() {
+	for next := p.lanes.takeAdmitted(); next != nil; next = p.lanes.takeAdmitted() {
 		if err := p.proposeLocked(next); err != nil {
-			p.backlogBytes[laneRoutine] -= next.getBacklogBytes()
 			next.handleFailure(err)
 		}
 	}
-	return proposals
+}
+
+// stop discards the queued proposals of a term that has ended.
+func (p *proposer) stop() {
+	p.changeLanes(func() { clear(p.lanes.queues[:]) })
 }
 
 // addTimeZone makes the next entry carry the zone's UTC offset.

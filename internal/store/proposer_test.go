@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,15 +39,15 @@ func newTestProposer() (*proposer, *stalledLog) {
 }
 
 func newSizedProposal(sizeBytes int) *proposal {
-	return &proposal{entry: &wire.Entry{Writes: []*wire.ClientWrite{{KeyHash: make([]byte, sizeBytes)}}}}
+	return &proposal{entry: &wire.Entry{Writes: []*wire.ClientWrite{{Write: &wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{}}}, KeyHash: make([]byte, sizeBytes)}}}}
 }
 
 func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
 	proposer, log := newTestProposer()
 	var routine []*proposal
 	for {
-		next := newSizedProposal(routineWindowBytes / 2)
-		if err := proposer.submitProposal(next, laneRoutine); err != nil {
+		next := newSizedProposal(windowBytes / 2)
+		if err := proposer.submitProposal(next, laneOperator); err != nil {
 			require.ErrorIs(t, err, replica.ErrOverloaded)
 			break
 		}
@@ -61,20 +62,20 @@ func TestSafetyOvertakesRoutineBacklog(t *testing.T) {
 	for index, proposal := range expected {
 		require.Same(t, proposal, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[index]))[0], "entry %d", index)
 	}
-	assert.Zero(t, proposer.backlogBytes)
-	assert.NoError(t, proposer.submitProposal(newSizedProposal(100), laneRoutine))
+	assert.Zero(t, proposer.lanes.backlogBytes)
+	assert.NoError(t, proposer.submitProposal(newSizedProposal(100), laneOperator))
 }
 
 func TestSmallEntriesHaveALargerWindowAndKeepTheirOrder(t *testing.T) {
 	proposer, log := newTestProposer()
-	const smallCount = 3 * routineWindowBytes / 1000
+	const smallCount = 3 * windowBytes / 1000
 	var submitted []*proposal
 	for range smallCount {
 		submitted = append(submitted, newSizedProposal(1000))
 	}
 	submitted = append(submitted, newSizedProposal(maxSmallEntryBytes), newSizedProposal(1000))
 	for _, next := range submitted {
-		require.NoError(t, proposer.submitProposal(next, laneRoutine))
+		require.NoError(t, proposer.submitProposal(next, laneOperator))
 	}
 	require.Len(t, log.entries, smallCount)
 	for index, expected := range submitted {
@@ -82,19 +83,57 @@ func TestSmallEntriesHaveALargerWindowAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestLargeBatchDoesNotGetOtherWritesRefused(t *testing.T) {
+func TestAFullLaneLeavesTheOthersOpen(t *testing.T) {
 	proposer, log := newTestProposer()
-	require.NoError(t, proposer.submitProposal(newSizedProposal(2*maxPendingBytes[laneRoutine]), laneRoutine))
+	for proposer.submitProposal(newSizedProposal(1000), laneOperator) == nil {
+		continue
+	}
+	for _, other := range []lane{laneUtility, laneSafety, laneBulkOperator} {
+		entryCount := len(log.entries)
+		require.NoError(t, proposer.submitProposal(newSizedProposal(1000), other))
+		assert.Len(t, log.entries, entryCount+1, "lane %d", other)
+	}
+}
+
+func TestLargeEntriesEnterTheLogSinglyByTierWithPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proposer, log := newTestProposer()
+		submitted := map[lane]*proposal{}
+		first := &proposal{entry: &wire.Entry{Writes: []*wire.ClientWrite{{Write: &wire.Write{Change: &wire.Write_RetireChargerId{}}}}}}
+		require.NoError(t, proposer.submitProposal(first, laneBulkUtility))
+		for _, l := range []lane{laneBulkOperator, laneBulkUtility, laneBulkSafety} {
+			submitted[l] = newSizedProposal(windowBytes)
+			require.NoError(t, proposer.submitProposal(submitted[l], l))
+		}
+		for index, expected := range []*proposal{first, submitted[laneBulkSafety], submitted[laneBulkUtility], submitted[laneBulkOperator]} {
+			if index >= 2 {
+				require.Len(t, log.entries, index, "the lower tiers pause")
+				time.Sleep(time.Second)
+				synctest.Wait()
+			}
+			require.Same(t, expected, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[index]))[0], "entry %d", index)
+			time.Sleep(time.Second)
+			synctest.Wait()
+			require.Len(t, log.entries, index+1, "no entry follows until this one is applied")
+			proposer.finishProposal(expected)
+		}
+		assert.Zero(t, proposer.lanes.backlogBytes)
+	})
+}
+
+func TestAQueuedProposalLearnsOfItsFailure(t *testing.T) {
+	proposer, log := newTestProposer()
+	require.NoError(t, proposer.submitProposal(newSizedProposal(smallEntryWindowBytes), laneOperator))
 	var failure error
 	queued := newSizedProposal(100)
 	queued.handleFailure = func(err error) { failure = err }
-	require.NoError(t, proposer.submitProposal(queued, laneRoutine))
+	require.NoError(t, proposer.submitProposal(queued, laneOperator))
 
 	log.err = replica.ErrNotLeader
 	proposer.takeProposals(binary.BigEndian.Uint64(log.entries[0]))
 
 	assert.ErrorIs(t, failure, replica.ErrNotLeader)
-	assert.Zero(t, proposer.backlogBytes)
+	assert.Zero(t, proposer.lanes.backlogBytes)
 }
 
 func TestLeaderAppliesWhatFollowersDecode(t *testing.T) {

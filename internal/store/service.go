@@ -13,7 +13,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 // watchHeartbeatInterval lets a client distinguish an idle member from a paused one.
@@ -58,13 +57,6 @@ func (s *server) runStream(ctx context.Context, cancel context.CancelCauseFunc, 
 	if errors.Is(context.Cause(ctx), errOutboxOverflow) {
 		s.metrics.streamOverflows.Inc()
 	}
-}
-
-func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, error) {
-	if err := s.requireCurrentState(ctx); err != nil {
-		return nil, err
-	}
-	return readState(s.machine, func(current *state.State) state.Answer { return current.Read(read) }).Decode(), nil
 }
 
 // WatchDirectory confirms its leadership before each message, so a client never

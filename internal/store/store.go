@@ -75,6 +75,7 @@ type server struct {
 	replica           *replica.Replica
 	machine           *machine
 	metrics           *metrics
+	queries           queryLimiters
 	goroutines        sync.WaitGroup
 }
 
@@ -117,6 +118,7 @@ func newServer(config Config) (*server, error) {
 		controllerTimeout: cmp.Or(config.ControllerTimeout, DefaultControllerTimeout),
 		checksumInterval:  cmp.Or(config.ChecksumInterval, defaultChecksumInterval),
 		machine:           newMachine(),
+		queries:           newQueryLimiters(),
 	}
 	if s.controllerTimeout < minControllerTimeout {
 		return nil, fmt.Errorf("controller timeout %v is below the minimum of %v", s.controllerTimeout, minControllerTimeout)

@@ -115,12 +115,14 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 	if applied.handleEffects != nil {
 		applied.handleEffects(effects)
 	}
+	t.proposer.finishProposal(applied)
 }
 
 // runTimers proposes what time alone causes, until the term ends.
 func (t *leaderTerm) runTimers() {
 	ticker := time.NewTicker(timerInterval)
 	defer ticker.Stop()
+	defer t.proposer.stop()
 	for {
 		t.proposeTick()
 		t.expireControllers()

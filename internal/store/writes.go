@@ -55,37 +55,38 @@ func (s *server) Write(stream rpc.Store_WriteServer) error {
 func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	var lanes [laneCount][]*wire.ClientWrite
 	for _, request := range batch.Requests {
-		write, refusal := w.prepareWrite(request.Write)
+		write, refusal := w.server.prepareWrite(request.Write, w.term.proposer.addTimeZone)
 		if refusal != nil {
 			w.term.metrics.refusedWrites.Inc()
 			w.replies.pushItems(1, &wire.WriteReply{Sequence: request.Sequence, Result: &wire.WriteResult{Refusal: refusal}})
 			continue
 		}
 		write.ClientId, write.Sequence, write.OldestPendingSequence = batch.ClientId, request.Sequence, batch.OldestPendingSequence
-		lane := laneRoutine
-		if write.Write.IsSafety() {
-			lane = laneSafety
-		}
+		lane := getWriteLane(write.Write)
 		lanes[lane] = append(lanes[lane], write)
 	}
-	for _, lane := range [...]lane{laneSafety, laneRoutine} {
-		for writes := range slices.Chunk(lanes[lane], maxWritesPerEntry) {
+	for lane := range laneCount {
+		writesPerEntry := maxWritesPerEntry
+		if lane.isBulk() {
+			writesPerEntry = 1
+		}
+		for writes := range slices.Chunk(lanes[lane], writesPerEntry) {
 			w.submitWrites(writes, lane)
 		}
 	}
 }
 
 // prepareWrite adds the checks that depend on this host's connections and time zone database.
-func (w *writeStream) prepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
+func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string) error) (*wire.ClientWrite, *wire.Refusal) {
 	prepared, refusal := state.PrepareWrite(write)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if refusal := w.server.checkCredentialWrite(write); refusal != nil {
+	if refusal := s.checkCredentialWrite(write); refusal != nil {
 		return nil, refusal
 	}
 	for _, depot := range write.GetTopology().GetPutDepots() {
-		if w.term.proposer.addTimeZone(depot.TimeZone) != nil {
+		if checkTimeZone(depot.TimeZone) != nil {
 			return nil, &wire.Refusal{
 				Code: wire.Refusal_CODE_INVALID, Field: "time_zone", Value: depot.TimeZone,
 				Message: "of depot " + depot.Id + " is not an IANA time zone",

@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Priority selects a write's queues, each of which has its own backpressure.
+type Priority int32
+
+const (
+	Priority_PRIORITY_OPERATOR Priority = 0
+	Priority_PRIORITY_SAFETY   Priority = 1
+	Priority_PRIORITY_UTILITY  Priority = 2
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "PRIORITY_OPERATOR",
+		1: "PRIORITY_SAFETY",
+		2: "PRIORITY_UTILITY",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_OPERATOR": 0,
+		"PRIORITY_SAFETY":   1,
+		"PRIORITY_UTILITY":  2,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_ampgrant_wire_v1_store_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_ampgrant_wire_v1_store_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{0}
+}
+
 type Refusal_Code int32
 
 const (
@@ -71,11 +121,11 @@ func (x Refusal_Code) String() string {
 }
 
 func (Refusal_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_ampgrant_wire_v1_store_proto_enumTypes[0].Descriptor()
+	return file_ampgrant_wire_v1_store_proto_enumTypes[1].Descriptor()
 }
 
 func (Refusal_Code) Type() protoreflect.EnumType {
-	return &file_ampgrant_wire_v1_store_proto_enumTypes[0]
+	return &file_ampgrant_wire_v1_store_proto_enumTypes[1]
 }
 
 func (x Refusal_Code) Number() protoreflect.EnumNumber {
@@ -108,9 +158,9 @@ type Write struct {
 	//	*Write_RevokeKeyId
 	//	*Write_ReinstateKeyId
 	Change isWrite_Change `protobuf_oneof:"change"`
-	// Uses the safety lane although the write puts no safety rule, for example
-	// because it deletes one.
-	SafetyLane bool `protobuf:"varint,10,opt,name=safety_lane,json=safetyLane,proto3" json:"safety_lane,omitempty"`
+	// Chosen by the api node from the token's role. The first release had a bool
+	// here, so its log reads as PRIORITY_SAFETY.
+	Priority Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=ampgrant.wire.v1.Priority" json:"priority,omitempty"`
 	// Lets revoke_key_id name a key with which a node is connected to the leader.
 	AllowKeyInUse bool `protobuf:"varint,22,opt,name=allow_key_in_use,json=allowKeyInUse,proto3" json:"allow_key_in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -256,11 +306,11 @@ func (x *Write) GetReinstateKeyId() []byte {
 	return nil
 }
 
-func (x *Write) GetSafetyLane() bool {
+func (x *Write) GetPriority() Priority {
 	if x != nil {
-		return x.SafetyLane
+		return x.Priority
 	}
-	return false
+	return Priority_PRIORITY_OPERATOR
 }
 
 func (x *Write) GetAllowKeyInUse() bool {
@@ -765,6 +815,7 @@ type Read struct {
 	//	*Read_Topology
 	//	*Read_Audit
 	//	*Read_ChargerId
+	//	*Read_DryRun
 	//	*Read_Devices
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
@@ -860,6 +911,15 @@ func (x *Read) GetChargerId() string {
 	return ""
 }
 
+func (x *Read) GetDryRun() *Write {
+	if x != nil {
+		if x, ok := x.Query.(*Read_DryRun); ok {
+			return x.DryRun
+		}
+	}
+	return nil
+}
+
 func (x *Read) GetDevices() *DeviceFilter {
 	if x != nil {
 		if x, ok := x.Query.(*Read_Devices); ok {
@@ -894,6 +954,11 @@ type Read_ChargerId struct {
 	ChargerId string `protobuf:"bytes,6,opt,name=charger_id,json=chargerId,proto3,oneof"`
 }
 
+type Read_DryRun struct {
+	// A write with dry_run set.
+	DryRun *Write `protobuf:"bytes,10,opt,name=dry_run,json=dryRun,proto3,oneof"`
+}
+
 type Read_Devices struct {
 	Devices *DeviceFilter `protobuf:"bytes,20,opt,name=devices,proto3,oneof"`
 }
@@ -907,6 +972,8 @@ func (*Read_Topology) isRead_Query() {}
 func (*Read_Audit) isRead_Query() {}
 
 func (*Read_ChargerId) isRead_Query() {}
+
+func (*Read_DryRun) isRead_Query() {}
 
 func (*Read_Devices) isRead_Query() {}
 
@@ -1256,6 +1323,7 @@ type ReadResult struct {
 	Truncated bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// For a charger_id query: the depot that counts the charger now.
 	ChargerDepotId string           `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	DryRunResult   *WriteResult     `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
 	Devices        []*DeviceBinding `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1359,6 +1427,13 @@ func (x *ReadResult) GetChargerDepotId() string {
 		return x.ChargerDepotId
 	}
 	return ""
+}
+
+func (x *ReadResult) GetDryRunResult() *WriteResult {
+	if x != nil {
+		return x.DryRunResult
+	}
+	return nil
 }
 
 func (x *ReadResult) GetDevices() []*DeviceBinding {
@@ -1764,7 +1839,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\xf2\x04\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\"\x89\x05\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -1777,10 +1852,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12+\n" +
 	"\x10confirm_recovery\x18\x1e \x01(\bH\x00R\x0fconfirmRecovery\x12$\n" +
 	"\rrevoke_key_id\x18\x14 \x01(\fH\x00R\vrevokeKeyId\x12*\n" +
-	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x12\x1f\n" +
-	"\vsafety_lane\x18\n" +
-	" \x01(\bR\n" +
-	"safetyLane\x12'\n" +
+	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x126\n" +
+	"\bpriority\x18\n" +
+	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUseB\b\n" +
 	"\x06change\"L\n" +
 	"\tRuleBatch\x12?\n" +
@@ -1831,7 +1905,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xcf\x02\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x83\x03\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x19\n" +
 	"\arule_id\x18\x02 \x01(\tH\x00R\x06ruleId\x124\n" +
@@ -1839,7 +1913,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\btopology\x18\x04 \x01(\v2 .ampgrant.wire.v1.TopologyFilterH\x00R\btopology\x125\n" +
 	"\x05audit\x18\x05 \x01(\v2\x1d.ampgrant.wire.v1.AuditFilterH\x00R\x05audit\x12\x1f\n" +
 	"\n" +
-	"charger_id\x18\x06 \x01(\tH\x00R\tchargerId\x12:\n" +
+	"charger_id\x18\x06 \x01(\tH\x00R\tchargerId\x122\n" +
+	"\adry_run\x18\n" +
+	" \x01(\v2\x17.ampgrant.wire.v1.WriteH\x00R\x06dryRun\x12:\n" +
 	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevicesB\a\n" +
 	"\x05query\"\xa8\x01\n" +
 	"\n" +
@@ -1868,7 +1944,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +
 	"\rbefore_number\x18\x03 \x01(\x04R\fbeforeNumber\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x8b\x04\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xd0\x04\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -1881,7 +1957,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\raudit_entries\x18\b \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x12\x1c\n" +
 	"\ttruncated\x18\t \x01(\bR\ttruncated\x12(\n" +
 	"\x10charger_depot_id\x18\n" +
-	" \x01(\tR\x0echargerDepotId\x129\n" +
+	" \x01(\tR\x0echargerDepotId\x12C\n" +
+	"\x0edry_run_result\x18\x0f \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\fdryRunResult\x129\n" +
 	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\"\xdd\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
@@ -1919,7 +1996,11 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12&\n" +
 	"\x0flater_token_ids\x18\x02 \x03(\tR\rlaterTokenIds\x12-\n" +
 	"\x12recovered_revision\x18\x03 \x01(\x04R\x11recoveredRevision\x122\n" +
-	"\x15recovered_unix_micros\x18\x04 \x01(\x03R\x13recoveredUnixMicrosB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x15recovered_unix_micros\x18\x04 \x01(\x03R\x13recoveredUnixMicros*L\n" +
+	"\bPriority\x12\x15\n" +
+	"\x11PRIORITY_OPERATOR\x10\x00\x12\x13\n" +
+	"\x0fPRIORITY_SAFETY\x10\x01\x12\x14\n" +
+	"\x10PRIORITY_UTILITY\x10\x02B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_store_proto_rawDescOnce sync.Once
@@ -1933,66 +2014,70 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_store_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
-	(Refusal_Code)(0),       // 0: ampgrant.wire.v1.Refusal.Code
-	(*Write)(nil),           // 1: ampgrant.wire.v1.Write
-	(*RuleBatch)(nil),       // 2: ampgrant.wire.v1.RuleBatch
-	(*RuleOperation)(nil),   // 3: ampgrant.wire.v1.RuleOperation
-	(*TopologyChange)(nil),  // 4: ampgrant.wire.v1.TopologyChange
-	(*Token)(nil),           // 5: ampgrant.wire.v1.Token
-	(*WriteResult)(nil),     // 6: ampgrant.wire.v1.WriteResult
-	(*Refusal)(nil),         // 7: ampgrant.wire.v1.Refusal
-	(*Read)(nil),            // 8: ampgrant.wire.v1.Read
-	(*RuleFilter)(nil),      // 9: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),  // 10: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),    // 11: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),   // 12: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),     // 13: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),      // 14: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),      // 15: ampgrant.wire.v1.AuditEntry
-	(*Directory)(nil),       // 16: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil), // 17: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),      // 18: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),        // 19: ampgrant.wire.v1.Recovery
-	nil,                     // 20: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                     // 21: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Rule)(nil),            // 22: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 23: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),    // 24: ampgrant.wire.v1.DepotPreview
+	(Priority)(0),           // 0: ampgrant.wire.v1.Priority
+	(Refusal_Code)(0),       // 1: ampgrant.wire.v1.Refusal.Code
+	(*Write)(nil),           // 2: ampgrant.wire.v1.Write
+	(*RuleBatch)(nil),       // 3: ampgrant.wire.v1.RuleBatch
+	(*RuleOperation)(nil),   // 4: ampgrant.wire.v1.RuleOperation
+	(*TopologyChange)(nil),  // 5: ampgrant.wire.v1.TopologyChange
+	(*Token)(nil),           // 6: ampgrant.wire.v1.Token
+	(*WriteResult)(nil),     // 7: ampgrant.wire.v1.WriteResult
+	(*Refusal)(nil),         // 8: ampgrant.wire.v1.Refusal
+	(*Read)(nil),            // 9: ampgrant.wire.v1.Read
+	(*RuleFilter)(nil),      // 10: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),  // 11: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),    // 12: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),   // 13: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),     // 14: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),      // 15: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),      // 16: ampgrant.wire.v1.AuditEntry
+	(*Directory)(nil),       // 17: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil), // 18: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),      // 19: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),        // 20: ampgrant.wire.v1.Recovery
+	nil,                     // 21: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                     // 22: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Rule)(nil),            // 23: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 24: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),    // 25: ampgrant.wire.v1.DepotPreview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
-	2,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
-	4,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
-	5,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	3,  // 3: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	22, // 4: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	23, // 5: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	20, // 6: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	7,  // 7: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	24, // 8: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
-	0,  // 9: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	9,  // 10: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	10, // 11: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	13, // 12: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	11, // 13: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	7,  // 14: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	22, // 15: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	23, // 16: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	15, // 17: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	12, // 18: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	22, // 19: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	17, // 20: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	18, // 21: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	5,  // 22: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	19, // 23: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	21, // 24: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
+	5,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
+	6,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
+	0,  // 3: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
+	4,  // 4: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
+	23, // 5: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	24, // 6: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	21, // 7: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	8,  // 8: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	25, // 9: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
+	1,  // 10: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	10, // 11: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	11, // 12: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	14, // 13: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 14: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	12, // 15: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	8,  // 16: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	23, // 17: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	24, // 18: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	16, // 19: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	7,  // 20: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	13, // 21: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	23, // 22: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	18, // 23: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	19, // 24: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	6,  // 25: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	20, // 26: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	22, // 27: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -2021,6 +2106,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_Topology)(nil),
 		(*Read_Audit)(nil),
 		(*Read_ChargerId)(nil),
+		(*Read_DryRun)(nil),
 		(*Read_Devices)(nil),
 	}
 	type x struct{}
@@ -2028,7 +2114,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

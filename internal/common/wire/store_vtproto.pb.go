@@ -27,7 +27,7 @@ func (m *Write) CloneVT() *Write {
 	r.TokenId = m.TokenId
 	r.IdempotencyKey = m.IdempotencyKey
 	r.DryRun = m.DryRun
-	r.SafetyLane = m.SafetyLane
+	r.Priority = m.Priority
 	r.AllowKeyInUse = m.AllowKeyInUse
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
@@ -363,6 +363,15 @@ func (m *Read_ChargerId) CloneVT() isRead_Query {
 	return r
 }
 
+func (m *Read_DryRun) CloneVT() isRead_Query {
+	if m == nil {
+		return (*Read_DryRun)(nil)
+	}
+	r := new(Read_DryRun)
+	r.DryRun = m.DryRun.CloneVT()
+	return r
+}
+
 func (m *Read_Devices) CloneVT() isRead_Query {
 	if m == nil {
 		return (*Read_Devices)(nil)
@@ -496,6 +505,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.TopologyRevision = m.TopologyRevision
 	r.Truncated = m.Truncated
 	r.ChargerDepotId = m.ChargerDepotId
+	r.DryRunResult = m.DryRunResult.CloneVT()
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -711,7 +721,7 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.DryRun != that.DryRun {
 		return false
 	}
-	if this.SafetyLane != that.SafetyLane {
+	if this.Priority != that.Priority {
 		return false
 	}
 	if this.AllowKeyInUse != that.AllowKeyInUse {
@@ -1279,6 +1289,31 @@ func (this *Read_ChargerId) EqualVT(thatIface isRead_Query) bool {
 	return true
 }
 
+func (this *Read_DryRun) EqualVT(thatIface isRead_Query) bool {
+	that, ok := thatIface.(*Read_DryRun)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DryRun, that.DryRun; p != q {
+		if p == nil {
+			p = &Write{}
+		}
+		if q == nil {
+			q = &Write{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Read_Devices) EqualVT(thatIface isRead_Query) bool {
 	that, ok := thatIface.(*Read_Devices)
 	if !ok {
@@ -1538,6 +1573,9 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 		return false
 	}
 	if this.ChargerDepotId != that.ChargerDepotId {
+		return false
+	}
+	if !this.DryRunResult.EqualVT(that.DryRunResult) {
 		return false
 	}
 	if len(this.Devices) != len(that.Devices) {
@@ -1836,13 +1874,8 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.SafetyLane {
-		i--
-		if m.SafetyLane {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Priority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -2553,6 +2586,25 @@ func (m *Read_ChargerId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x32
 	return len(dAtA) - i, nil
 }
+func (m *Read_DryRun) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_DryRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DryRun != nil {
+		size, err := m.DryRun.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Read_Devices) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2906,6 +2958,16 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.DryRunResult != nil {
+		size, err := m.DryRunResult.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if len(m.ChargerDepotId) > 0 {
 		i -= len(m.ChargerDepotId)
@@ -3389,8 +3451,8 @@ func (m *Write) SizeVT() (n int) {
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.SafetyLane {
-		n += 2
+	if m.Priority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Priority))
 	}
 	if m.AllowKeyInUse {
 		n += 3
@@ -3731,6 +3793,18 @@ func (m *Read_ChargerId) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Read_DryRun) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DryRun != nil {
+		l = m.DryRun.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Read_Devices) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3917,6 +3991,10 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	l = len(m.ChargerDepotId)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DryRunResult != nil {
+		l = m.DryRunResult.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Devices) > 0 {
@@ -4418,9 +4496,9 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SafetyLane", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
 			}
-			var v int
+			m.Priority = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4430,12 +4508,11 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Priority |= Priority(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.SafetyLane = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokeKeyId", wireType)
@@ -5897,6 +5974,47 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Query = &Read_ChargerId{ChargerId: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRun", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Query.(*Read_DryRun); ok {
+				if err := oneof.DryRun.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Write{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Query = &Read_DryRun{DryRun: v}
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Devices", wireType)
@@ -7074,6 +7192,42 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ChargerDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunResult", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DryRunResult == nil {
+				m.DryRunResult = &WriteResult{}
+			}
+			if err := m.DryRunResult.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {

@@ -1,27 +1,48 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 )
 
-// MaxWriteBytes limits the encoded size of one Write.
-const MaxWriteBytes = 48 << 20
+const (
+	// MaxWriteBytes limits the encoded size of one Write.
+	MaxWriteBytes = 48 << 20
+	// maxSmallWriteBytes is about 200 rule operations, which are applied within 1 ms.
+	maxSmallWriteBytes = 16 << 10
+)
 
-// IsSafety reports whether the write travels in the safety lane: it puts a
-// safety rule, revokes a token or has SafetyLane set, and is not a dry run.
-func (w *Write) IsSafety() bool {
-	if w.DryRun {
-		return false
-	}
-	return w.SafetyLane || w.GetRevokeTokenId() != "" ||
-		slices.ContainsFunc(w.GetRules().GetOperations(), func(operation *RuleOperation) bool {
-			return operation.Rule.IsSafety()
-		})
+// Priorities lists the priorities of writes, highest first.
+var Priorities = [...]Priority{Priority_PRIORITY_SAFETY, Priority_PRIORITY_UTILITY, Priority_PRIORITY_OPERATOR}
+
+// WriteLane is a class of writes that share their queues.
+type WriteLane struct {
+	Priority Priority
+	// IsBulk is set for writes that may take long to apply.
+	IsBulk bool
+}
+
+// GetLane takes the encoded size of the write.
+func (w *Write) GetLane(sizeBytes int) WriteLane {
+	return WriteLane{Priority: w.Priority, IsBulk: sizeBytes > maxSmallWriteBytes || w.RebuildsDepots()}
+}
+
+// RebuildsDepots reports whether the cost of the write may follow the size of the
+// depots that it names, rather than its own. That holds for all but rules and credentials.
+func (w *Write) RebuildsDepots() bool {
+	return w.GetRules() == nil && w.GetCreateToken() == nil && !w.IsRevocation()
+}
+
+// IsRevocation reports whether the write revokes a token or a key.
+func (w *Write) IsRevocation() bool {
+	return w.GetRevokeTokenId() != "" || len(w.GetRevokeKeyId()) > 0
 }
 
 // IsSafety reports whether the rule exists and is of the safety tier.
 func (r *Rule) IsSafety() bool {
 	return r.GetTier() == string(rules.TierSafety)
+}
+
+// IsWide reports whether the rule exists and has a fleet or label scope.
+func (r *Rule) IsWide() bool {
+	return r != nil && r.Scope.GetDepot() == "" && r.Scope.GetCharger() == ""
 }

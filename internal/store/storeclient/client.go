@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ const (
 var (
 	// ErrOverloaded means that the write was refused because too many are pending.
 	ErrOverloaded = errors.New("the store is overloaded; the write was not saved")
+	// ErrTooManyQueries means that a read or a dry run did not get its turn in time.
+	ErrTooManyQueries = errors.New("the store has too many lists and dry runs waiting")
 	// ErrNotSaved means that the write was not saved and never will be.
 	ErrNotSaved = errors.New("the store has no reachable leader; the write was not saved")
 	// ErrOutcomeUnknown means that the write was sent and may or may not be saved.
@@ -45,9 +48,8 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	tracker     *leaderTracker
-	safetyLane  *writeLane
-	routineLane *writeLane
+	tracker *leaderTracker
+	lanes   map[wire.WriteLane]*writeLane
 	// directoryReceivedAt is nil until the first DirectoryUpdate.
 	directoryReceivedAt atomic.Pointer[time.Time]
 }
@@ -61,16 +63,16 @@ func New(localNode *node.Node, addresses []string) (*Client, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{ctx: ctx, cancel: cancel}
 	client.tracker = newLeaderTracker(ctx, localNode, &client.goroutines)
-	client.safetyLane = newWriteLane(client, maxPendingSafetyWrites, 0)
-	client.routineLane = newWriteLane(client, maxPendingRoutineWrites, routineBatchInterval)
+	client.lanes = newWriteLanes(client)
 	for _, address := range addresses {
 		if err := client.tracker.addSeed(address); err != nil {
 			client.Close()
 			return nil, fmt.Errorf("store address %q: %w", address, err)
 		}
 	}
-	client.goroutines.Go(client.safetyLane.run)
-	client.goroutines.Go(client.routineLane.run)
+	for _, lane := range client.lanes {
+		client.goroutines.Go(lane.run)
+	}
 	return client, nil
 }
 
@@ -82,20 +84,35 @@ func (c *Client) Close() {
 
 // Write applies write at most once, retrying across leader changes for up to
 // 4.5 s. A refusal is a result. The errors are ErrOverloaded, ErrNotSaved and
-// ErrOutcomeUnknown. The caller must not modify write afterwards.
+// ErrOutcomeUnknown; a dry run has those of Read. The caller must not modify write
+// afterwards.
 func (c *Client) Write(ctx context.Context, write *wire.Write) (*wire.WriteResult, error) {
-	if write.IsSafety() {
-		return c.safetyLane.submitWrite(ctx, write)
+	sizeBytes := write.SizeVT()
+	switch {
+	case sizeBytes > wire.MaxWriteBytes:
+		return &wire.WriteResult{Refusal: &wire.Refusal{
+			Code:    wire.Refusal_CODE_LIMIT_EXCEEDED,
+			Field:   "body",
+			Value:   strconv.Itoa(sizeBytes),
+			Message: fmt.Sprintf("the encoded write exceeds %d bytes", wire.MaxWriteBytes),
+		}}, nil
+	case write.DryRun:
+		result, err := c.Read(ctx, &wire.Read{TokenId: write.TokenId, Query: &wire.Read_DryRun{DryRun: write}})
+		return result.GetDryRunResult(), err
 	}
-	return c.routineLane.submitWrite(ctx, write)
+	return c.lanes[write.GetLane(sizeBytes)].submitWrite(ctx, write, sizeBytes)
 }
 
-// Read runs a linearizable query. It returns ErrUnavailable after 4.5 s.
+// Read runs a linearizable query. It returns ErrUnavailable after 4.5 s, or
+// ErrTooManyQueries.
 func (c *Client) Read(ctx context.Context, read *wire.Read) (result *wire.ReadResult, err error) {
 	err = c.callWithRetries(ctx, func(ctx context.Context, store rpc.StoreClient) (err error) {
 		result, err = store.Read(ctx, read)
 		return err
 	})
+	if status.Code(err) == codes.ResourceExhausted {
+		return nil, ErrTooManyQueries
+	}
 	return result, err
 }
 

@@ -2,9 +2,7 @@ package storeclient
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync"
 	"time"
 
@@ -84,17 +82,24 @@ func newWriteLane(client *Client, maxPendingCount int, batchInterval time.Durati
 	}
 }
 
-func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write) (*wire.WriteResult, error) {
-	pending := &pendingWrite{sizeBytes: write.SizeVT(), done: make(chan struct{})}
-	pending.request.Write = write
-	if pending.sizeBytes > wire.MaxWriteBytes {
-		return &wire.WriteResult{Refusal: &wire.Refusal{
-			Code:    wire.Refusal_CODE_LIMIT_EXCEEDED,
-			Field:   "body",
-			Value:   strconv.Itoa(pending.sizeBytes),
-			Message: fmt.Sprintf("the encoded write exceeds %d bytes", wire.MaxWriteBytes),
-		}}, nil
+// newWriteLanes gives each lane its own stream, so that no write waits behind a
+// lower tier's or a large one.
+func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
+	lanes := map[wire.WriteLane]*writeLane{}
+	for _, priority := range wire.Priorities {
+		small := newWriteLane(client, maxPendingRoutineWrites, routineBatchInterval)
+		if priority == wire.Priority_PRIORITY_SAFETY {
+			small = newWriteLane(client, maxPendingSafetyWrites, 0)
+		}
+		lanes[wire.WriteLane{Priority: priority}] = small
+		lanes[wire.WriteLane{Priority: priority, IsBulk: true}] = newWriteLane(client, maxPendingRoutineWrites, 0)
 	}
+	return lanes
+}
+
+func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write, sizeBytes int) (*wire.WriteResult, error) {
+	pending := &pendingWrite{sizeBytes: sizeBytes, done: make(chan struct{})}
+	pending.request.Write = write
 	if !l.enqueueWrite(pending) {
 		if leader, _ := l.client.tracker.getLeader(); leader == nil {
 			return nil, ErrNotSaved

@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// maxClientCount bounds the write streams' clients. An api process is two, and
+// maxClientCount bounds the write streams' clients. An api process is up to six, and
 // retries a write for a few seconds only.
 const maxClientCount = 1_024
 

@@ -160,11 +160,11 @@ func (c *looseningCheck) checkChargerRules(charger *wire.Charger, source, destin
 func findDepotLoosening(rule *wire.Rule, before, after *configView) string {
 	depotID := before.config.Id
 	switch {
-	case after == nil && isWide(rule):
+	case after == nil && rule.IsWide():
 		return "" // Its chargers drain, or move and are checked for that.
 	case after == nil:
 		return "depot " + depotID + " is removed"
-	case !after.summary.isInScope(rule.Scope) && isWide(rule):
+	case !after.summary.isInScope(rule.Scope) && rule.IsWide():
 		return "depot " + depotID + " no longer has its labels"
 	case !after.summary.isInScope(rule.Scope):
 		return "circuit " + rule.Scope.Circuit + " of depot " + depotID + " is removed"

@@ -100,6 +100,9 @@ func (s *State) readRules(caller *wire.Token, filter *wire.RuleFilter) *wire.Rea
 	}
 	result := &wire.ReadResult{}
 	for rule := range candidates {
+		if s.isQueryCanceled() {
+			break
+		}
 		isMatch := rule.Id > filter.GetAfterId() && strings.HasPrefix(rule.Id, filter.GetIdPrefix()) &&
 			(filter.GetTier() == "" || rule.Tier == filter.Tier)
 		if !isMatch || !s.canSeeRule(caller, rule) {

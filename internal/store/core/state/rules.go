@@ -7,16 +7,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// Limits on the number of rules. A batch that puts only safety rules may exceed
-// each by its reserve, so routine rules can never lock safety rules out.
-const (
-	MaxRuleCount      = 1_000_000
-	SafetyRuleReserve = 100_000
-	// Wide rules have a fleet or label scope.
-	MaxWideRuleCount      = 1_000
-	SafetyWideRuleReserve = 1_000
-)
-
 // ruleEdit is a RuleOperation with its lookups done.
 type ruleEdit struct {
 	// One of oldRule and newRule may be absent.
@@ -136,28 +126,6 @@ func formatLabels(labels map[string]string) string {
 	return strings.Join(pairs, ",")
 }
 
-// checkRuleCounts never refuses a batch that does not raise a count.
-func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
-	addedCount, addedWideCount := 0, 0
-	maxCount, maxWideCount := MaxRuleCount+SafetyRuleReserve, MaxWideRuleCount+SafetyWideRuleReserve
-	for _, edit := range edits {
-		oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
-		addedCount += countIf(newRule != nil) - countIf(oldRule != nil)
-		addedWideCount += countIf(isWide(newRule)) - countIf(isWide(oldRule))
-		if newRule != nil && !newRule.IsSafety() {
-			maxCount, maxWideCount = MaxRuleCount, MaxWideRuleCount
-		}
-	}
-	if count := s.rules.byID.GetLength() + addedCount; addedCount > 0 && count > maxCount {
-		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count, "exceeds the limit of %d rules", maxCount)
-	}
-	if count := s.rules.wideCount + addedWideCount; addedWideCount > 0 && count > maxWideCount {
-		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", count,
-			"exceeds the limit of %d rules with a fleet or label scope", maxWideCount)
-	}
-	return nil
-}
-
 // applyRuleEdit also records the change for each depot in which either rule is active or scheduled.
 func (s *State) applyRuleEdit(edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule, edit.newRule
@@ -170,7 +138,7 @@ func (s *State) applyRuleEdit(edit *ruleEdit) {
 		addRuleToUpdate(s.recordRuleChange(depot), newRule.rule, s.clock.getRulePhase(newRule.rule, depot))
 	}
 	if edit.isUpdate {
-		s.rules.updateRule(newRule.rule.Id, edit.encoded)
+		s.rules.updateRule(newRule.rule, edit.encoded)
 	} else {
 		s.reindexRule(edit)
 	}

@@ -139,11 +139,12 @@ func TestDryRunPreviewsAndChangesNothing(t *testing.T) {
 	assert.Equal(t, []string{"cap"}, h.getDepot("north").listRuleIDs())
 }
 
-func TestRuleLimitSparesSafetyWrites(t *testing.T) {
+func TestEachTierHasItsOwnRuleLimit(t *testing.T) {
 	h := newFleetHarness(t)
 	h.requireSaved(newNumberedBatch("utility", "wide", state.MaxWideRuleCount, newRule("utility", fleetScope)))
 	h.requireRefused(newRuleWrite("utility", "more", newRule("utility", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
-	h.requireSaved(newNumberedBatch("safety", "cut", state.SafetyWideRuleReserve, newRule("safety", fleetScope)))
+	h.requireSaved(newNumberedBatch("operator", "lower", state.MaxWideRuleCount, newRule("operator", fleetScope)))
+	h.requireSaved(newNumberedBatch("safety", "cut", state.MaxWideRuleCount+state.SafetyWideRuleReserve, newRule("safety", fleetScope)))
 	h.requireRefused(newRuleWrite("safety", "more", newRule("safety", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
 	h.requireSaved(newRuleWrite("utility", "wide-000000", newRule("utility", fleetScope)))
 	h.requireRefused(newNumberedBatch("utility", "x", state.MaxBatchOperationCount+1, nil), wire.Refusal_CODE_LIMIT_EXCEEDED, "operations")

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"github.com/tidwall/btree"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
@@ -9,29 +11,29 @@ import (
 // character that no id has, so it is not a prefix of another one.
 type ruleTarget string
 
-// wideTarget has the rules with a fleet or label scope.
-const wideTarget ruleTarget = "w/"
-
 func getChargerTarget(chargerID string) ruleTarget { return ruleTarget("c" + chargerID + "/") }
 func getDepotTarget(depotID string) ruleTarget     { return ruleTarget("d" + depotID + "/") }
 
-// getTargetKey returns the rule's key in ruleSet.byTarget.
+// getTargetKey returns the key in ruleSet.byTarget of a rule that is not wide.
 func getTargetKey(rule *wire.Rule) string {
-	switch {
-	case rule.Scope.Charger != "":
+	if rule.Scope.Charger != "" {
 		return string(getChargerTarget(rule.Scope.Charger)) + rule.Id
-	case rule.Scope.Depot != "":
-		return string(getDepotTarget(rule.Scope.Depot)) + rule.Id
-	default:
-		return string(wideTarget) + rule.Id
 	}
+	return string(getDepotTarget(rule.Scope.Depot)) + rule.Id
 }
 
 // ruleSet holds the saved rules.
 type ruleSet struct {
 	// byID has an encodedRule for each id. The values of byTarget are empty.
 	byID, byTarget packed.Map
-	wideCount      int
+	// wide has the rules with a fleet or label scope by id, decoded, since every
+	// depot's list of rules reads all of them.
+	wide   btree.Map[string, *wire.Rule]
+	counts tierCounts
+}
+
+func (r *ruleSet) clone() ruleSet {
+	return ruleSet{byID: r.byID.Clone(), byTarget: r.byTarget.Clone(), wide: *r.wide.Copy(), counts: r.counts}
 }
 
 // getRule returns nil for an unused id.
@@ -53,25 +55,27 @@ func (r *ruleSet) appendTargetRules(list []*wire.Rule, target ruleTarget) []*wir
 
 // addRule needs an unused id.
 func (r *ruleSet) addRule(rule *wire.Rule, encoded encodedRule) {
-	r.byID.Put(rule.Id, string(encoded))
-	r.byTarget.Put(getTargetKey(rule), "")
-	r.wideCount += countIf(isWide(rule))
+	r.updateRule(rule, encoded)
+	r.counts.addRule(rule, 1)
+	if !rule.IsWide() {
+		r.byTarget.Put(getTargetKey(rule), "")
+	}
 }
 
 func (r *ruleSet) removeRule(rule *wire.Rule) {
 	r.byID.Delete(rule.Id)
-	r.byTarget.Delete(getTargetKey(rule))
-	r.wideCount -= countIf(isWide(rule))
-}
-
-// updateRule replaces a rule by one with the same scope.
-func (r *ruleSet) updateRule(id string, encoded encodedRule) {
-	r.byID.Put(id, string(encoded))
-}
-
-func countIf(condition bool) int {
-	if condition {
-		return 1
+	r.counts.addRule(rule, -1)
+	if rule.IsWide() {
+		r.wide.Delete(rule.Id)
+	} else {
+		r.byTarget.Delete(getTargetKey(rule))
 	}
-	return 0
+}
+
+// updateRule replaces a rule by one with the same tier and scope.
+func (r *ruleSet) updateRule(rule *wire.Rule, encoded encodedRule) {
+	r.byID.Put(rule.Id, string(encoded))
+	if rule.IsWide() {
+		r.wide.Set(rule.Id, rule)
+	}
 }

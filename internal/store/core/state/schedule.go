@@ -17,8 +17,8 @@ const (
 	// boundary does not undo that boundary. Beyond it the state follows the leader,
 	// so one leader whose clock was far ahead cannot freeze all schedules.
 	MaxClockHold = time.Minute
-	// MaxEndedRuleCount is how many rules past their end_time are kept. Those that
-	// ended first are deleted first.
+	// MaxEndedRuleCount is how many rules past their end_time each tier keeps. Those
+	// that ended first are deleted first.
 	MaxEndedRuleCount = 10_000
 
 	never = rules.Never
@@ -86,20 +86,22 @@ type ruleTimers struct {
 	// time at which the rule starts or ends in any depot. dueMicros indexes it.
 	pending   *btree.BTreeG[ruleTimer]
 	dueMicros map[string]int64
-	// ended holds the rules that are past their end_time, by that time.
-	ended *btree.BTreeG[ruleTimer]
+	// ended holds the rules of each tier that are past their end_time, by that time.
+	ended       [len(tiers)]*btree.BTreeG[ruleTimer]
+	endedCounts tierCounts
+}
+
+func isTimerLess(a, b ruleTimer) bool {
+	return a.unixMicros < b.unixMicros || a.unixMicros == b.unixMicros && a.rule.Id < b.rule.Id
 }
 
 func newRuleTimers() ruleTimers {
-	isLess := func(a, b ruleTimer) bool {
-		return a.unixMicros < b.unixMicros || a.unixMicros == b.unixMicros && a.rule.Id < b.rule.Id
-	}
 	options := btree.Options{NoLocks: true}
-	return ruleTimers{
-		pending:   btree.NewBTreeGOptions(isLess, options),
-		dueMicros: map[string]int64{},
-		ended:     btree.NewBTreeGOptions(isLess, options),
+	timers := ruleTimers{pending: btree.NewBTreeGOptions(isTimerLess, options), dueMicros: map[string]int64{}}
+	for tier := range timers.ended {
+		timers.ended[tier] = btree.NewBTreeGOptions(isTimerLess, options)
 	}
+	return timers
 }
 
 func (t *ruleTimers) setTimer(rule *wire.Rule, unixMicros int64) {
@@ -113,7 +115,9 @@ func (t *ruleTimers) removeRule(rule *wire.Rule) {
 		return
 	}
 	t.pending.Delete(ruleTimer{t.dueMicros[rule.Id], rule})
-	t.ended.Delete(ruleTimer{rule.GetEndUnixMicros(), rule})
+	if _, hasEnded := t.ended[getTierIndex(rule)].Delete(ruleTimer{rule.GetEndUnixMicros(), rule}); hasEnded {
+		t.endedCounts.addRule(rule, -1)
+	}
 	delete(t.dueMicros, rule.Id)
 }
 
@@ -135,7 +139,7 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 	if !hasSchedule(rule) {
 		return
 	}
-	next := int64(never)
+	next := never
 	switch {
 	case !s.clock.hasRuleStarted(rule):
 		next = *rule.StartUnixMicros
@@ -149,7 +153,8 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 	}
 	s.timers.setTimer(rule, next)
 	if s.clock.hasRuleEnded(rule) {
-		s.timers.ended.Set(ruleTimer{*rule.EndUnixMicros, rule})
+		s.timers.ended[getTierIndex(rule)].Set(ruleTimer{*rule.EndUnixMicros, rule})
+		s.timers.endedCounts.addRule(rule, 1)
 	}
 }
 
@@ -178,8 +183,11 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	activationRevision := s.revision + 1
 	for _, rule := range s.timers.listDueRules(dueMicros) {
 		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
-			phase := s.clock.getRulePhase(rule, depot)
-			if phase == previous.getRulePhase(rule, depot) {
+			phase, previousPhase := s.clock.getRulePhase(rule, depot), previous.getRulePhase(rule, depot)
+			if phase == previousPhase {
+				continue
+			}
+			if !s.IsVersionAtLeast(Version2) && phase != phaseActive && previousPhase != phaseActive {
 				continue
 			}
 			s.revision = activationRevision
@@ -209,15 +217,33 @@ func (c *clock) mergeOffsets(offsets []*wire.ZoneOffset, isHeld bool) bool {
 }
 
 func (s *State) deleteEndedRules() {
-	if s.timers.ended.Len() > MaxEndedRuleCount {
+	if s.findExcessEndedRule() != nil {
 		s.revision++
 	}
-	for s.timers.ended.Len() > MaxEndedRuleCount {
-		oldest, _ := s.timers.ended.Min()
-		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.rule.Id})
+	for oldest := s.findExcessEndedRule(); oldest != nil; oldest = s.findExcessEndedRule() {
+		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.Id})
 		s.recordRuleAudit("", actionExpireRule, &edit)
 		s.applyRuleEdit(&edit)
 	}
+}
+
+// findExcessEndedRule returns the next ended rule to delete, or nil. In Version1 all
+// tiers share one limit.
+func (s *State) findExcessEndedRule() *wire.Rule {
+	var oldest ruleTimer
+	for _, ended := range s.timers.ended {
+		count := ended.Len()
+		if !s.IsVersionAtLeast(Version2) {
+			count = s.timers.endedCounts.getSum().all
+		}
+		if count <= MaxEndedRuleCount {
+			continue
+		}
+		if first, exists := ended.Min(); exists && (oldest.rule == nil || isTimerLess(first, oldest)) {
+			oldest = first
+		}
+	}
+	return oldest.rule
 }
 
 // IsScheduleDue reports whether an entry with this time may start or end a rule.

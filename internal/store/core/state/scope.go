@@ -13,11 +13,6 @@ func sortRules(list []*wire.Rule) []*wire.Rule {
 	return list
 }
 
-// isWide reports whether the rule exists and has a fleet or label scope.
-func isWide(rule *wire.Rule) bool {
-	return rule != nil && rule.Scope.Depot == "" && rule.Scope.Charger == ""
-}
-
 // resolvedRule is a rule with the charger that it names. Its zero value is an absent rule.
 type resolvedRule struct {
 	rule *wire.Rule
@@ -84,7 +79,11 @@ func (s *State) appendActiveDepots(depots []*depot, resolved resolvedRule) []*de
 }
 
 // appendInformedDepots is appendTargetDepots for a rule that is active or scheduled.
+// Version1 tells owners of active rules only.
 func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*depot {
+	if !s.IsVersionAtLeast(Version2) {
+		return s.appendActiveDepots(depots, resolved)
+	}
 	if resolved.rule == nil || s.clock.hasRuleEnded(resolved.rule) {
 		return depots
 	}
@@ -105,6 +104,6 @@ func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
 
 // listSharedRules returns the rules of a depot that do not name a charger.
 func (s *State) listSharedRules(summary *configSummary) []*wire.Rule {
-	list := s.rules.appendTargetRules(s.rules.appendTargetRules(nil, getDepotTarget(summary.id)), wideTarget)
+	list := s.rules.appendTargetRules(s.rules.wide.Values(), getDepotTarget(summary.id))
 	return slices.DeleteFunc(list, func(rule *wire.Rule) bool { return !summary.isInScope(rule.Scope) })
 }

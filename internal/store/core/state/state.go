@@ -52,6 +52,8 @@ type State struct {
 	effects *Effects
 	// updatedDepots lists the depots whose latestRuleUpdate that entry has set.
 	updatedDepots []*depot
+	// isCanceled is set in a View.
+	isCanceled func() bool
 }
 
 // New returns the state of a new cluster, which has tokens and nothing else.

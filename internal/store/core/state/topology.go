@@ -179,7 +179,7 @@ func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wi
 	after := summarizeConfig(edit.newConfig)
 	losing := slices.DeleteFunc(s.listSharedRules(s.getSummary(edit.id)), func(rule *wire.Rule) bool {
 		// A removed depot drains, so a wide rule loses nothing.
-		return after.isInScope(rule.Scope) || after == nil && isWide(rule)
+		return after.isInScope(rule.Scope) || after == nil && rule.IsWide()
 	})
 	for _, charger := range edit.oldConfig.Chargers {
 		if plan.destinations[charger.Id] == nil {

@@ -1,0 +1,229 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+const (
+	// pacingTimeout is the longest that a request waits at one of the limits below.
+	pacingTimeout = 8 * time.Second
+	// maxQueryCount bounds one token's lists or dry runs in progress at one endpoint,
+	// and so the answers that the node holds for it.
+	maxQueryCount = 8
+
+	// The store applies a write at once, and a safety cut behind it waits. Work is
+	// counted in rule operations. freeWriteWork takes about 2 ms and is not counted.
+	freeWriteWork = 1_000
+	// maxWriteWork is that of the largest batch. A token may send two at once, and
+	// then one for each pacingTimeout.
+	maxWriteWork   = 100_000
+	writeWorkBurst = 2 * maxWriteWork
+	// A write with a fleet or label rule makes the controllers visit every depot.
+	wideWriteWork = 100
+	wideRuleWork  = 10
+)
+
+// pacer delays the expensive requests of a token, so that they leave most of the
+// node's processors and of the store's time to others. See journal/isolation.md.
+type pacer struct {
+	// codecs runs the decoding of large bodies and the encoding of lists on half of
+	// the processors. The runtime then has an idle one with which to notice a safety
+	// write. adminDecoders keeps an admin's safety batch from waiting for other tokens.
+	codecs, adminDecoders *fair.Limiter
+
+	mutex      sync.Mutex
+	querySlots map[queryKey]*semaphore.Weighted
+	writeWork  map[string]*rate.Limiter // by token id
+}
+
+type queryKey struct {
+	tokenID, operationID string
+}
+
+func newPacer() *pacer {
+	slotCount := max(governor.ProcessorCount/2, 1)
+	return &pacer{
+		codecs:        fair.NewLimiter(fair.Config{SlotCount: slotCount, Share: 0.1, Burst: time.Second, MaxDelay: pacingTimeout / 2}),
+		adminDecoders: fair.NewLimiter(fair.Config{SlotCount: slotCount}),
+		querySlots:    map[queryKey]*semaphore.Weighted{},
+		writeWork:     map[string]*rate.Limiter{},
+	}
+}
+
+// pacedRequest is a request with a large body, or one that may have a large response.
+type pacedRequest struct {
+	pacer  *pacer
+	caller *wire.Token
+	// querySlots is nil unless the request is a query.
+	querySlots *semaphore.Weighted
+	// decoders is nil unless the body is decoded in a slot.
+	decoders     *fair.Limiter
+	hasQuerySlot bool
+	// releaseCodec is nil until the request has had a slot of a fair.Limiter.
+	releaseCodec func()
+}
+
+type pacedRequestKey struct{}
+
+// newRequest returns nil for a request that is cheap.
+func (p *pacer) newRequest(request *http.Request, op *operation, caller *wire.Token) *pacedRequest {
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	isDryRun := request.URL.RawQuery != "" && request.URL.Query().Has("dry_run") && request.URL.Query().Get("dry_run") != "false"
+	isQuery := isDryRun || isRead && !op.canWait && !op.isLookup
+	hasLargeBody := request.ContentLength < 0 || request.ContentLength > maxUnqueuedBytes
+	if !isQuery && (!hasLargeBody || caller.Role == token.RoleSafety) {
+		return nil
+	}
+	paced := &pacedRequest{pacer: p, caller: caller}
+	if isQuery {
+		paced.querySlots = p.getQuerySlots(queryKey{caller.Id, op.id})
+	}
+	if hasLargeBody {
+		if paced.decoders = p.codecs; caller.Role == token.RoleAdmin && !isQuery {
+			paced.decoders = p.adminDecoders
+		}
+	}
+	return paced
+}
+
+func (p *pacer) getQuerySlots(key queryKey) *semaphore.Weighted {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.querySlots[key] == nil {
+		p.querySlots[key] = semaphore.NewWeighted(maxQueryCount)
+	}
+	return p.querySlots[key]
+}
+
+func newPacingProblem(caller *wire.Token) *problem {
+	return newFieldProblem(http.StatusTooManyRequests, "token", caller.Id, "has sent too many lists, dry runs or large writes; nothing was changed")
+}
+
+// runPaced calls handle once its request may run, and for a query returns once the
+// response may be encoded. The body has been read by then, so a slow client holds no slot.
+func runPaced[Output any](ctx context.Context, handle func() (*Output, error)) (*Output, error) {
+	paced, _ := ctx.Value(pacedRequestKey{}).(*pacedRequest)
+	if paced == nil {
+		return handle()
+	}
+	if !paced.startHandler(ctx) {
+		return nil, newPacingProblem(paced.caller)
+	}
+	result, err := handle()
+	paced.endCodec()
+	if err == nil && paced.querySlots != nil {
+		// The wait is short, since the token has few queries in progress.
+		paced.releaseCodec, _ = paced.pacer.codecs.Acquire(ctx, paced.caller.Id)
+	}
+	return result, err
+}
+
+func (r *pacedRequest) startHandler(ctx context.Context) (isAdmitted bool) {
+	ctx, cancel := context.WithTimeout(ctx, pacingTimeout)
+	defer cancel()
+	if r.querySlots != nil {
+		if r.hasQuerySlot = r.querySlots.Acquire(ctx, 1) == nil; !r.hasQuerySlot {
+			return false
+		}
+	}
+	var err error
+	if r.decoders != nil {
+		r.releaseCodec, err = r.decoders.Acquire(ctx, r.caller.Id)
+	}
+	return err == nil
+}
+
+// endDecoding releases the slot in which the request's body was decoded, before its
+// handler waits for the store.
+func endDecoding(ctx context.Context) {
+	if paced, _ := ctx.Value(pacedRequestKey{}).(*pacedRequest); paced != nil {
+		paced.endCodec()
+	}
+}
+
+func (r *pacedRequest) endCodec() {
+	if r.releaseCodec != nil {
+		r.releaseCodec()
+	}
+}
+
+// serve calls next, which leads to runPaced, and releases the request's slots.
+func (r *pacedRequest) serve(ctx huma.Context, next func(huma.Context)) {
+	defer func() {
+		if r.endCodec(); r.hasQuerySlot {
+			r.querySlots.Release(1)
+		}
+	}()
+	next(pacedContext{huma.WithValue(ctx, pacedRequestKey{}, r), r})
+}
+
+type humaContext = huma.Context
+
+// pacedContext ends the encoding at the first write, which may block on the client.
+type pacedContext struct {
+	humaContext
+	request *pacedRequest
+}
+
+func (c pacedContext) Unwrap() huma.Context { return c.humaContext }
+
+func (c pacedContext) BodyWriter() io.Writer { return c }
+
+func (c pacedContext) Write(data []byte) (int, error) {
+	c.request.endCodec()
+	return c.humaContext.BodyWriter().Write(data)
+}
+
+// admitWrite waits until the token's budget covers the work of a write.
+func (p *pacer) admitWrite(ctx context.Context, caller *wire.Token, work int) error {
+	if work == 0 {
+		return nil
+	}
+	p.mutex.Lock()
+	budget := p.writeWork[caller.Id]
+	if budget == nil {
+		budget = rate.NewLimiter(rate.Limit(maxWriteWork/pacingTimeout.Seconds()), writeWorkBurst)
+		p.writeWork[caller.Id] = budget
+	}
+	p.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, pacingTimeout)
+	defer cancel()
+	if budget.WaitN(ctx, work) != nil {
+		return newPacingProblem(caller)
+	}
+	return nil
+}
+
+// estimateWriteWork counts a charger like a rule operation. A new depot is free,
+// since a fleet is created only once.
+func estimateWriteWork(write *wire.Write, d *directory) int {
+	operations := write.GetRules().GetOperations()
+	work, wideCount := len(operations), 0
+	for _, operation := range operations {
+		if operation.Rule.IsWide() {
+			wideCount++
+		}
+	}
+	for _, depot := range write.GetTopology().GetPutDepots() {
+		if d.depots[depot.Id] != nil {
+			work += len(depot.Chargers) + len(depot.Circuits)
+		}
+	}
+	if work = max(work-freeWriteWork, 0); wideCount > 0 {
+		work += wideWriteWork + wideCount*wideRuleWork
+	}
+	return min(work, maxWriteWork-freeWriteWork)
+}

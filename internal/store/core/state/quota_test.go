@@ -1,0 +1,40 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+func (h *harness) newEndingRule(tier string, scope *wire.Scope, lifetime time.Duration) *wire.Rule {
+	rule := newRule(tier, scope)
+	rule.EndUnixMicros = new(h.now.Add(lifetime).UnixMicro())
+	return rule
+}
+
+func TestEndedRulesDoNotCountTowardTheLimit(t *testing.T) {
+	h := newFleetHarness(t)
+	const limit = state.MaxWideRuleCount + state.SafetyWideRuleReserve
+	h.requireSaved(newNumberedBatch("safety", "ending", limit, h.newEndingRule("safety", fleetScope, time.Second)))
+	h.requireRefused(newRuleWrite("safety", "cap", newRule("safety", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+
+	h.setTime("2027-01-07T12:00:01Z")
+	h.requireSaved(newNumberedBatch("safety", "cap", limit, newRule("safety", fleetScope)))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+	h.requireRefused(newRuleWrite("safety", "ending-000000", newRule("safety", fleetScope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+	h.requireSaved(newRuleWrite("safety", "cap-000000", nil))
+	h.requireSaved(newRuleWrite("safety", "ending-000000", newRule("safety", fleetScope)))
+}
+
+func TestEndedRulesDoNotDisplaceThoseOfAnotherTier(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("utility", "curtail", h.newEndingRule("utility", northScope, time.Second)))
+	h.requireSaved(newNumberedBatch("operator", "cap", state.MaxEndedRuleCount+1, h.newEndingRule("operator", northScope, time.Minute)))
+	h.setTime("2027-01-07T13:00:00Z")
+	assert.Equal(t, []string{"curtail"}, h.readRuleIDs("viewer", &wire.RuleFilter{Tier: "utility"}))
+	assert.Equal(t, state.MaxEndedRuleCount+1, h.state.GetCounts().RuleCount)
+}

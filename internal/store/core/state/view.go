@@ -1,0 +1,102 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// View is a copy of the state for one query or dry run. It shares all large
+// structures with the State, which copies them before it next writes to them.
+type View struct {
+	read *wire.Read
+	// state still points to the State's depots until linkDepots has run.
+	state  State
+	depots []depot
+}
+
+// ReadIfCheap answers a query that takes a few lookups, and returns nil for one that
+// needs a View. It is read-only.
+func (s *State) ReadIfCheap(read *wire.Read) *wire.ReadResult {
+	switch query := read.Query.(type) {
+	case *wire.Read_ChargerId:
+	case *wire.Read_RuleId:
+		if _, isWide := s.rules.wide.Get(query.RuleId); isWide {
+			return nil
+		}
+	default:
+		return nil
+	}
+	return s.Read(read).Decode()
+}
+
+// TakeView copies a header for each depot, token and page. The write of a dry run
+// must have passed PrepareWrite before the view is read. TakeView is not read-only.
+//
+// A field of State that queries or dry runs read, and that Apply changes in place,
+// must be copied here.
+func (s *State) TakeView(read *wire.Read) *View {
+	view := &View{read: read, state: *s, depots: make([]depot, len(s.sortedDepots))}
+	copied := &view.state
+	copied.chargers.entries = s.chargers.entries.Clone()
+	copied.chargers.depots = make([]*depot, len(s.chargers.depots))
+	copied.tokens, copied.controllers = maps.Clone(s.tokens), maps.Clone(s.controllers)
+	copied.audit = s.audit.clone()
+	// Sharing costs the State a copy of each page or depot that it writes next, so the
+	// frequent queries share only what they read.
+	isTopologyOrAudit := read.GetTopology() != nil || read.GetAudit() != nil
+	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetDryRun().GetRules() != nil
+	if copied.rules = (ruleSet{}); !isTopologyOrAudit {
+		copied.rules = s.rules.clone()
+	}
+	if copied.removedBindings = nil; !isTopologyOrAudit && !isAboutRules {
+		copied.removedBindings = maps.Clone(s.removedBindings)
+	}
+	for index, depot := range s.sortedDepots {
+		if view.depots[index] = *depot; isTopologyOrAudit || isAboutRules {
+			view.depots[index].records = nil
+		} else {
+			depot.isRecordsShared = true
+		}
+	}
+	return view
+}
+
+func (a *auditTrail) clone() auditTrail {
+	return auditTrail{latestNumber: a.latestNumber, routine: a.routine.clone(), critical: a.critical.clone()}
+}
+
+// Read answers the view's query, or returns nil if isCanceled has reported true. It
+// may run concurrently with any method of the State. Call it once.
+func (v *View) Read(isCanceled func() bool) *wire.ReadResult {
+	v.linkDepots()
+	v.state.isCanceled = isCanceled
+	var result *wire.ReadResult
+	if write := v.read.GetDryRun(); write != nil {
+		write.DryRun = true
+		result = &wire.ReadResult{DryRunResult: v.state.applyKeyedWrite(&wire.ClientWrite{Write: write})}
+	} else {
+		result = v.state.Read(v.read).Decode()
+	}
+	if isCanceled() {
+		return nil
+	}
+	return result
+}
+
+// linkDepots points the view's indexes to its own depots.
+func (v *View) linkDepots() {
+	s := &v.state
+	s.depots, s.sortedDepots = make(map[string]*depot, len(v.depots)), slices.Grow([]*depot(nil), len(v.depots))
+	for index := range v.depots {
+		depot := &v.depots[index]
+		s.depots[depot.id], s.chargers.depots[depot.index] = depot, depot
+		s.sortedDepots = append(s.sortedDepots, depot)
+	}
+}
+
+// isQueryCanceled lets a scan end early. It is false outside a View.
+func (s *State) isQueryCanceled() bool {
+	return s.isCanceled != nil && s.isCanceled()
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// lane is a class of proposals with its own queue and backpressure, so that no tier
+// can use up the capacity of another.
+type lane int
+
+// The small and the bulk lanes are each in the order of wire.Priorities.
+const (
+	// laneControl holds controllers' writes and the leader's own entries.
+	laneControl lane = iota
+	laneSafety
+	laneUtility
+	laneOperator
+	laneBulkSafety
+	laneBulkUtility
+	laneBulkOperator
+	laneCount
+)
+
+const (
+	// windowBytes bounds a lane's entries that are in the log and not yet applied, and
+	// so the work ahead of a safety write: about 1,000 rule writes. The bulk lanes
+	// share one window.
+	windowBytes = 128 << 10
+	// smallEntryWindowBytes replaces it for entries up to maxSmallEntryBytes. Those
+	// arrive evenly, so most of them await replication and not the state machine. It
+	// admits 50,000 writes/s while a commit takes 70 ms. See journal/scale-out.md.
+	smallEntryWindowBytes = 512 << 10
+	maxSmallEntryBytes    = 16 << 10
+	// maxQueuedEntryBytes is the memory that a lane's queue of large batches may reach.
+	// They count toward its backlog with windowBytes each, so that one large batch
+	// does not get all others refused.
+	maxQueuedEntryBytes = 2 * wire.MaxWriteBytes
+	// minExclusiveBacklogBytes lets 512 exclusive entries wait, however short they are.
+	minExclusiveBacklogBytes = 4 << 10
+)
+
+func getWriteLane(write *wire.Write) lane {
+	writeLane := write.GetLane(write.SizeVT())
+	rank := slices.Index(wire.Priorities[:], writeLane.Priority)
+	if rank < 0 {
+		rank = len(wire.Priorities) - 1
+	}
+	if writeLane.IsBulk {
+		return laneBulkSafety + lane(rank)
+	}
+	return laneSafety + lane(rank)
+}
+
+// String returns the lane's label in metrics.
+func (l lane) String() string {
+	switch l {
+	case laneControl:
+		return "control"
+	case laneSafety, laneBulkSafety:
+		return "safety"
+	default:
+		return "routine"
+	}
+}
+
+func (l lane) isBulk() bool {
+	return l >= laneBulkSafety
+}
+
+// getMaxBacklogBytes is the backlog at which the lane refuses further proposals. That
+// of the lower tiers is about 20,000 rule writes.
+func (l lane) getMaxBacklogBytes() int {
+	switch l {
+	case laneControl:
+		return 64 << 20
+	case laneSafety, laneBulkSafety:
+		return 16 << 20
+	default:
+		return 2 << 20
+	}
+}
+
+// isExclusive reports whether the entry may occupy the state machine for long. No
+// bulk entry enters the log behind it until it is applied, so that a safety write
+// waits for at most one of them.
+func (p *proposal) isExclusive() bool {
+	if !p.lane.isBulk() {
+		return false
+	}
+	return p.sizeBytes > windowBytes ||
+		slices.ContainsFunc(p.entry.Writes, func(write *wire.ClientWrite) bool { return write.Write.RebuildsDepots() })
+}
+
+func (p *proposal) getBacklogBytes() int {
+	if p.isExclusive() {
+		return min(max(p.sizeBytes, minExclusiveBacklogBytes), windowBytes)
+	}
+	return p.sizeBytes
+}
+
+// laneSet decides which proposal enters the log next.
+type laneSet struct {
+	queues [laneCount][]*proposal
+	// backlogBytes covers the queue and the log.
+	backlogBytes, queuedBytes, inLogBytes [laneCount]int
+	// hasExclusiveEntry is set from an exclusive entry's proposal until it is applied.
+	hasExclusiveEntry bool
+	// pauseCount is the number of pauses after exclusive entries that have not ended.
+	pauseCount int
+}
+
+func (s *laneSet) isFull(l lane) bool {
+	return s.backlogBytes[l] >= l.getMaxBacklogBytes() || s.queuedBytes[l] >= maxQueuedEntryBytes
+}
+
+// mustWait keeps the order within a lane.
+func (s *laneSet) mustWait(submitted *proposal) bool {
+	return len(s.queues[submitted.lane]) > 0 || !s.isWindowOpen(submitted)
+}
+
+func (s *laneSet) isWindowOpen(next *proposal) bool {
+	switch {
+	case next.lane == laneControl || next.lane == laneSafety:
+		return true
+	case !next.lane.isBulk() && next.sizeBytes <= maxSmallEntryBytes:
+		return s.inLogBytes[next.lane] < smallEntryWindowBytes
+	case !next.lane.isBulk():
+		return s.inLogBytes[next.lane] < windowBytes
+	case s.hasExclusiveEntry:
+		return false
+	case s.pauseCount > 0 && next.lane != laneBulkSafety:
+		return false
+	}
+	return s.inLogBytes[laneBulkSafety]+s.inLogBytes[laneBulkUtility]+s.inLogBytes[laneBulkOperator] < windowBytes
+}
+
+func (s *laneSet) enqueueProposal(submitted *proposal) {
+	s.queues[submitted.lane] = append(s.queues[submitted.lane], submitted)
+	s.backlogBytes[submitted.lane] += submitted.getBacklogBytes()
+	s.queuedBytes[submitted.lane] += submitted.sizeBytes
+}
+
+// takeAdmitted dequeues the proposal of the highest tier whose window is open, or
+// returns nil.
+func (s *laneSet) takeAdmitted() *proposal {
+	for l, queue := range &s.queues {
+		if len(queue) == 0 || !s.isWindowOpen(queue[0]) {
+			continue
+		}
+		next := queue[0]
+		queue[0], s.queues[l] = nil, queue[1:]
+		s.backlogBytes[l] -= next.getBacklogBytes()
+		s.queuedBytes[l] -= next.sizeBytes
+		return next
+	}
+	return nil
+}
+
+func (s *laneSet) addToLog(proposed *proposal) {
+	s.backlogBytes[proposed.lane] += proposed.getBacklogBytes()
+	s.inLogBytes[proposed.lane] += proposed.sizeBytes
+	s.hasExclusiveEntry = s.hasExclusiveEntry || proposed.isExclusive()
+}
+
+func (s *laneSet) removeFromLog(committed *proposal) {
+	s.backlogBytes[committed.lane] -= committed.getBacklogBytes()
+	s.inLogBytes[committed.lane] -= committed.sizeBytes
+}
