@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -55,6 +56,8 @@ type operation struct {
 	returnsFile bool
 	// worksWithoutQuorum also accepts the tokens of quorumlessState.
 	worksWithoutQuorum bool
+	// isConditional is set by register if the input embeds VersionParameters.
+	isConditional bool
 }
 
 type router struct {
@@ -70,8 +73,17 @@ type output[Body any] struct {
 // versionedOutput adds the version that If-Match takes.
 type versionedOutput[Body any] struct {
 	ETag string `header:"ETag"`
-	Body Body
+	// Vary keeps a cache from confirming one token's view of a version to another token.
+	Vary    string `header:"Vary"`
+	Body    Body
+	version uint64
 }
+
+func newVersionedOutput[Body any](version uint64, body Body) *versionedOutput[Body] {
+	return &versionedOutput[Body]{ETag: formatETag(version), Vary: "Authorization", Body: body, version: version}
+}
+
+func (o *versionedOutput[Body]) getVersion() uint64 { return o.version }
 
 type callerKey struct{}
 
@@ -80,6 +92,7 @@ type callerKey struct{}
 func register[Input, Output any](r *router, op operation, handle func(context.Context, *wire.Token, *Input) (*Output, error)) {
 	method, path, _ := strings.Cut(op.route, " ")
 	op.maxBodyBytes = cmp.Or(op.maxBodyBytes, smallBodyBytes)
+	_, op.isConditional = any(new(Input)).(conditionalInput)
 	definition := huma.Operation{
 		OperationID:      op.id,
 		Method:           method,
@@ -99,6 +112,12 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 	}
 	huma.Register(r.api, definition, func(ctx context.Context, input *Input) (*Output, error) {
 		result, err := runPaced(ctx, func() (*Output, error) { return handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input) })
+		if condition, ok := ctx.Value(readConditionKey{}).(*VersionParameters); ok && err == nil {
+			err = condition.checkRead(result)
+		}
+		if _, isNotModified := errors.AsType[notModifiedError](err); isNotModified {
+			return nil, err
+		}
 		if err != nil {
 			return nil, r.convertError(op.id, err)
 		}
@@ -146,6 +165,7 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 		if cost > 0 || request.ContentLength > maxUnqueuedBytes {
 			governor.ExpectBurst()
 		}
+		ctx = addReadCondition(ctx, request)
 		if paced := s.pacer.newRequest(request, &op, caller); paced != nil {
 			paced.serve(huma.WithValue(ctx, callerKey{}, caller), next)
 		} else {
@@ -169,21 +189,17 @@ func (s *server) admitRequest(request *http.Request, op *operation, cost int64) 
 	if refusal := s.checkRecoveryAccess(request, op, caller); refusal != nil {
 		return nil, refusal
 	}
-	if refusal := checkRequest(request, op.maxBodyBytes); refusal != nil {
+	if refusal := cmp.Or(checkRequest(request, op.maxBodyBytes), checkPreconditionHeaders(request, op.isConditional)); refusal != nil {
 		return nil, refusal
 	}
 	return caller, s.admission.reserve(caller.Id, cost)
 }
 
 // checkRequest refuses a body that is announced as too large, and the forms of
-// dry_run and If-Match that huma would read as absent, which would turn a dry
-// run or a conditional write into an unconditional one.
+// dry_run that huma would read as absent, which would turn a dry run into a write.
 func checkRequest(request *http.Request, maxBodyBytes int64) *problem {
 	if request.ContentLength > maxBodyBytes {
 		return newFieldProblem(http.StatusRequestEntityTooLarge, "Content-Length", request.ContentLength, "the limit is %d bytes", maxBodyBytes)
-	}
-	if values := request.Header["If-Match"]; len(values) > 1 || len(values) == 1 && values[0] == "" {
-		return newFieldProblem(http.StatusBadRequest, "If-Match", strings.Join(values, ","), "must be one version")
 	}
 	if request.URL.RawQuery == "" {
 		return nil

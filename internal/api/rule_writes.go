@@ -25,8 +25,7 @@ type ruleBody struct {
 }
 
 type putRuleInput struct {
-	ID          string `path:"id"`
-	IfNoneMatch string `header:"If-None-Match" enum:"*" doc:"Requires that the rule does not exist"`
+	ID string `path:"id"`
 	WriteParameters
 	VersionParameters
 	WaitParameters
@@ -64,17 +63,22 @@ func (input *putRuleInput) decodeOperation() (operation *wire.RuleOperation, not
 	notices, err = document.ParseJSON(input.RawBody, &body, func() error {
 		return invalid.Join(validatePathID(input.ID, body.ID), body.Validate())
 	})
-	ifVersion, versionErr := input.getVersion()
-	if err := cmp.Or(err, versionErr); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
-	if input.IfNoneMatch != "" {
-		if ifVersion != nil {
-			return nil, nil, invalid.Errorf("If-None-Match", input.IfNoneMatch, "cannot be combined with If-Match")
-		}
-		ifVersion = new(uint64)
+	operation, err = input.newRuleOperation(input.ID, wire.EncodeRule(input.ID, &body.Rule))
+	return operation, notices, err
+}
+
+// newRuleOperation takes a nil rule for a deletion.
+func (p *VersionParameters) newRuleOperation(id string, rule *wire.Rule) (*wire.RuleOperation, error) {
+	precondition, err := p.getPrecondition()
+	operation := &wire.RuleOperation{Id: id, Rule: rule, IfVersion: precondition.GetOnlyVersion()}
+	// One version has the meaning that it has in a batch, where 0 is an absent rule.
+	if operation.IfVersion == nil {
+		operation.Precondition = precondition
 	}
-	return &wire.RuleOperation{Id: input.ID, Rule: wire.EncodeRule(input.ID, &body.Rule), IfVersion: ifVersion}, notices, nil
+	return operation, err
 }
 
 // validatePathID checks the id in the path, and that the body has no other.
@@ -92,11 +96,11 @@ type deleteInput struct {
 }
 
 func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *deleteInput) (*ruleWriteOutput, error) {
-	ifVersion, err := input.getVersion()
+	operation, err := input.newRuleOperation(input.ID, nil)
 	if err := cmp.Or(err, topology.ValidateID("id", input.ID)); err != nil {
 		return nil, err
 	}
-	return s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{{Id: input.ID, IfVersion: ifVersion}}, nil)
+	return s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{operation}, nil)
 }
 
 type ruleBatchInput struct {

@@ -38,7 +38,7 @@ func (s *server) getRule(ctx context.Context, caller *wire.Token, input *idInput
 		return nil, err
 	}
 	rule := result.Rules[0]
-	return &versionedOutput[client.RuleEntry]{ETag: formatETag(rule.Version), Body: convertRule(rule)}, nil
+	return newVersionedOutput(rule.Version, convertRule(rule)), nil
 }
 
 // readRule returns a result with exactly one rule.

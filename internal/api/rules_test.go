@@ -57,7 +57,7 @@ func TestBadRequestsNameFieldAndValueAndChangeNothing(t *testing.T) {
 		{put, editCap("north", "west"), "", 422, "scope.depot", "west"},
 		{put, entry, "", 422, "id", "a"},
 		{put, strings.Repeat(" ", smallBodyBytes+1), "", 413, "Content-Length", "65537"},
-		{put, northCapJSON, "If-Match: *", 422, "If-Match", "*"},
+		{put, northCapJSON, "If-Match: 1x", 422, "If-Match", "1x"},
 		{put, northCapJSON, "If-Match: ", 400, "If-Match", ""},
 		{put + "%20x", northCapJSON, "", 422, "id", "r x"},
 		{put + "?dryrun=true", northCapJSON, "", 422, "dryrun", ""},

@@ -112,6 +112,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.directory.update) })
 	goroutines.Go(func() { s.watchQuorum(watchCtx) })
 	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
+	goroutines.Go(func() { s.pauses.run(watchCtx) })
 
 	httpServer := &http.Server{
 		Handler:           s.newHandler(),

@@ -43,6 +43,7 @@ type server struct {
 	admission     *admission
 	pacer         *pacer
 	backlog       *backlog
+	pauses        *pauseDetector
 	metrics       *metrics
 	// draining is closed when the node starts to shut down.
 	draining <-chan struct{}
@@ -60,6 +61,7 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		admission:     admission,
 		pacer:         newPacer(),
 		backlog:       backlog,
+		pauses:        newPauseDetector(),
 		metrics:       newMetrics(localNode.Registry, admission),
 		draining:      draining,
 	}

@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"strconv"
-	"strings"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -18,27 +15,6 @@ type WriteParameters struct {
 	DryRun         bool   `query:"dry_run" doc:"Checks the write, reports its effect and changes nothing"`
 }
 
-// VersionParameters make a write conditional.
-type VersionParameters struct {
-	IfMatch string `header:"If-Match" doc:"The version from the ETag, with or without quotes"`
-}
-
-// getVersion returns nil for an unconditional write.
-func (p *VersionParameters) getVersion() (*uint64, error) {
-	if p.IfMatch == "" {
-		return nil, nil
-	}
-	version, err := strconv.ParseUint(strings.Trim(p.IfMatch, `"`), 10, 64)
-	if err != nil {
-		return nil, invalid.Errorf("If-Match", p.IfMatch, "must be one version")
-	}
-	return &version, nil
-}
-
-func formatETag(version uint64) string {
-	return `"` + strconv.FormatUint(version, 10) + `"`
-}
-
 // writeStore submits write on behalf of caller. A refusal is a refusalError.
 func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*wire.WriteResult, error) {
 	write.TokenId, write.DryRun = caller.Id, parameters.DryRun
@@ -48,6 +24,9 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 	endDecoding(ctx)
 	write.Priority = choosePriority(caller, write)
 	if err := s.admitWrite(ctx, caller, write); err != nil {
+		return nil, err
+	}
+	if err := s.pauses.checkAbandoned(ctx); err != nil {
 		return nil, err
 	}
 	result, err := s.store.Write(ctx, write)

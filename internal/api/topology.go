@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -60,7 +59,7 @@ func (s *server) getTopology(ctx context.Context, caller *wire.Token, _ *struct{
 		return nil, err
 	}
 	fleet := client.Fleet{Depots: convertAll(result.Depots, (*wire.Depot).Decode)}
-	return &versionedOutput[client.Fleet]{ETag: formatETag(result.TopologyRevision), Body: fleet}, nil
+	return newVersionedOutput(result.TopologyRevision, fleet), nil
 }
 
 func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInput) (*versionedOutput[client.Depot], error) {
@@ -68,7 +67,7 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 	if err != nil {
 		return nil, err
 	}
-	return &versionedOutput[client.Depot]{ETag: formatETag(result.TopologyRevision), Body: result.Depots[0].Decode()}, nil
+	return newVersionedOutput(result.TopologyRevision, result.Depots[0].Decode()), nil
 }
 
 // TopologyParameters are the parameters of every change of the topology.
@@ -85,7 +84,7 @@ type putTopologyInput struct {
 }
 
 func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput) (*output[client.WriteResult], error) {
-	ifRevision, err := input.getVersion()
+	precondition, err := input.getPrecondition()
 	if err != nil {
 		return nil, err
 	}
@@ -96,8 +95,8 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
-		response, err := s.replaceTopology(ctx, caller, input, fleet, ifRevision)
-		if ifRevision != nil || attempt == maxReplaceAttempts || !hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH) {
+		response, err := s.replaceTopology(ctx, caller, input, fleet, precondition)
+		if precondition.GetIfMatch().GetVersions() != nil || attempt == maxReplaceAttempts || !hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH) {
 			return response, err
 		}
 	}
@@ -105,10 +104,14 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 
 // replaceTopology writes the difference between the stored topology and fleet,
 // on condition that the stored one has not changed since it was read.
-func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput, fleet *topology.Fleet, ifRevision *uint64) (*output[client.WriteResult], error) {
+func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput, fleet *topology.Fleet, precondition *wire.Precondition) (*output[client.WriteResult], error) {
 	current, err := s.readDepots(ctx, caller)
 	if err != nil {
 		return nil, err
+	}
+	if precondition.FindFailedHeader(true, current.TopologyRevision) == "If-None-Match" {
+		return nil, newFieldProblem(http.StatusPreconditionFailed, "If-None-Match", input.IfNoneMatch,
+			"the topology exists, and has revision %d", current.TopologyRevision)
 	}
 	change, summary := diffTopology(current.Depots, fleet)
 	summary.Notices = fleet.Notices
@@ -121,7 +124,7 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input 
 	}
 	// Without a difference there is no write, so a retry succeeds whatever its If-Match.
 	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
-		change.IfRevision, change.AllowLoosening = cmp.Or(ifRevision, &current.TopologyRevision), input.AllowLoosening
+		change.IfRevision, change.Precondition, change.AllowLoosening = &current.TopologyRevision, precondition, input.AllowLoosening
 		response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 		if err != nil {
 			return nil, err
@@ -179,7 +182,7 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 	for index := range patch.Depots {
 		change.PutDepots = append(change.PutDepots, wire.EncodeDepot(&patch.Depots[index]))
 	}
-	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, change)
+	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, "", change)
 	if err == nil {
 		response.Body.Notices = notices
 	}
@@ -208,7 +211,7 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 		return nil, err
 	}
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
-	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, change)
+	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, change)
 	if err == nil {
 		response.Body.Notices = notices
 	}
@@ -224,15 +227,15 @@ func (s *server) deleteDepot(ctx context.Context, caller *wire.Token, input *del
 	if err := topology.ValidateID("id", input.ID); err != nil {
 		return nil, err
 	}
-	return s.changeTopology(ctx, caller, input.TopologyParameters, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}})
+	return s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, &wire.TopologyChange{DeletedDepotIds: []string{input.ID}})
 }
 
-func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters TopologyParameters, change *wire.TopologyChange) (*output[client.WriteResult], error) {
+func (s *server) changeTopology(ctx context.Context, caller *wire.Token, parameters TopologyParameters, depotID string, change *wire.TopologyChange) (*output[client.WriteResult], error) {
 	var err error
-	if change.IfRevision, err = parameters.getVersion(); err != nil {
+	if change.Precondition, err = parameters.getPrecondition(); err != nil {
 		return nil, err
 	}
-	change.AllowLoosening = parameters.AllowLoosening
+	change.AllowLoosening, change.PreconditionDepotId = parameters.AllowLoosening, depotID
 	return s.applyWrite(ctx, caller, parameters.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
 }
 

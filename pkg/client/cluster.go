@@ -111,7 +111,7 @@ func (c *Client) changeMembership(ctx context.Context, method, path string, body
 
 // DownloadBackup writes a backup file to output. After an error it is incomplete.
 func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
-	response, err := c.send(ctx, newGetRequest("/v1/cluster/backup", nil))
+	response, err := c.send(ctx, request{method: http.MethodGet, path: "/v1/cluster/backup", isStream: true})
 	if err != nil {
 		return err
 	}

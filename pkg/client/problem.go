@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -15,6 +14,8 @@ import (
 // ErrOutcomeUnknown wraps the error of a write that may or may not have been
 // applied. Repeating the write with the same WriteOptions.IdempotencyKey is safe.
 var ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
+
+const maxProblemBytes = 8 << 20
 
 // Problem is an error response, as in RFC 9457.
 type Problem struct {
@@ -34,6 +35,9 @@ type Problem struct {
 	LoosenedRules []string `json:"loosened_rules,omitempty"`
 	// RetryAfter is the value of the Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
+
+	// isFromProxy is set if the response is not a problem document.
+	isFromProxy bool
 }
 
 // FieldError is one of the errors of a request.
@@ -56,8 +60,13 @@ func HasStatus(err error, status int) bool {
 
 func readProblem(response *http.Response) *Problem {
 	problem := new(Problem)
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem); err != nil {
-		problem.Detail = "the response is not a problem document"
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem); err != nil || problem.Detail == "" {
+		*problem = Problem{Detail: "the response is not a problem document", isFromProxy: true}
+	}
+	if location, err := response.Location(); err == nil && response.StatusCode < http.StatusBadRequest {
+		problem.isFromProxy = true
+		problem.Detail = fmt.Sprintf("the %s request was redirected to %s and not carried out; use the api's own URL",
+			response.Request.Method, location.Redacted())
 	}
 	problem.Status, problem.Title = response.StatusCode, http.StatusText(response.StatusCode)
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
@@ -74,11 +83,25 @@ func isRetryable(err error) bool {
 	return !isUntrusted
 }
 
-// mayHaveApplied reports whether a write that failed with the retryable err may
-// have been applied.
-func mayHaveApplied(err error) bool {
-	if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" {
+// isNotSaved reports whether the transmission that got this response saved nothing.
+// A proxy also answers 503 when it loses its connection after it has sent a request.
+func (p *Problem) isNotSaved() bool {
+	return p.Status < http.StatusInternalServerError || p.Status == http.StatusServiceUnavailable && !p.isFromProxy
+}
+
+// isRefusal reports whether err is an answer that every api node would give.
+func isRefusal(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	return ok && !problem.isFromProxy && !isRetryable(err) && problem.Status != http.StatusRequestTimeout
+}
+
+// isRefusalByStore reports whether err shows that no earlier attempt was applied,
+// because the store would have recognized its key first. The token is checked before
+// the key, and a conflict about the key means that an attempt was applied.
+func isRefusalByStore(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	if !ok || problem.isFromProxy || problem.Field == "Idempotency-Key" {
 		return false
 	}
-	return !HasStatus(err, http.StatusTooManyRequests) && !HasStatus(err, http.StatusServiceUnavailable)
+	return problem.Status != http.StatusUnauthorized && isRefusal(err)
 }

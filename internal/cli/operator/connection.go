@@ -26,12 +26,16 @@ import (
 const DefaultDevDirectory = "ampgrant-data"
 
 type connectionOptions struct {
-	apiURL, manifestFile, tokenFile, caFile string
-	requestTimeout                          time.Duration
+	// apiURLs is a list with commas.
+	apiURLs, manifestFile, tokenFile, caFile string
+	requestTimeout                           time.Duration
 }
 
 func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&o.apiURL, "api-url", "", "`URL` of an api node ($AMPGRANT_API_URL)")
+	flags.Func("api-url", "`URLs` of api nodes, repeated or separated by commas ($AMPGRANT_API_URL)", func(text string) error {
+		o.apiURLs = strings.TrimPrefix(o.apiURLs+","+text, ",")
+		return nil
+	})
 	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with the bearer token ($AMPGRANT_TOKEN_FILE, or the token in $AMPGRANT_TOKEN)")
 	flags.StringVar(&o.caFile, "ca-file", "", "PEM `file` of the api's CA, instead of the system's ($AMPGRANT_CA_FILE)")
 	flags.StringVar(&o.manifestFile, "cluster", "",
@@ -41,12 +45,14 @@ func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
 
 // newClient returns a client whose attempts may take waitTimeout longer than the flag allows.
 func (o *connectionOptions) newClient(waitTimeout time.Duration) (*client.Client, error) {
-	apiURL, bearer, err := o.resolveEndpoint()
+	apiURLs, bearer, err := o.resolveEndpoint()
 	if err != nil {
 		return nil, err
 	}
-	if err := validateAPIURL(apiURL); err != nil {
-		return nil, err
+	for _, apiURL := range apiURLs {
+		if err := validateAPIURL(apiURL); err != nil {
+			return nil, err
+		}
 	}
 	if _, _, ok := token.Split(bearer); !ok {
 		return nil, errors.New("no token of the form ID.SECRET in --token-file, $AMPGRANT_TOKEN_FILE or $AMPGRANT_TOKEN")
@@ -57,7 +63,7 @@ func (o *connectionOptions) newClient(waitTimeout time.Duration) (*client.Client
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}
-	api := client.New(apiURL, bearer)
+	api := client.New(apiURLs[0], bearer, apiURLs[1:]...)
 	api.HTTPClient = &http.Client{Transport: transport, Timeout: o.requestTimeout + waitTimeout}
 	return api, nil
 }
@@ -65,24 +71,40 @@ func (o *connectionOptions) newClient(waitTimeout time.Duration) (*client.Client
 // resolveEndpoint prefers flags to the environment. It never pairs a manifest's
 // token with another URL, or the environment's token with a manifest's URL, since
 // that would send a secret to the wrong cluster.
-func (o *connectionOptions) resolveEndpoint() (apiURL, bearer string, err error) {
-	if o.apiURL != "" && o.manifestFile != "" {
-		return "", "", errors.New("--api-url and --cluster exclude each other")
+func (o *connectionOptions) resolveEndpoint() (apiURLs []string, bearer string, err error) {
+	if o.apiURLs != "" && o.manifestFile != "" {
+		return nil, "", errors.New("--api-url and --cluster exclude each other")
 	}
 	tokenFile := o.tokenFile
-	if apiURL = cmp.Or(o.apiURL, os.Getenv("AMPGRANT_API_URL")); apiURL != "" && o.manifestFile == "" {
+	apiURLs = strings.Fields(strings.ReplaceAll(cmp.Or(o.apiURLs, os.Getenv("AMPGRANT_API_URL")), ",", " "))
+	if len(apiURLs) > 0 && o.manifestFile == "" {
 		tokenFile, bearer = cmp.Or(tokenFile, os.Getenv("AMPGRANT_TOKEN_FILE")), os.Getenv("AMPGRANT_TOKEN")
 	} else {
 		manifest, err := o.readManifest()
 		if err != nil {
-			return "", "", err
+			return nil, "", err
 		}
-		apiURL, bearer = manifest.APIURL, manifest.Tokens[token.RoleAdmin]
+		apiURLs, bearer = listAPIURLs(manifest), manifest.Tokens[token.RoleAdmin]
 	}
 	if tokenFile != "" {
 		bearer, err = ReadTokenFile(tokenFile)
 	}
-	return apiURL, strings.TrimSpace(bearer), err
+	return apiURLs, strings.TrimSpace(bearer), err
+}
+
+// listAPIURLs returns api_url and, if that is an api node's own, those of the others.
+func listAPIURLs(manifest *localcluster.Manifest) []string {
+	scheme, _, _ := strings.Cut(manifest.APIURL, "://")
+	var apiURLs []string
+	for _, node := range manifest.Nodes {
+		if node.Role == localcluster.RoleAPI {
+			apiURLs = append(apiURLs, scheme+"://"+node.Address)
+		}
+	}
+	if len(apiURLs) == 0 || apiURLs[0] != manifest.APIURL {
+		return []string{manifest.APIURL}
+	}
+	return apiURLs
 }
 
 func (o *connectionOptions) readManifest() (*localcluster.Manifest, error) {

@@ -26,12 +26,14 @@ func TestTokenGoesOnlyToItsOwnCluster(t *testing.T) {
 	require.NoError(t, os.Mkdir(DefaultDevDirectory, 0o700))
 	require.NoError(t, os.WriteFile(manifestFile, []byte(`{"api_url": "dev-url", "tokens": {"admin": "dev.secret"}}`), 0o600))
 	resolve := func(options connectionOptions) []string {
-		apiURL, bearer, err := options.resolveEndpoint()
+		apiURLs, bearer, err := options.resolveEndpoint()
 		require.NoError(t, err)
-		return []string{apiURL, bearer}
+		return append(apiURLs, bearer)
 	}
 	assert.Equal(t, []string{"dev-url", "dev.secret"}, resolve(connectionOptions{}))
-	assert.Equal(t, []string{"other-url", ""}, resolve(connectionOptions{apiURL: "other-url"}))
+	assert.Equal(t, []string{"other-url", ""}, resolve(connectionOptions{apiURLs: "other-url"}))
+
+	assert.Equal(t, []string{"a", "b", ""}, resolve(connectionOptions{apiURLs: "a, b,"}))
 
 	t.Setenv("AMPGRANT_TOKEN", "other.secret")
 	_, _, err := new(connectionOptions).resolveEndpoint()
@@ -49,7 +51,7 @@ func TestCAFileDecidesWhichServerIsTrusted(t *testing.T) {
 	defer server.Close()
 	require.NoError(t, os.WriteFile("ca.pem", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	for caFile, isTrusted := range map[string]bool{"ca.pem": true, "": false} {
-		api, err := (&connectionOptions{apiURL: server.URL, caFile: caFile}).newClient(0)
+		api, err := (&connectionOptions{apiURLs: server.URL, caFile: caFile}).newClient(0)
 		require.NoError(t, err)
 		_, err = api.ListDepots(t.Context())
 		assert.Equal(t, isTrusted, err == nil, "error: %v", err)

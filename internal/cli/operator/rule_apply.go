@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -17,6 +18,7 @@ type ruleApplyOptions struct {
 	filter                client.RuleFilter
 	isDryRun, shouldPrune bool
 	loosenedRuleIDs       []string
+	replacedRuleIDs       []string
 }
 
 // applyResult is the JSON output of a diff or an apply. WriteResult is nil if
@@ -34,8 +36,9 @@ func newRuleApplyCommand() *cobra.Command {
 		Short: "Apply a rule file atomically",
 		Long: `Show how a rule file differs from the stored rules, and save all differences or none.
 
-If that would loosen or delete a safety rule which --loosen-safety-rule does not
-name, or if one of the affected rules changes meanwhile, nothing is saved.`,
+Nothing is saved if that would loosen or delete a safety rule which
+--loosen-safety-rule does not name, if it would change the scope or tier of another
+rule which --replace-rule does not name, or if an affected rule changes meanwhile.`,
 		Example: `  ampgrant rule apply -f rules.yaml --dry-run
   ampgrant rule apply -f tariffs.yaml --tier utility --prune
   ampgrant rule apply -f rules.yaml --loosen-safety-rule hot-panel`,
@@ -48,6 +51,8 @@ name, or if one of the affected rules changes meanwhile, nothing is saved.`,
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "show the differences and the targets that would change, and save nothing")
 	flags.BoolVar(&options.shouldPrune, "prune", false, "delete stored rules that the file lacks")
 	flags.StringSliceVar(&options.loosenedRuleIDs, "loosen-safety-rule", nil, "`ids` of safety rules that this may loosen or delete")
+	flags.StringSliceVar(&options.replacedRuleIDs, "replace-rule", nil, "`ids` of rules that this may give another scope or tier")
+	setFlagCompletion(command, "replace-rule", s.completeIDs(listRuleIDs))
 	setFlagCompletion(command, "loosen-safety-rule", s.completeIDs(listRuleIDs))
 	return s.bindCommand(command, func(ctx context.Context, _ []string) error { return s.applyRules(ctx, options) })
 }
@@ -57,6 +62,7 @@ func (s *session) applyRules(ctx context.Context, options ruleApplyOptions) erro
 	if err != nil {
 		return err
 	}
+	printNotices(s.command, file.Notices...)
 	changes, err := s.planRuleChanges(ctx, file, options)
 	if err != nil {
 		return err
@@ -65,7 +71,7 @@ func (s *session) applyRules(ctx context.Context, options ruleApplyOptions) erro
 	if len(changes) == 0 {
 		return s.printMessage(result, "No changes.")
 	}
-	if err = checkLoosening(changes, options.loosenedRuleIDs); err == nil {
+	if err = errors.Join(checkLoosening(changes, options.loosenedRuleIDs), checkRetargeting(changes, options.replacedRuleIDs)); err == nil {
 		result.WriteResult, err = s.api.ApplyRuleBatch(ctx, newRuleBatch(changes), client.WriteOptions{DryRun: options.isDryRun})
 	}
 	return cmp.Or(err, s.printResult(result, func(r *report) {
@@ -104,4 +110,17 @@ func checkLoosening(changes []ruleChange, allowedIDs []string) error {
 		return nil
 	}
 	return newExitError(ExitRefused, "nothing was saved: %s; to confirm, add --loosen-safety-rule %s", strings.Join(reasons, "; "), strings.Join(ids, ","))
+}
+
+func checkRetargeting(changes []ruleChange, allowedIDs []string) error {
+	var ids, reasons []string
+	for _, change := range changes {
+		if change.needsReplaceFlag() && !slices.Contains(allowedIDs, change.ID) {
+			ids, reasons = append(ids, change.ID), append(reasons, "rule "+change.ID+" exists, and this "+change.Retargeting)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return newExitError(ExitRefused, "nothing was saved: %s; to confirm, add --replace-rule %s", strings.Join(reasons, "; "), strings.Join(ids, ","))
 }

@@ -25,6 +25,8 @@ type ruleChange struct {
 	New        *client.Rule `json:"new,omitempty"`
 	// Loosening says how the change weakens a safety rule, if it does.
 	Loosening string `json:"loosening,omitempty"`
+	// Retargeting says how the change gives the rule another tier or scope, if it does.
+	Retargeting string `json:"retargeting,omitempty"`
 }
 
 // newRuleChange takes a nil stored for an addition, and a nil requested for a removal.
@@ -36,7 +38,7 @@ func newRuleChange(id string, stored *client.RuleEntry, requested *client.Rule) 
 	if requested == nil {
 		change.Action = actionRemove
 	}
-	change.Loosening = describeLoosening(change.Old, requested)
+	change.Loosening, change.Retargeting = describeLoosening(change.Old, requested), describeRetargeting(change.Old, requested)
 	return change
 }
 
@@ -83,6 +85,25 @@ func isSameScope(a, b client.Scope) bool {
 	return a.Fleet == b.Fleet && a.Depot == b.Depot && a.Circuit == b.Circuit && a.Charger == b.Charger && maps.Equal(a.Labels, b.Labels)
 }
 
+// describeRetargeting returns "" unless requested has another tier or scope. Such a
+// write is usually meant as a second rule, and would lift the first one.
+func describeRetargeting(old, requested *client.Rule) string {
+	switch {
+	case requested == nil:
+		return ""
+	case requested.Tier != old.Tier:
+		return fmt.Sprintf("changes its tier from %s to %s", old.Tier, requested.Tier)
+	case !isSameScope(old.Scope, requested.Scope):
+		return fmt.Sprintf("changes its scope from %s to %s", formatScope(old.Scope), formatScope(requested.Scope))
+	}
+	return ""
+}
+
+// needsReplaceFlag is false for a safety rule, whose own flag confirms a retargeting.
+func (c *ruleChange) needsReplaceFlag() bool {
+	return c.Retargeting != "" && c.Loosening == ""
+}
+
 // describeLoosening returns "" if old is not a safety rule, or if requested is at
 // least as strict whatever the topology and the time.
 func describeLoosening(old, requested *client.Rule) string {
@@ -91,10 +112,8 @@ func describeLoosening(old, requested *client.Rule) string {
 		return ""
 	case requested == nil:
 		return "deletes it"
-	case requested.Tier != old.Tier:
-		return fmt.Sprintf("changes its tier to %s", requested.Tier)
-	case !isSameScope(old.Scope, requested.Scope):
-		return fmt.Sprintf("changes its scope from %s to %s", formatScope(old.Scope), formatScope(requested.Scope))
+	case describeRetargeting(old, requested) != "":
+		return describeRetargeting(old, requested)
 	case !requested.GetSchedule().Covers(old.GetSchedule()):
 		return fmt.Sprintf("narrows its schedule from %q to %q", formatSchedule(old), formatSchedule(requested))
 	}

@@ -49,7 +49,11 @@ func formatScope(scope client.Scope) string {
 func formatSchedule(rule *client.Rule) string {
 	var texts []string
 	if rule.Daily != nil {
-		texts = append(texts, "daily "+rule.Daily.Start+"-"+rule.Daily.End)
+		daily := rule.Daily.Normalize()
+		texts = append(texts, "daily "+daily.Start+"-"+daily.End)
+		if len(daily.Weekdays) > 0 {
+			texts = append(texts, "on "+strings.Join(daily.Weekdays, ","))
+		}
 	}
 	if rule.StartTime != nil {
 		texts = append(texts, "from "+rule.StartTime.UTC().Format(time.RFC3339Nano))
@@ -68,13 +72,17 @@ func formatRule(rule *client.Rule) string {
 	if rule == nil {
 		return ""
 	}
-	return strings.Join([]string{string(rule.Tier), formatScope(rule.Scope), formatEffects(rule), formatSchedule(rule)}, ", ")
+	texts := []string{string(rule.Tier), formatScope(rule.Scope), formatEffects(rule), formatSchedule(rule)}
+	if rule.Reason != "" {
+		texts = append(texts, fmt.Sprintf("reason %q", rule.Reason))
+	}
+	return strings.Join(texts, ", ")
 }
 
 func (r *report) addRules(entries []client.RuleEntry) {
-	r.startTable("RULE", "VERSION", "TIER", "SCOPE", "EFFECTS", "SCHEDULE")
+	r.startTable("RULE", "VERSION", "TIER", "SCOPE", "EFFECTS", "SCHEDULE", "REASON")
 	for _, entry := range entries {
-		r.addRow(entry.ID, entry.Version, entry.Tier, formatScope(entry.Scope), formatEffects(&entry.Rule), formatSchedule(&entry.Rule))
+		r.addRow(entry.ID, entry.Version, entry.Tier, formatScope(entry.Scope), formatEffects(&entry.Rule), formatSchedule(&entry.Rule), entry.Reason)
 	}
 }
 

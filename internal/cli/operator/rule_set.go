@@ -4,21 +4,24 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
-	"strconv"
+	"regexp"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 // ruleWriteOptions are the flags that set and delete share.
 type ruleWriteOptions struct {
-	isDryRun, allowsLoosening bool
+	isDryRun, allowsLoosening, allowsRetargeting bool
 }
 
 func (o *ruleWriteOptions) addFlags(flags *pflag.FlagSet) {
@@ -32,6 +35,10 @@ func (o *ruleWriteOptions) authorizeChange(change ruleChange) (client.WriteOptio
 	if change.Loosening != "" && !o.allowsLoosening {
 		return client.WriteOptions{}, newExitError(ExitRefused, "%q is a safety rule, and this %s; to confirm, add --loosen-safety", change.ID, change.Loosening)
 	}
+	if change.needsReplaceFlag() && !o.allowsRetargeting {
+		return client.WriteOptions{}, newExitError(ExitRefused, "nothing was saved: rule %q exists (%s), and this %s; to add a second rule, give it "+
+			"another id; to replace this one, add --replace", change.ID, formatRule(change.Old), change.Retargeting)
+	}
 	return client.WriteOptions{IfVersion: &change.OldVersion, DryRun: o.isDryRun}, nil
 }
 
@@ -42,19 +49,21 @@ func newRuleSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set RULE --tier TIER SCOPE EFFECT... [SCHEDULE]",
 		Short: "Create or replace a rule",
-		Long: `Create a rule, or replace all of it.
+		Long: `Create a rule, or replace all of it and print what it was. Replacing a rule with
+one of another scope or tier needs --replace, or --loosen-safety for a safety rule.
 
 SCOPE is --fleet, --labels, --depot, --depot with --circuit, or --charger.
 EFFECT is --max-amps, --max-percent, --charger-max-amps, --priority or --floor-amps.
-SCHEDULE is --daily, or one or both of --start-time and --end-time.`,
+SCHEDULE is any of --daily, --weekdays, --start-time and --end-time.`,
 		Example: `  ampgrant rule set hot-panel --tier safety --depot north --circuit panel-1 --max-amps 120 --wait
-  ampgrant rule set day-tariff --tier utility --fleet --max-percent 40 --daily 06:00-22:00 --dry-run
+  ampgrant rule set day-tariff --tier utility --fleet --max-percent 40 --daily 06:00-22:00 --weekdays mon-fri --dry-run
   ampgrant rule set early-bus --tier operator --charger north-001 --priority 10 --end-time +2h`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: s.completeIDs(listRuleIDs),
 	}
 	s.addRuleFlags(command, &rule)
 	options.addFlags(command.Flags())
+	command.Flags().BoolVar(&options.allowsRetargeting, "replace", false, "allow this to replace a rule that has another scope or tier")
 	s.addWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
@@ -62,8 +71,14 @@ SCHEDULE is --daily, or one or both of --start-time and --end-time.`,
 	})
 }
 
+// setResult is the JSON output of 'rule set'.
+type setResult struct {
+	*client.WriteResult
+	Replaced *client.RuleEntry `json:"replaced,omitempty"`
+}
+
 func (s *session) setRule(ctx context.Context, id string, rule client.Rule, options ruleWriteOptions) error {
-	if err := cmp.Or(topology.ValidateID("id", id), rule.Validate()); err != nil {
+	if err := invalid.Join(topology.ValidateID("id", id), rule.Validate()); err != nil {
 		return err
 	}
 	stored, err := s.api.GetRule(ctx, id)
@@ -79,7 +94,15 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 	if err != nil {
 		return err
 	}
-	return cmp.Or(s.printResult(result, func(r *report) { r.addRuleWriteResult(result) }), s.checkEnforced(id, result.Status))
+	err = s.printResult(setResult{result, stored}, func(r *report) {
+		if stored != nil && result.DryRun {
+			r.addLine("Would replace version %d: %s.", stored.Version, formatRule(&stored.Rule))
+		} else if stored != nil {
+			r.addLine("Replaced version %d: %s.", stored.Version, formatRule(&stored.Rule))
+		}
+		r.addRuleWriteResult(result)
+	})
+	return cmp.Or(err, s.checkEnforced(id, result.Status))
 }
 
 func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
@@ -92,21 +115,15 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	flags.Func("depot", "apply in the depot with this `id`", newIDSetter(&rule.Scope.Depot))
 	flags.Func("circuit", "apply to the circuit of --depot with this `id`", newIDSetter(&rule.Scope.Circuit))
 	flags.Func("charger", "apply to the charger with this `id`", newIDSetter(&rule.Scope.Charger))
-	flags.Func("max-amps", "cap the sum in the scope at these `amps` on each phase", newEffectSetter(&rule.MaxAmps))
-	flags.Func("max-percent", "cap the sum in the scope at this `percentage` of the rating", newEffectSetter(&rule.MaxPercent))
-	flags.Func("charger-max-amps", "cap each charger at these `amps`", newEffectSetter(&rule.ChargerMaxAmps))
-	flags.Func("priority", "`priority` from -100 to 100; the highest is served first", newEffectSetter(&rule.Priority))
-	flags.Func("floor-amps", "give each charger these `amps` before any is filled", newEffectSetter(&rule.FloorAmps))
+	addEffectFlag(command, &rule.MaxAmps, document.RoundDown, "max-amps", "cap the sum in the scope at these `amps` on each phase")
+	addEffectFlag(command, &rule.MaxPercent, document.RoundDown, "max-percent", "cap the sum in the scope at this `percentage` of the rating")
+	addEffectFlag(command, &rule.ChargerMaxAmps, document.RoundDown, "charger-max-amps", "cap each charger at these `amps`")
+	addEffectFlag(command, &rule.Priority, document.RoundNever, "priority", "`priority` from -100 to 100; the highest is served first")
+	addEffectFlag(command, &rule.FloorAmps, document.RoundDown, "floor-amps", "give each charger these `amps` before any is filled")
 	flags.Func("start-time", "start at this RFC 3339 `time`, or after a duration such as +30m", newTimeSetter(&rule.StartTime))
 	flags.Func("end-time", "end at this RFC 3339 `time`, or after a duration such as +2h", newTimeSetter(&rule.EndTime))
-	flags.Func("daily", "apply during `HH:MM-HH:MM` in each depot's time zone", func(text string) error {
-		start, end, ok := strings.Cut(text, "-")
-		if !ok {
-			return errors.New("must have the form HH:MM-HH:MM")
-		}
-		rule.Daily = &client.DailyWindow{Start: start, End: end}
-		return nil
-	})
+	addDailyFlags(flags, rule)
+	flags.StringVar(&rule.Reason, "reason", "", "`text` for the audit trail")
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	setFlagCompletion(command, "charger", s.completeIDs(listChargerIDs))
 }
@@ -119,16 +136,42 @@ func newIDSetter(target *string) func(string) error {
 	}
 }
 
-// newEffectSetter parses base 10, unlike pflag's integers, which read 032 as 26.
-func newEffectSetter(target **int32) func(string) error {
-	return func(text string) error {
-		value, err := strconv.ParseInt(text, 10, 32)
-		if err != nil {
-			return errors.New("must be a decimal 32-bit integer")
+// addEffectFlag parses as a file does, unlike pflag's integers, which read 032 as 26.
+func addEffectFlag(command *cobra.Command, target **int32, rounding document.Rounding, name, usage string) {
+	command.Flags().Func(name, usage, func(text string) error {
+		value, notice, err := document.ParseInteger(text, 32, rounding)
+		if notice != "" {
+			printNotices(command, fmt.Sprintf("--%s %s: %s", name, text, notice))
 		}
 		*target = new(int32(value))
-		return nil
+		return err
+	})
+}
+
+// printNotices uses standard error, so that JSON output stays valid.
+func printNotices(command *cobra.Command, notices ...string) {
+	for _, notice := range notices {
+		command.PrintErrln("ampgrant: note:", EscapeText(notice))
 	}
+}
+
+var timeRangeSeparator = regexp.MustCompile(`[-–—]| to `)
+
+func addDailyFlags(flags *pflag.FlagSet, rule *client.Rule) {
+	// --weekdays alone means whole days.
+	daily := &client.DailyWindow{Start: "00:00", End: "24:00"}
+	flags.Func("daily", "apply during `HH:MM-HH:MM` in each depot's time zone", func(text string) error {
+		times := timeRangeSeparator.Split(text, -1)
+		if len(times) != 2 {
+			return errors.New("must have the form HH:MM-HH:MM")
+		}
+		daily.Start, daily.End, rule.Daily = times[0], times[1], daily
+		return nil
+	})
+	flags.Func("weekdays", "`days` on which --daily starts, such as mon-fri or sat,sun; without it, whole days", func(text string) error {
+		daily.Weekdays, rule.Daily = append(daily.Weekdays, strings.Split(text, ",")...), daily
+		return nil
+	})
 }
 
 func newTimeSetter(target **time.Time) func(string) error {
@@ -137,9 +180,9 @@ func newTimeSetter(target **time.Time) func(string) error {
 			*target = new(time.Now().Add(duration).Round(time.Second))
 			return nil
 		}
-		instant, err := time.Parse(time.RFC3339, text)
+		instant, err := document.ParseTime(text)
 		if err != nil {
-			return errors.New("must be a time with an offset, such as 2027-03-01T22:00:00+01:00, or a duration such as +2h")
+			return fmt.Errorf("is not a duration such as +2h, and %w", err)
 		}
 		*target = &instant
 		return nil

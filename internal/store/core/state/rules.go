@@ -82,6 +82,11 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 			return refusal
 		}
 	}
+	if operation.Precondition != nil {
+		if refusal := checkPrecondition(operation.Precondition, "rule "+operation.Id, oldRule != nil, edit.oldVersion); refusal != nil {
+			return refusal
+		}
+	}
 	switch {
 	case operation.IfVersion != nil && oldRule == nil && *operation.IfVersion != 0:
 		return refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *operation.IfVersion, "rule %s does not exist", operation.Id)

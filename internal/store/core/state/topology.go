@@ -78,6 +78,9 @@ func (s *State) getSummary(depotID string) *configSummary {
 
 // planTopologyChange plans the edits of the depots that really change.
 func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, *wire.Refusal) {
+	if refusal := s.checkTopologyPrecondition(change); refusal != nil {
+		return nil, refusal
+	}
 	if change.IfRevision != nil && *change.IfRevision != s.topologyRevision {
 		return nil, refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *change.IfRevision,
 			"the topology has revision %d", s.topologyRevision)

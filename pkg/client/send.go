@@ -1,0 +1,263 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+)
+
+const (
+	initialRetryInterval = 200 * time.Millisecond
+	maxRedirectCount     = 10
+	// hedgeBytesPerSecond extends the hedge delay of a large write, which is slow on
+	// any node and would otherwise be sent to all of them.
+	hedgeBytesPerSecond = 1 << 20
+	// maxUnprobedBytes is the largest body whose delay is not worth a probe.
+	maxUnprobedBytes = 64 << 10
+)
+
+// call is one request with all its attempts on all nodes.
+type call struct {
+	client *Client
+	request
+	encodedBody []byte
+
+	mutex sync.Mutex
+	// unresolvedErr is the error of a write attempt that may have been applied.
+	unresolvedErr error
+}
+
+// nodeResult is the end of the attempts on one node.
+type nodeResult struct {
+	nodeIndex int
+	response  *http.Response
+	err       error
+}
+
+// send returns a 2xx response, whose body the caller closes, or an error.
+func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
+	call := &call{client: c, request: r}
+	if r.body != nil {
+		var err error
+		if call.encodedBody, err = json.Marshal(r.body); err != nil {
+			return nil, fmt.Errorf("%s %s: encode the request: %w", r.method, r.path, err)
+		}
+	}
+	response, err := call.run(ctx)
+	switch {
+	case err == nil || call.unresolvedErr == nil || isRefusalByStore(err):
+		return response, err
+	case isRetryable(err):
+		// A later "not saved" does not resolve an earlier unknown outcome.
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, call.unresolvedErr)
+	default:
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+}
+
+func (c *call) run(ctx context.Context) (*http.Response, error) {
+	if len(c.client.AlternateURLs) == 0 {
+		return c.sendToNode(ctx, 0, func() {})
+	}
+	canHedge := !c.singleAttempt && !c.isStream
+	if !canHedge || len(c.encodedBody) > maxUnprobedBytes {
+		if err := c.client.probeNodes(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if canHedge {
+		return c.sendHedged(ctx)
+	}
+	return c.sendToNode(ctx, c.client.getPreferredIndex(), func() {})
+}
+
+// probeNodes makes a node that answers the preferred one.
+func (c *Client) probeNodes(ctx context.Context) error {
+	probe := &call{client: c, request: newGetRequest("/healthz", nil)}
+	response, err := probe.sendHedged(ctx)
+	if err == nil {
+		return response.Body.Close()
+	}
+	// A proxy need not forward this path.
+	if _, isAnswered := errors.AsType[*Problem](err); isAnswered {
+		return nil
+	}
+	return err
+}
+
+// sendHedged starts with the preferred node, and adds the next one whenever an
+// attempt fails or the hedge delay passes. Earlier attempts continue, because their
+// node may only be slow. The first answer wins, and ends all other attempts.
+func (c *call) sendHedged(ctx context.Context) (*http.Response, error) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	nodeCount, firstIndex := 1+len(c.client.AlternateURLs), c.client.getPreferredIndex()
+	delay := cmp.Or(c.client.HedgeDelay, DefaultHedgeDelay) + time.Duration(len(c.encodedBody))*time.Second/hedgeBytesPerSecond
+	results := make(chan nodeResult, nodeCount)
+	senders.Go(func() {
+		for offset := range nodeCount {
+			nodeIndex, failed := (firstIndex+offset)%nodeCount, make(chan struct{})
+			senders.Go(func() {
+				response, err := c.sendToNode(ctx, nodeIndex, sync.OnceFunc(func() { close(failed) }))
+				results <- nodeResult{nodeIndex, response, err}
+			})
+			select {
+			case <-failed:
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+		}
+	})
+	var errs []error
+	for range nodeCount {
+		result := <-results
+		if result.err == nil || isRefusal(result.err) {
+			atomic.StoreInt32(&c.client.preferredIndex, int32(result.nodeIndex))
+			return result.response, result.err
+		}
+		errs = append(errs, result.err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+// sendToNode makes the attempts on one node, and calls onFailure after each that
+// is no answer.
+func (c *call) sendToNode(ctx context.Context, nodeIndex int, onFailure func()) (*http.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	intervals := backoff.NewExponentialBackOff()
+	intervals.InitialInterval = initialRetryInterval
+	for attempt := uint(1); ; attempt++ {
+		var trace transmissionTrace
+		response, err := c.sendOnce(httptrace.WithClientTrace(ctx, trace.newHooks()), c.client.getURL(nodeIndex))
+		if err == nil {
+			return response, nil
+		}
+		if c.isWrite() && trace.mayHaveApplied(err) {
+			c.mutex.Lock()
+			c.unresolvedErr = cmp.Or(c.unresolvedErr, err)
+			c.mutex.Unlock()
+		}
+		if isRefusal(err) {
+			return nil, err
+		}
+		onFailure()
+		isLast := c.singleAttempt || !isRetryable(err) || attempt >= cmp.Or(c.client.MaxAttempts, DefaultMaxAttempts)
+		if isLast || !sleepBeforeRetry(ctx, err, intervals.NextBackOff()) {
+			return nil, err
+		}
+	}
+}
+
+func (c *call) sendOnce(ctx context.Context, baseURL string) (*http.Response, error) {
+	address := strings.TrimSuffix(baseURL, "/") + c.path
+	if len(c.query) > 0 {
+		address += "?" + c.query.Encode()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, c.method, address, bytes.NewReader(c.encodedBody))
+	if err != nil {
+		return nil, err
+	}
+	if c.header != nil {
+		httpRequest.Header = c.header.Clone()
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+c.client.Token)
+	if c.encodedBody != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	response, err := restrictRedirects(cmp.Or(c.client.HTTPClient, http.DefaultClient)).Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	isSuccess := response.StatusCode < http.StatusMultipleChoices
+	if isSuccess && c.isStream {
+		return response, nil
+	}
+	defer response.Body.Close()
+	if !isSuccess {
+		return nil, readProblem(response)
+	}
+	// The attempt includes the body, because a node can fail in the middle of it.
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: read the response: %w", c.method, address, err)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(content))
+	return response, nil
+}
+
+// restrictRedirects returns a copy of original that follows a redirect only if it
+// keeps the method and the host, and does not leave HTTPS. net/http follows a 301
+// to a PUT with a GET, whose 200 would pass for a saved write.
+func restrictRedirects(original *http.Client) *http.Client {
+	restricted := *original
+	restricted.CheckRedirect = func(next *http.Request, earlier []*http.Request) error {
+		first := earlier[0]
+		isSameRequest := next.Method == first.Method && next.URL.Hostname() == first.URL.Hostname()
+		isDowngrade := earlier[len(earlier)-1].URL.Scheme == "https" && next.URL.Scheme != "https"
+		// A lost query would turn a dry run into a write.
+		if !isSameRequest || next.URL.RawQuery != first.URL.RawQuery || isDowngrade || len(earlier) >= maxRedirectCount {
+			return http.ErrUseLastResponse
+		}
+		if original.CheckRedirect != nil {
+			return original.CheckRedirect(next, earlier)
+		}
+		return nil
+	}
+	return &restricted
+}
+
+// transmissionTrace counts how often one attempt was sent. When a reused connection
+// breaks, net/http repeats a request that has an Idempotency-Key, and reports only
+// how the last transmission ended.
+type transmissionTrace struct {
+	// isSupported stays false with a RoundTripper that calls no hooks.
+	isSupported                    atomic.Bool
+	connectionCount, responseCount atomic.Int32
+}
+
+func (t *transmissionTrace) newHooks() *httptrace.ClientTrace {
+	return &httptrace.ClientTrace{
+		GetConn:              func(string) { t.isSupported.Store(true) },
+		GotConn:              func(httptrace.GotConnInfo) { t.connectionCount.Add(1) },
+		GotFirstResponseByte: func() { t.responseCount.Add(1) },
+	}
+}
+
+// mayHaveApplied reports whether a write whose attempt ended with err may have been applied.
+func (t *transmissionTrace) mayHaveApplied(err error) bool {
+	problem, isAnswered := errors.AsType[*Problem](err)
+	if !isAnswered {
+		return !t.isSupported.Load() || t.connectionCount.Load() > 0
+	}
+	return t.connectionCount.Load() > t.responseCount.Load() || !problem.isNotSaved()
+}
+
+// sleepBeforeRetry returns false if ctx ends first.
+func sleepBeforeRetry(ctx context.Context, cause error, interval time.Duration) bool {
+	if problem, ok := errors.AsType[*Problem](cause); ok {
+		interval = max(interval, problem.RetryAfter)
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(interval):
+		return true
+	}
+}

@@ -1,0 +1,144 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func respond(status int, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		fmt.Fprint(w, body)
+	}
+}
+
+// newFrozenHandler answers nothing, and sends the idempotency key of each write to keys.
+func newFrozenHandler(keys chan<- string) http.HandlerFunc {
+	return func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			keys <- r.Header.Get("Idempotency-Key")
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}
+}
+
+func newFailoverClient(t *testing.T, first, second http.Handler) *client.Client {
+	c := newTestClient(t, first)
+	c.AlternateURLs, c.HedgeDelay, c.MaxAttempts = []string{newTestClient(t, second).BaseURL}, 10*time.Millisecond, 1
+	return c
+}
+
+func TestRedirectIsFollowedOnlyWithTheSameRequest(t *testing.T) {
+	for status, isFollowed := range map[int]bool{301: false, 302: false, 303: false, 307: true, 308: true} {
+		mux := http.NewServeMux()
+		mux.Handle("/v1/", http.RedirectHandler("/moved", status))
+		mux.Handle("/moved", respond(200, `{"version": 7}`))
+		_, err := newTestClient(t, mux).PutRule(t.Context(), "cut", client.Rule{}, client.WriteOptions{})
+		assert.Equal(t, isFollowed, err == nil, "status %d: %v", status, err)
+		assert.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+
+		_, err = newTestClient(t, mux).PutRule(t.Context(), "cut", client.Rule{}, client.WriteOptions{DryRun: true})
+		assert.ErrorContains(t, err, "/moved", "the redirect drops dry_run")
+	}
+}
+
+func TestVersionComesFromAStrongOrWeakETagOnly(t *testing.T) {
+	for entityTag, expected := range map[string]uint64{`"7"`: 7, `W/"7"`: 7, "": 0, `"7-gzip"`: 0} {
+		_, version, err := newTestClient(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("ETag", entityTag)
+			fmt.Fprint(w, "{}")
+		})).GetTopology(t.Context())
+		assert.Equal(t, expected, version)
+		assert.Equal(t, expected == 0, err != nil, "ETag %q: %v", entityTag, err)
+	}
+}
+
+func TestWriteThatNetHTTPReplaysHasAnUnknownOutcome(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, "{}")
+			return
+		}
+		// The node dies after it has received the write on a reused connection.
+		server.Listener.Close()
+		panic(http.ErrAbortHandler)
+	})
+	server.Start()
+	defer server.Close()
+	c := &client.Client{BaseURL: server.URL, HTTPClient: server.Client(), MaxAttempts: 1}
+	_, err := c.GetRule(t.Context(), "cut")
+	require.NoError(t, err)
+	_, err = c.DeleteRule(t.Context(), "cut", client.WriteOptions{})
+	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
+
+	_, err = c.DeleteRule(t.Context(), "cut", client.WriteOptions{})
+	require.Error(t, err)
+	assert.NotErrorIs(t, err, client.ErrOutcomeUnknown, "this one was never sent")
+}
+
+func TestResponseOfAProxyDoesNotResolveAWrite(t *testing.T) {
+	for _, status := range []int{200, 502, 503} {
+		_, err := newTestClient(t, respond(status, "<html>")).DeleteRule(t.Context(), "cut", client.WriteOptions{})
+		assert.ErrorIs(t, err, client.ErrOutcomeUnknown, "status %d", status)
+	}
+}
+
+func TestWriteGetsPastAFrozenNodeWithTheSameKey(t *testing.T) {
+	frozenKeys := make(chan string, 2)
+	var writeCount atomic.Int32
+	c := newFailoverClient(t, newFrozenHandler(frozenKeys), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if writeCount.Add(1) == 1 {
+			assert.Equal(t, <-frozenKeys, r.Header.Get("Idempotency-Key"))
+		}
+		fmt.Fprint(w, `{"version": 7}`)
+	}))
+	for range 2 {
+		result, err := c.DeleteRule(t.Context(), "cut", client.WriteOptions{})
+		require.NoError(t, err)
+		assert.EqualValues(t, 7, result.Version)
+		// The second write would never end if it started with the frozen node.
+		c.HedgeDelay = time.Hour
+	}
+}
+
+func TestUnrepeatableWriteGoesToOneNodeThatAnswers(t *testing.T) {
+	frozenKeys := make(chan string, 1)
+	_, err := newFailoverClient(t, newFrozenHandler(frozenKeys), respond(200, "{}")).CreateToken(t.Context(), client.TokenSpec{ID: "kiosk"})
+	require.NoError(t, err)
+	assert.Empty(t, frozenKeys)
+}
+
+func TestOutcomeCombinesAllNodes(t *testing.T) {
+	for _, test := range []struct {
+		firstStatus, secondStatus   int
+		field                       string
+		isSuccess, isOutcomeUnknown bool
+	}{
+		{503, 200, "", true, false},
+		{200, 503, "", true, false},
+		{503, 503, "", false, false},
+		{504, 503, "", false, true},
+		{504, 412, "If-Match", false, false},
+		{504, 409, "Idempotency-Key", false, true},
+	} {
+		body := fmt.Sprintf(`{"detail": "scripted", "field": %q}`, test.field)
+		c := newFailoverClient(t, respond(test.firstStatus, body), respond(test.secondStatus, body))
+		c.HedgeDelay = time.Hour
+		_, err := c.DeleteRule(t.Context(), "cut", client.WriteOptions{})
+		assert.Equal(t, test.isSuccess, err == nil, "%+v: %v", test, err)
+		assert.Equal(t, test.isOutcomeUnknown, errors.Is(err, client.ErrOutcomeUnknown), "%+v: %v", test, err)
+	}
+}
