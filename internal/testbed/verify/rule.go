@@ -32,8 +32,9 @@ type ruleJSON struct {
 	StartTime      time.Time `json:"start_time"`
 	EndTime        time.Time `json:"end_time"`
 	Daily          struct {
-		Start string `json:"start"`
-		End   string `json:"end"`
+		Start    string   `json:"start"`
+		End      string   `json:"end"`
+		Weekdays []string `json:"weekdays"`
 	} `json:"daily"`
 }
 

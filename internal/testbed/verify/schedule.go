@@ -1,12 +1,18 @@
 package verify
 
-import "time"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
 // schedule says when a rule is active. A nil *schedule is always active.
 type schedule struct {
 	startTime, endTime int64
 	// dailyStart and dailyEnd are "HH:MM", or empty for the whole day.
 	dailyStart, dailyEnd string
+	// startsOn says, by time.Weekday, whether a daily window starts on that day.
+	startsOn [7]bool
 }
 
 func newSchedule(source *ruleJSON) *schedule {
@@ -20,7 +26,15 @@ func newSchedule(source *ruleJSON) *schedule {
 		}
 		return max(t.UnixMicro(), 0) * int64(time.Microsecond)
 	}
-	return &schedule{convertTime(source.StartTime, 0), convertTime(source.EndTime, never), source.Daily.Start, source.Daily.End}
+	s := &schedule{
+		startTime: convertTime(source.StartTime, 0), endTime: convertTime(source.EndTime, never),
+		dailyStart: source.Daily.Start, dailyEnd: source.Daily.End,
+	}
+	for day := range s.startsOn {
+		name := strings.ToLower(time.Weekday(day).String()[:3])
+		s.startsOn[day] = len(source.Daily.Weekdays) == 0 || slices.Contains(source.Daily.Weekdays, name)
+	}
+	return s
 }
 
 func (s *schedule) isActive(d *depot, now int64) bool {
@@ -33,11 +47,13 @@ func (s *schedule) isActive(d *depot, now int64) bool {
 	if s.dailyStart == "" {
 		return true
 	}
-	timeOfDay := time.Unix(0, now).In(d.location).Format("15:04")
-	if s.dailyStart < s.dailyEnd {
-		return s.dailyStart <= timeOfDay && timeOfDay < s.dailyEnd
+	local := time.Unix(0, now).In(d.location)
+	timeOfDay, today, yesterday := local.Format("15:04"), local.Weekday(), (local.Weekday()+6)%7
+	crossesMidnight := s.dailyEnd <= s.dailyStart
+	if timeOfDay >= s.dailyStart {
+		return s.startsOn[today] && (crossesMidnight || timeOfDay < s.dailyEnd)
 	}
-	return s.dailyStart <= timeOfDay || timeOfDay < s.dailyEnd
+	return s.startsOn[yesterday] && crossesMidnight && timeOfDay < s.dailyEnd
 }
 
 func (s *schedule) hasEnded(now int64) bool { return s != nil && now >= s.endTime }
