@@ -19,6 +19,8 @@ const (
 	ReasonClosedByOwner
 	ReasonDraining
 	ReasonRevoked
+	ReasonReplyTimeout
+	ReasonUpstreamUnavailable
 	CloseReasonCount
 )
 
@@ -27,20 +29,22 @@ var reasons = [CloseReasonCount]struct {
 	// isRefusal is set if reconnecting at once would end the same way.
 	isRefusal bool
 }{
-	ReasonDisconnected:       {"disconnected", false},
-	ReasonSlowReader:         {"slow_reader", false},
-	ReasonMalformedFrame:     {"malformed_frame", false},
-	ReasonRateLimit:          {"rate_limit", false},
-	ReasonHelloTimeout:       {"hello_timeout", false},
-	ReasonHelloMismatch:      {"hello_mismatch", true},
-	ReasonUnsupportedVersion: {"unsupported_version", true},
-	ReasonIdleTimeout:        {"idle_timeout", false},
-	ReasonDuplicate:          {"duplicate", false},
-	ReasonUnknownCharger:     {"unknown_charger", true},
-	ReasonOwnerUnreachable:   {"owner_unreachable", false},
-	ReasonClosedByOwner:      {"closed_by_owner", false},
-	ReasonDraining:           {"draining", false},
-	ReasonRevoked:            {"revoked", true},
+	ReasonDisconnected:        {"disconnected", false},
+	ReasonSlowReader:          {"slow_reader", false},
+	ReasonMalformedFrame:      {"malformed_frame", false},
+	ReasonRateLimit:           {"rate_limit", false},
+	ReasonHelloTimeout:        {"hello_timeout", false},
+	ReasonHelloMismatch:       {"hello_mismatch", true},
+	ReasonUnsupportedVersion:  {"unsupported_version", true},
+	ReasonIdleTimeout:         {"idle_timeout", false},
+	ReasonDuplicate:           {"duplicate", false},
+	ReasonUnknownCharger:      {"unknown_charger", true},
+	ReasonOwnerUnreachable:    {"owner_unreachable", false},
+	ReasonClosedByOwner:       {"closed_by_owner", false},
+	ReasonDraining:            {"draining", false},
+	ReasonRevoked:             {"revoked", true},
+	ReasonReplyTimeout:        {"reply_timeout", false},
+	ReasonUpstreamUnavailable: {"csms_unavailable", false},
 }
 
 // String returns the reason's name in metrics and Close frames.

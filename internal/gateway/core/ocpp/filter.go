@@ -1,0 +1,183 @@
+package ocpp
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// ProxyPolicy says what the CSMS may do beyond the calls that cannot lift a limit.
+type ProxyPolicy struct {
+	// AllowedActions are relayed although they could, such as UpdateFirmware.
+	AllowedActions []string
+	// AllowedSettings are configuration keys of OCPP 1.6 and components of 2.0.1.
+	AllowedSettings []string
+}
+
+// harmlessActions can neither change a profile, the clock or the firmware, nor point
+// the charger at another server. Any other action is refused, unknown ones included.
+var harmlessActions = strings.Fields(`CancelReservation ChangeAvailability ClearCache ClearDisplayMessage
+	ClearVariableMonitoring CostUpdated CustomerInformation ExtendedTriggerMessage GetBaseReport GetChargingProfiles
+	GetCompositeSchedule GetConfiguration GetDiagnostics GetDisplayMessages GetInstalledCertificateIds
+	GetLocalListVersion GetLog GetMonitoringReport GetReport GetTransactionStatus GetVariables RemoteStopTransaction
+	RequestStopTransaction ReserveNow Reset SendLocalList SetDisplayMessage SetMonitoringBase SetMonitoringLevel
+	SetVariableMonitoring TriggerMessage UnlockConnector`)
+
+// harmlessSettings concern authorization, metering and displays only.
+var harmlessSettings = strings.Fields(`AllowOfflineTxForUnknownId AuthorizationCacheEnabled AuthorizeRemoteTxRequests
+	BlinkRepeat ClockAlignedDataInterval ConnectionTimeOut HeartbeatInterval LightIntensity LocalAuthListEnabled
+	LocalAuthorizeOffline LocalPreAuthorize MaxEnergyOnInvalidId MeterValueSampleInterval MeterValuesAlignedData
+	MeterValuesSampledData MinimumStatusDuration ResetRetries StopTransactionOnEVSideDisconnect
+	StopTransactionOnInvalidId StopTxnAlignedData StopTxnSampledData TransactionMessageAttempts
+	TransactionMessageRetryInterval UnlockConnectorOnEVSideDisconnect WebSocketPingInterval
+	AlignedDataCtrlr AuthCacheCtrlr AuthCtrlr DisplayMessageCtrlr LocalAuthListCtrlr MonitoringCtrlr ReservationCtrlr
+	SampledDataCtrlr TariffCostCtrlr TxCtrlr`)
+
+// upstreamCall has the fields that the filter inspects, in both versions.
+type upstreamCall struct {
+	Profile16 *profileHeader `json:"csChargingProfiles"`
+	Profile   *profileHeader `json:"chargingProfile"`
+
+	Key       string `json:"key"`
+	Variables []struct {
+		Component struct {
+			Name string `json:"name"`
+		} `json:"component"`
+	} `json:"setVariableData"`
+}
+
+// profileHeader has ids of 32 bits, so one that a charger would truncate to ours is an error.
+type profileHeader struct {
+	ID        *int32 `json:"id"`
+	ProfileID *int32 `json:"chargingProfileId"`
+	Purpose   string `json:"chargingProfilePurpose"`
+}
+
+// clearCall is a ClearChargingProfile. OCPP 1.6 has the criteria beside the id.
+type clearCall struct {
+	ID        *int32 `json:"id"`
+	ProfileID *int32 `json:"chargingProfileId"`
+	criteriaFields
+	Criteria *criteriaFields `json:"chargingProfileCriteria"`
+}
+
+type criteriaFields struct {
+	Purpose     string `json:"chargingProfilePurpose"`
+	Level       *int32 `json:"stackLevel"`
+	ConnectorID *int32 `json:"connectorId"`
+	EVSEID      *int32 `json:"evseId"`
+}
+
+// decodeStrictly matches names as the most lenient charger would, and so fails for two
+// names that differ only in case.
+func decodeStrictly(payload jsontext.Value, target any) error {
+	return json.Unmarshal(payload, target, json.MatchCaseInsensitiveNames(true))
+}
+
+// filterUpstreamCall relays a call of the CSMS, or answers it if it could lift a limit (O8).
+func (s *Session) filterUpstreamCall(request Frame) {
+	if request.Action == clearProfileAction {
+		s.filterClear(request)
+		return
+	}
+	if refusal, isRefused := s.findRefusal(request); isRefused {
+		s.sendToUpstream(refusal)
+		return
+	}
+	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {
+		reply.ID = request.ID
+		s.sendToUpstream(reply)
+	})
+}
+
+func (s *Session) findRefusal(request Frame) (refusal Frame, isRefused bool) {
+	rejected := NewResult(request.ID, jsontext.Value(`{"status":"Rejected"}`))
+	var fields upstreamCall
+	switch request.Action {
+	case setProfileAction, "RemoteStartTransaction", "RequestStartTransaction":
+		return rejected, decodeStrictly(request.Payload, &fields) != nil || !s.isHarmless(fields.Profile) || !s.isHarmless(fields.Profile16)
+	case "ChangeConfiguration":
+		return rejected, decodeStrictly(request.Payload, &fields) != nil || !s.isSettingAllowed(fields.Key)
+	case "SetVariables":
+		isRefused = decodeStrictly(request.Payload, &fields) != nil
+		for _, variable := range fields.Variables {
+			isRefused = isRefused || !s.isSettingAllowed(variable.Component.Name)
+		}
+	default:
+		isRefused = !slices.Contains(harmlessActions, request.Action) && !slices.Contains(s.config.Proxy.AllowedActions, request.Action)
+	}
+	return NewError(request.ID, "SecurityError", fmt.Sprintf("the load manager does not relay this %s, because it could lift a current limit", request.Action)), isRefused
+}
+
+func (s *Session) isSettingAllowed(name string) bool {
+	isSame := func(other string) bool { return strings.EqualFold(name, other) }
+	return slices.ContainsFunc(harmlessSettings, isSame) || slices.ContainsFunc(s.config.Proxy.AllowedSettings, isSame)
+}
+
+// mayUseTransactionProfiles is false while the charger's model is unknown, since for
+// some models those profiles take precedence over the lease.
+func (s *Session) mayUseTransactionProfiles() bool {
+	return s.grants.encoding != nil && !s.grants.encoding.UsesTransactionDefault
+}
+
+// isHarmless reports whether a profile, which may be nil, can only lower the limit.
+func (s *Session) isHarmless(profile *profileHeader) bool {
+	if profile == nil {
+		return true
+	}
+	// A profile replaces the one with its id, whatever the purposes are.
+	if isOwnProfile(profile.ID) || isOwnProfile(profile.ProfileID) {
+		return false
+	}
+	return s.mayUseTransactionProfiles() && (profile.Purpose == purposeTransaction || profile.Purpose == purposeTransactionDefault)
+}
+
+func isOwnProfile(id *int32) bool {
+	return id != nil && (*id == GuardProfileID || *id == LeaseProfileID)
+}
+
+// filterClear narrows a ClearChargingProfile to the CSMS's own profiles, which takes
+// up to two calls. It builds their payloads itself.
+func (s *Session) filterClear(request Frame) {
+	var fields clearCall
+	var payloads []jsontext.Value
+	if decodeStrictly(request.Payload, &fields) == nil && s.mayUseTransactionProfiles() {
+		payloads = fields.narrow(s.config.Version)
+	}
+	status, remainingCount := "Unknown", len(payloads)
+	replyIfComplete := func() {
+		if remainingCount == 0 {
+			s.sendToUpstream(NewResult(request.ID, formatPayload(`{"status":%q}`, status)))
+		}
+	}
+	replyIfComplete()
+	for _, payload := range payloads {
+		s.relayUpstreamCall(clearProfileAction, payload, func(reply Frame) {
+			if remainingCount--; reply.IsAccepted() {
+				status = "Accepted"
+			}
+			replyIfComplete()
+		})
+	}
+}
+
+func (c *clearCall) narrow(version Version) (payloads []jsontext.Value) {
+	if id := cmp.Or(c.ID, c.ProfileID); id != nil {
+		// Firmware may take 0 or -1 for a missing id, and clear everything.
+		if isOwnProfile(id) || *id <= 0 {
+			return nil
+		}
+		return []jsontext.Value{formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), *id)}
+	}
+	criteria := cmp.Or(c.Criteria, &c.criteriaFields)
+	for _, purpose := range []string{purposeTransactionDefault, purposeTransaction} {
+		if criteria.Purpose == "" || criteria.Purpose == purpose {
+			payloads = append(payloads, clearCriteria{purpose, criteria.Level, cmp.Or(criteria.ConnectorID, criteria.EVSEID)}.encode(version))
+		}
+	}
+	return payloads
+}

@@ -1,0 +1,188 @@
+package ocpp
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Version is an OCPP version, named as its WebSocket subprotocol.
+type Version string
+
+// The supported versions.
+const (
+	Version16  Version = "ocpp1.6"
+	Version201 Version = "ocpp2.0.1"
+)
+
+// MaxMessageBytes admits a StopTransaction with a day of meter values.
+const MaxMessageBytes = 1 << 20
+
+// maxIDLength is that of OCPP-J. It also bounds an action and an error code.
+const maxIDLength = 36
+
+// FrameType is the first element of an OCPP-J message.
+type FrameType int
+
+// The frame types.
+const (
+	TypeCall   FrameType = 2
+	TypeResult FrameType = 3
+	TypeError  FrameType = 4
+)
+
+// Frame is one OCPP-J message.
+type Frame struct {
+	Type FrameType
+	ID   string
+	// Action is set for TypeCall.
+	Action string
+	// ErrorCode and ErrorDescription are set for TypeError.
+	ErrorCode        string
+	ErrorDescription string
+	// Payload is a JSON object. For TypeError it holds the details.
+	Payload jsontext.Value
+}
+
+var emptyPayload = jsontext.Value("{}")
+
+// ParseFrame decodes a message. The result does not refer to message. Duplicate
+// names are an error, since two parsers could pick different values.
+func ParseFrame(message []byte) (Frame, error) {
+	if len(message) > MaxMessageBytes {
+		return Frame{}, fmt.Errorf("message has %d bytes; the limit is %d", len(message), MaxMessageBytes)
+	}
+	// A slice would let a message of a million commas allocate a million values.
+	var elements boundedElements
+	if err := json.Unmarshal(message, &elements); err != nil {
+		return Frame{}, err
+	}
+	var frame Frame
+	if err := json.Unmarshal(elements.values[0], &frame.Type); err != nil {
+		return Frame{}, fmt.Errorf("message type: %w", err)
+	}
+	texts := frame.listTexts()
+	if texts == nil || elements.count != len(texts)+2 {
+		return Frame{}, fmt.Errorf("message of type %d cannot have %d elements", frame.Type, elements.count)
+	}
+	for index, text := range texts {
+		if err := json.Unmarshal(elements.values[index+1], text); err != nil {
+			return Frame{}, fmt.Errorf("element %d: %w", index+1, err)
+		}
+	}
+	// OCPP-J 1.6 permits null for an empty payload.
+	if frame.Payload = elements.values[elements.count-1]; frame.Payload.Kind() == 'n' {
+		frame.Payload = emptyPayload
+	}
+	return frame, frame.validate()
+}
+
+type boundedElements struct {
+	values [5]jsontext.Value
+	count  int
+}
+
+func (e *boundedElements) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
+		return errors.Join(errors.New("message is not a JSON array"), err)
+	}
+	for ; decoder.PeekKind() != ']'; e.count++ {
+		if e.count == len(e.values) {
+			return fmt.Errorf("message has more than %d elements", len(e.values))
+		}
+		value, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		e.values[e.count] = value.Clone()
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+// listTexts returns the elements between the type and the payload, or nil for an unknown type.
+func (f *Frame) listTexts() []*string {
+	switch f.Type {
+	case TypeCall:
+		return []*string{&f.ID, &f.Action}
+	case TypeResult:
+		return []*string{&f.ID}
+	case TypeError:
+		return []*string{&f.ID, &f.ErrorCode, &f.ErrorDescription}
+	}
+	return nil
+}
+
+func (f *Frame) validate() error {
+	switch {
+	case f.ID == "":
+		return errors.New("message id is empty")
+	case max(len(f.ID), len(f.Action), len(f.ErrorCode)) > maxIDLength:
+		return fmt.Errorf("message id, action or error code is longer than %d bytes", maxIDLength)
+	case f.Payload.Kind() != '{':
+		return errors.New("payload is not a JSON object")
+	}
+	return nil
+}
+
+// Encode returns the message.
+func (f Frame) Encode() []byte {
+	message := append(make([]byte, 0, 96+len(f.Payload)), '[', '0'+byte(f.Type), ',')
+	for _, text := range f.listTexts() {
+		// The only error is for invalid UTF-8, which AppendQuote replaces.
+		message, _ = jsontext.AppendQuote(message, *text)
+		message = append(message, ',')
+	}
+	return append(append(message, f.Payload...), ']')
+}
+
+// NewResult returns the CALLRESULT for the CALL with this id.
+func NewResult(id string, payload jsontext.Value) Frame {
+	return Frame{Type: TypeResult, ID: id, Payload: payload}
+}
+
+// NewError returns the CALLERROR for the CALL with this id.
+func NewError(id, code, description string) Frame {
+	return Frame{Type: TypeError, ID: id, ErrorCode: code, ErrorDescription: description, Payload: emptyPayload}
+}
+
+// GetStatus returns the status field of a CALLRESULT, or the code of a CALLERROR.
+func (f Frame) GetStatus() string {
+	if f.Type == TypeError {
+		return f.ErrorCode
+	}
+	var result struct {
+		Status string `json:"status"`
+	}
+	if json.Unmarshal(f.Payload, &result) != nil || result.Status == "" || len(result.Status) > maxIDLength {
+		return "no valid status"
+	}
+	return result.Status
+}
+
+// IsAccepted reports whether f is a CALLRESULT with the status Accepted.
+func (f Frame) IsAccepted() bool {
+	return f.Type == TypeResult && f.GetStatus() == "Accepted"
+}
+
+// FormatTime returns t in UTC with milliseconds, the most that OCPP 2.0.1 permits.
+func FormatTime(t time.Time) string {
+	return t.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// formatPayload fills in a JSON template. Its arguments are numbers and the
+// package's own constants, which need no escaping.
+func formatPayload(template string, arguments ...any) jsontext.Value {
+	return fmt.Appendf(nil, template, arguments...)
+}
+
+// choose returns the spelling of v.
+func (v Version) choose(for16, for201 string) string {
+	if v == Version16 {
+		return for16
+	}
+	return for201
+}

@@ -1,0 +1,147 @@
+package ocpp_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const connectionID = 7
+
+// harness connects a session to a simulated charger.
+type harness struct {
+	t        *testing.T
+	now      time.Time
+	config   ocpp.Config
+	session  *ocpp.Session
+	charger  *ocppcharger.Charger
+	encoding *chargerpb.OcppEncoding
+	sequence uint64
+
+	status  *chargerpb.Status
+	failure error
+	// toCharger is delivered unless isStalled is set. sent keeps every message.
+	toCharger       [][]byte
+	isStalled       bool
+	sent            []ocpp.Frame
+	toUpstream      []ocpp.Frame
+	upstreamFailure error
+}
+
+func forEachVersion(t *testing.T, test func(t *testing.T, version ocpp.Version)) {
+	for _, version := range []ocpp.Version{ocpp.Version16, ocpp.Version201} {
+		t.Run(string(version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+func newHarness(t *testing.T, version ocpp.Version, changes ...func(*harness, *ocppcharger.Config)) *harness {
+	h := &harness{
+		t:        t,
+		now:      time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC),
+		config:   ocpp.Config{Version: version, ConnectionID: connectionID},
+		encoding: &chargerpb.OcppEncoding{Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 10},
+	}
+	config := ocppcharger.Config{Version: version, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, FirmwareVersion: "1.0"}
+	for _, change := range changes {
+		change(h, &config)
+	}
+	h.charger = ocppcharger.New(config)
+	h.connect()
+	return h
+}
+
+func (h *harness) connect() {
+	h.session, h.status, h.failure, h.toCharger = ocpp.NewSession(h.config, h.now), nil, nil, nil
+	h.charger.Connect()
+	h.exchange()
+}
+
+// exchange passes messages until both sides are silent.
+func (h *harness) exchange() {
+	for h.failure == nil {
+		output := h.session.Step(h.now)
+		h.failure = output.Failure
+		require.True(h.t, h.failure != nil || output.Deadline.After(h.now), "deadline %v is not after %v", output.Deadline, h.now)
+		if output.Status != nil {
+			h.status = output.Status
+		}
+		if output.UpstreamFailure != nil {
+			h.upstreamFailure = output.UpstreamFailure
+		}
+		h.toCharger = append(h.toCharger, output.ToCharger...)
+		h.sent, h.toUpstream = h.appendFrames(h.sent, output.ToCharger), h.appendFrames(h.toUpstream, output.ToUpstream)
+		if !h.isStalled {
+			for _, message := range h.toCharger {
+				require.NoError(h.t, h.charger.HandleMessage(h.now, message))
+			}
+			h.toCharger = nil
+		}
+		messages, _ := h.charger.Step(h.now)
+		if len(messages) == 0 {
+			return
+		}
+		for _, message := range messages {
+			h.session.HandleMessage(h.now, message)
+		}
+	}
+}
+
+func (h *harness) appendFrames(frames []ocpp.Frame, messages [][]byte) []ocpp.Frame {
+	for _, message := range messages {
+		frame, err := ocpp.ParseFrame(message)
+		require.NoError(h.t, err)
+		frames = append(frames, frame)
+	}
+	return frames
+}
+
+func (h *harness) advance(duration time.Duration) {
+	for end := h.now.Add(duration); h.now.Before(end); h.exchange() {
+		h.now = h.now.Add(100 * time.Millisecond)
+		if h.failure != nil {
+			h.charger.Step(h.now)
+		}
+	}
+}
+
+// newGrant returns a lease of 27 s from the latest anchor.
+func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
+	h.sequence++
+	anchor := h.status.Ocpp.Anchor
+	return &chargerpb.Grant{
+		Epoch: 1, Sequence: h.sequence, BootId: connectionID, LimitAmps: limitAmps, FallbackAmps: fallbackAmps,
+		ExpiresAt: time.Unix(anchor+27, 0).UnixMicro(),
+		Ocpp:      &chargerpb.OcppGrant{Encoding: h.encoding, Anchor: anchor, IsSetup: h.sequence == 1},
+	}
+}
+
+func (h *harness) sendGrant(limitAmps, fallbackAmps int32) {
+	h.session.HandleGrant(h.newGrant(limitAmps, fallbackAmps))
+	h.exchange()
+}
+
+func (h *harness) requireLimit(expectedAmps int32) {
+	h.t.Helper()
+	require.Equal(h.t, expectedAmps, h.charger.GetState().LimitAmps)
+}
+
+func (h *harness) countSent(action string) (count int) {
+	for _, frame := range h.sent {
+		if frame.Action == action {
+			count++
+		}
+	}
+	return count
+}
+
+func getMaximumPurpose(version ocpp.Version) string {
+	if version == ocpp.Version16 {
+		return "ChargePointMaxProfile"
+	}
+	return "ChargingStationMaxProfile"
+}

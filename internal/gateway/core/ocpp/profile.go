@@ -1,0 +1,139 @@
+package ocpp
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// The two profiles that a charger holds. The guard is 0 A for ever, and applies
+// whenever the lease is missing or has not begun.
+const (
+	GuardProfileID = 2_000_000_000
+	LeaseProfileID = 2_000_000_001
+
+	guardLevel = 0
+	leaseLevel = 1
+)
+
+// leaseBackdating keeps the guard from interrupting a vehicle when the clock is set back a little.
+const leaseBackdating = 120 * time.Second
+
+var guardStart = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Profile is an Absolute charging profile for a whole station, without an end.
+type Profile struct {
+	ID      int
+	Level   int
+	Start   time.Time
+	Periods []Period
+}
+
+// Period is a limit from some seconds after the start of its profile.
+type Period struct {
+	StartSeconds int64
+	Amps         int32
+}
+
+func newGuardProfile() Profile {
+	return Profile{ID: GuardProfileID, Level: guardLevel, Start: guardStart, Periods: []Period{{0, 0}}}
+}
+
+// newLeaseProfile returns the profile of a grant. Its limits never rise, so a clock
+// that steps forward only lowers them.
+func newLeaseProfile(grant *chargerpb.Grant) Profile {
+	start := time.Unix(grant.Ocpp.Anchor, 0).Add(-leaseBackdating)
+	profile := Profile{ID: LeaseProfileID, Level: leaseLevel, Start: start, Periods: []Period{{0, grant.LimitAmps}}}
+	profile.lowerFrom(grant.ExpiresAt, grant.FallbackAmps)
+	return profile
+}
+
+// lowerFrom limits the profile to amps from unixMicros on, rounded down to a second.
+func (p *Profile) lowerFrom(unixMicros int64, amps int32) {
+	startSeconds := max(time.UnixMicro(unixMicros).Unix()-p.Start.Unix(), 0)
+	var periods []Period
+	for _, period := range p.Periods {
+		if period.StartSeconds < startSeconds {
+			periods = append(periods, period)
+		} else if period.Amps < amps && period.StartSeconds == startSeconds {
+			amps = period.Amps
+		}
+	}
+	periods = appendLower(periods, Period{startSeconds, amps})
+	for _, period := range p.Periods {
+		if period.StartSeconds > startSeconds {
+			periods = appendLower(periods, period)
+		}
+	}
+	p.Periods = periods
+}
+
+func appendLower(periods []Period, period Period) []Period {
+	if len(periods) > 0 && periods[len(periods)-1].Amps <= period.Amps {
+		return periods
+	}
+	return append(periods, period)
+}
+
+// Encode returns the payload of SetChargingProfile. It has no duration, validFrom or
+// validTo, because a profile that has ended limits nothing.
+func (p Profile) Encode(version Version, encoding *chargerpb.OcppEncoding) jsontext.Value {
+	periods := make([]string, len(p.Periods))
+	for index, period := range p.Periods {
+		periods[index] = fmt.Sprintf(`{"startPeriod":%d,"limit":%d}`, period.StartSeconds, convertLimit(period.Amps, encoding))
+	}
+	unit := "A"
+	if encoding.MilliwattsPerAmp != 0 {
+		unit = "W"
+	}
+	schedule := fmt.Sprintf(`"startSchedule":%q,"chargingRateUnit":%q,"chargingSchedulePeriod":[%s]`,
+		p.Start.UTC().Format(time.RFC3339), unit, strings.Join(periods, ","))
+	settings := fmt.Sprintf(`"stackLevel":%d,"chargingProfilePurpose":%q,"chargingProfileKind":"Absolute"`, p.Level, getPurpose(version, encoding))
+	if version == Version16 {
+		return formatPayload(`{"connectorId":0,"csChargingProfiles":{"chargingProfileId":%d,%s,"chargingSchedule":{%s}}}`, p.ID, settings, schedule)
+	}
+	return formatPayload(`{"evseId":0,"chargingProfile":{"id":%d,%s,"chargingSchedule":[{"id":%[1]d,%[3]s}]}}`, p.ID, settings, schedule)
+}
+
+// convertLimit rounds down to whole amperes or watts.
+func convertLimit(amps int32, encoding *chargerpb.OcppEncoding) int64 {
+	limit := int64(amps)
+	if encoding.MilliwattsPerAmp != 0 {
+		limit = limit * encoding.MilliwattsPerAmp / 1000
+	}
+	return limit / int64(max(encoding.Divisor, 1))
+}
+
+const (
+	purposeTransaction        = "TxProfile"
+	purposeTransactionDefault = "TxDefaultProfile"
+)
+
+func getPurpose(version Version, encoding *chargerpb.OcppEncoding) string {
+	if encoding.UsesTransactionDefault {
+		return purposeTransactionDefault
+	}
+	return version.choose("ChargePointMaxProfile", "ChargingStationMaxProfile")
+}
+
+// clearCriteria selects profiles by purpose and by each further field that is set.
+type clearCriteria struct {
+	purpose   string
+	level     *int32
+	connector *int32
+}
+
+func (c clearCriteria) encode(version Version) jsontext.Value {
+	fields := fmt.Sprintf(`"chargingProfilePurpose":%q`, c.purpose)
+	if c.level != nil {
+		fields += fmt.Sprintf(`,"stackLevel":%d`, *c.level)
+	}
+	if c.connector != nil {
+		fields += fmt.Sprintf(`,%q:%d`, version.choose("connectorId", "evseId"), *c.connector)
+	}
+	return formatPayload(version.choose(`{%s}`, `{"chargingProfileCriteria":{%s}}`), fields)
+}

@@ -1,0 +1,86 @@
+package ocpp
+
+import (
+	"hash/crc32"
+	"math"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// bootResult asks for a Heartbeat every five minutes, in which a clock drifts by
+// far less than a second. replyToCharger adds currentTime.
+const bootResult = `{"status":"Accepted","interval":300}`
+
+// standaloneResults holds the answer to each CALL of a charger, for a fleet without
+// a CSMS: every id tag is accepted, and no billing record is kept.
+var standaloneResults = map[Version]map[string]string{
+	Version16: {
+		"Authorize":                        `{"idTagInfo":{"status":"Accepted"}}`,
+		"BootNotification":                 bootResult,
+		"DataTransfer":                     `{"status":"UnknownVendorId"}`,
+		"DiagnosticsStatusNotification":    `{}`,
+		"FirmwareStatusNotification":       `{}`,
+		"Heartbeat":                        `{}`,
+		"LogStatusNotification":            `{}`,
+		"MeterValues":                      `{}`,
+		"SecurityEventNotification":        `{}`,
+		"SignCertificate":                  `{"status":"Rejected"}`,
+		"SignedFirmwareStatusNotification": `{}`,
+		"StatusNotification":               `{}`,
+		"StopTransaction":                  `{}`,
+	},
+	Version201: {
+		"Authorize":                         `{"idTokenInfo":{"status":"Accepted"}}`,
+		"BootNotification":                  bootResult,
+		"ClearedChargingLimit":              `{}`,
+		"DataTransfer":                      `{"status":"UnknownVendorId"}`,
+		"FirmwareStatusNotification":        `{}`,
+		"Get15118EVCertificate":             `{"status":"Failed","exiResponse":""}`,
+		"GetCertificateStatus":              `{"status":"Failed"}`,
+		"Heartbeat":                         `{}`,
+		"LogStatusNotification":             `{}`,
+		"MeterValues":                       `{}`,
+		"NotifyChargingLimit":               `{}`,
+		"NotifyCustomerInformation":         `{}`,
+		"NotifyDisplayMessages":             `{}`,
+		"NotifyEVChargingNeeds":             `{"status":"Rejected"}`,
+		"NotifyEVChargingSchedule":          `{"status":"Accepted"}`,
+		"NotifyEvent":                       `{}`,
+		"NotifyMonitoringReport":            `{}`,
+		"NotifyReport":                      `{}`,
+		"PublishFirmwareStatusNotification": `{}`,
+		"ReportChargingProfiles":            `{}`,
+		"ReservationStatusUpdate":           `{}`,
+		"SecurityEventNotification":         `{}`,
+		"SignCertificate":                   `{"status":"Rejected"}`,
+		"StatusNotification":                `{}`,
+		"TransactionEvent":                  `{"idTokenInfo":{"status":"Accepted"}}`,
+	},
+}
+
+// handleCall processes a CALL of the charger.
+func (s *Session) handleCall(now time.Time, request Frame) {
+	err := s.observeCall(now, request)
+	switch {
+	case s.config.Proxy != nil:
+		// The CSMS may understand a billing message that the gateway does not.
+		s.queueForUpstream(now, request)
+	case err != nil:
+		s.sendToCharger(NewError(request.ID, s.config.Version.choose("FormationViolation", "FormatViolation"), "the payload does not match the schema"))
+	default:
+		s.replyToCharger(now, request.Action, getStandaloneReply(s.config.Version, request))
+	}
+}
+
+func getStandaloneReply(version Version, request Frame) Frame {
+	if version == Version16 && request.Action == "StartTransaction" {
+		// The gateway stores nothing, and a repeated request must get the same id.
+		transactionID := crc32.ChecksumIEEE(request.Payload)%math.MaxInt32 + 1
+		return NewResult(request.ID, formatPayload(`{"idTagInfo":{"status":"Accepted"},"transactionId":%d}`, transactionID))
+	}
+	if result, exists := standaloneResults[version][request.Action]; exists {
+		return NewResult(request.ID, jsontext.Value(result))
+	}
+	return NewError(request.ID, "NotImplemented", "the action is unknown")
+}

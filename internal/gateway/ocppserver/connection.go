@@ -1,0 +1,170 @@
+package ocppserver
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// maxCloseReasonBytes is that of a WebSocket close frame.
+const maxCloseReasonBytes = 123
+
+// Connection is one charger's WebSocket and its session.
+type Connection struct {
+	server    *Server
+	chargerID string
+	// id is set before the first update.
+	id routing.ConnectionID
+
+	// mutex guards the fields below. It is taken before the router's, and never held
+	// while a socket blocks.
+	mutex   sync.Mutex
+	session *ocpp.Session
+	charger *sender
+	// upstream is nil unless a connection to the CSMS is open.
+	upstream     *sender
+	stopUpstream context.CancelFunc
+	timer        *time.Timer
+	// timerDeadline is when timer fires. It is never postponed, which saves a reset
+	// for nearly every message.
+	timerDeadline time.Time
+	closeReason   string
+	isClosed      bool
+}
+
+func (c *Connection) run(peer pki.Peer, socket *websocket.Conn) {
+	now, upstream := time.Now(), c.server.config.Upstream
+	config := ocpp.Config{Version: ocpp.Version(strings.ToLower(socket.Subprotocol())), ConnectionID: c.server.newConnectionID(now)}
+	socket.SetReadLimit(ocpp.MaxMessageBytes)
+
+	c.mutex.Lock()
+	if upstream != nil {
+		config.Proxy = &upstream.Policy
+		var ctx context.Context
+		ctx, c.stopUpstream = context.WithCancel(context.Background())
+		go c.runUpstream(ctx, config.Version)
+	}
+	c.session, c.charger = ocpp.NewSession(config, now), &sender{socket: socket}
+	c.timer = time.AfterFunc(ocpp.ReplyTimeout, func() { c.update(func(time.Time) {}) })
+	c.id = c.server.router.Attach(peer, c)
+	c.mutex.Unlock()
+
+	c.update(func(time.Time) {})
+	err := readMessages(socket, func(message []byte) {
+		c.update(func(now time.Time) { c.session.HandleMessage(now, message) })
+	})
+	c.server.router.Detach(c.id, getCloseReason(err))
+}
+
+func readMessages(socket *websocket.Conn, handle func(message []byte)) error {
+	for {
+		_, message, err := socket.Read(context.Background())
+		if err != nil {
+			return err
+		}
+		handle(message)
+	}
+}
+
+// Deliver passes a frame of the router to the session. It does not block.
+func (c *Connection) Deliver(frame *chargerpb.Downlink) {
+	switch {
+	case frame.Grant != nil:
+		if toCharger, toUpstream := c.step(func(time.Time) { c.session.HandleGrant(frame.Grant) }); toCharger != nil || toUpstream != nil {
+			go flushBoth(toCharger, toUpstream)
+		}
+	case frame.Close != nil:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.closeReason = frame.Close.Reason
+	}
+}
+
+// update applies change to the session and writes its output, which may block.
+func (c *Connection) update(change func(now time.Time)) {
+	flushBoth(c.step(change))
+}
+
+// flushBoth takes senders that may be nil. A CSMS that does not read must not
+// block the goroutine that reads the charger.
+func flushBoth(toCharger, toUpstream *sender) {
+	if toUpstream != nil {
+		go toUpstream.flush()
+	}
+	if toCharger != nil {
+		toCharger.flush()
+	}
+}
+
+// step applies change to the session, and returns the senders that the caller must flush.
+func (c *Connection) step(change func(now time.Time)) (toCharger, toUpstream *sender) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil, nil
+	}
+	now := time.Now()
+	change(now)
+	output := c.session.Step(now)
+	if output.Failure != nil {
+		c.failLocked(output.Failure)
+		return nil, nil
+	}
+	if output.Status != nil {
+		c.server.router.HandleStatus(c.id, output.Status)
+	}
+	if output.UpstreamFailure != nil {
+		c.dropUpstreamLocked(output.UpstreamFailure)
+	}
+	if output.Deadline.Before(c.timerDeadline) || !c.timerDeadline.After(now) {
+		c.timerDeadline = output.Deadline
+		c.timer.Reset(output.Deadline.Sub(now))
+	}
+	return c.charger.enqueue(output.ToCharger), c.upstream.enqueue(output.ToUpstream)
+}
+
+func (c *Connection) failLocked(cause error) {
+	if c.closeReason != "" {
+		return
+	}
+	reason := getCloseReason(cause)
+	c.closeReason = reason.String() + ": " + cause.Error()
+	c.server.node.Logger.Debug("OCPP session failed", "charger", c.chargerID, "error", cause)
+	// Detach calls Close, which needs the mutex.
+	go c.server.router.Detach(c.id, reason)
+}
+
+func getCloseReason(cause error) routing.CloseReason {
+	switch {
+	case errors.Is(cause, ocpp.ErrMalformed), errors.Is(cause, websocket.ErrMessageTooBig):
+		return routing.ReasonMalformedFrame
+	case errors.Is(cause, ocpp.ErrRateLimit):
+		return routing.ReasonRateLimit
+	case errors.Is(cause, ocpp.ErrReplyTimeout):
+		return routing.ReasonReplyTimeout
+	case errors.Is(cause, ocpp.ErrUpstreamUnavailable):
+		return routing.ReasonUpstreamUnavailable
+	}
+	return routing.ReasonDisconnected
+}
+
+// Close ends the session. It does not block.
+func (c *Connection) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.timer.Stop()
+	if c.stopUpstream != nil {
+		c.stopUpstream()
+	}
+	go c.charger.close(c.closeReason)
+}

@@ -1,0 +1,187 @@
+// Package ocppserver is the I/O around ocpp.Session: WebSocket connections of chargers
+// and, for a proxy, of their CSMS. Each has a goroutine that reads it.
+package ocppserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	upgradeTimeout = 10 * time.Second
+	maxHeaderBytes = 8 << 10
+)
+
+// subprotocols is in order of preference.
+var subprotocols = []string{string(ocpp.Version201), string(ocpp.Version16)}
+
+// Router connects chargers to their depots' owners. It calls no method of a Connection
+// from within these.
+type Router interface {
+	// Attach adds an authenticated connection. The router then passes it frames with
+	// Deliver, and ends it with Close.
+	Attach(peer pki.Peer, connection *Connection) routing.ConnectionID
+	HandleStatus(id routing.ConnectionID, status *chargerpb.Status)
+	// Detach may be called more than once.
+	Detach(id routing.ConnectionID, reason routing.CloseReason)
+}
+
+// Config configures a Server.
+type Config struct {
+	// Passwords is nil to accept only client certificates.
+	Passwords *passwordfile.File
+	// Upstream is nil if the gateway answers the chargers' calls itself.
+	Upstream *Upstream
+}
+
+// Server upgrades TLS connections to OCPP sessions.
+type Server struct {
+	config   Config
+	node     *node.Node
+	router   Router
+	listener handoffListener
+	// lastConnectionID makes the ids of one gateway unique. They are the Unix
+	// microseconds of the upgrade, so those of different gateways differ too.
+	lastConnectionID atomic.Uint64
+}
+
+// New returns a server. Serve starts it.
+func New(config Config, localNode *node.Node, router Router) *Server {
+	listener := handoffListener{connections: make(chan net.Conn), closed: make(chan struct{})}
+	listener.close = sync.OnceFunc(func() { close(listener.closed) })
+	return &Server{config: config, node: localNode, router: router, listener: listener}
+}
+
+// Serve upgrades connections until ctx ends. Sessions last until the router closes them.
+func (s *Server) Serve(ctx context.Context) {
+	server := &http.Server{
+		Handler:        http.HandlerFunc(s.upgrade),
+		ReadTimeout:    upgradeTimeout,
+		WriteTimeout:   upgradeTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       s.node.NewHTTPErrorLog(),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	_ = server.Serve(s.listener) // The listener fails only once it is closed.
+}
+
+// AddConnection takes over a connection whose handshake is complete.
+func (s *Server) AddConnection(connection *tls.Conn) {
+	select {
+	case s.listener.connections <- connection:
+	case <-s.listener.closed:
+		connection.Close()
+	}
+}
+
+func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
+	// A refused peer must not keep its share of --max-connections. An upgrade replaces this.
+	writer.Header().Set("Connection", "close")
+	peer, err := s.authenticate(request)
+	if err != nil {
+		s.node.LogHandshakeFailure(request.RemoteAddr, err)
+		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
+		http.Error(writer, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	c := &Connection{server: s, chargerID: peer.Name}
+	countControlFrame := func() { c.update(c.session.HandleControlFrame) }
+	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
+		Subprotocols: subprotocols,
+		// Firmware libraries send arbitrary origins, and no browser holds a charger's credentials.
+		InsecureSkipVerify: true,
+		OnPingReceived:     func(context.Context, []byte) bool { countControlFrame(); return true },
+		OnPongReceived:     func(context.Context, []byte) { countControlFrame() },
+	})
+	if err != nil {
+		s.node.LogHandshakeFailure(request.RemoteAddr, err)
+		return
+	}
+	if socket.Subprotocol() == "" {
+		err = fmt.Errorf("header Sec-WebSocket-Protocol must offer one of %v", subprotocols)
+		s.node.LogHandshakeFailure(request.RemoteAddr, err)
+		_ = socket.Close(websocket.StatusProtocolError, err.Error())
+		return
+	}
+	// A new goroutine releases the request and the stack of the HTTP server.
+	go c.run(peer, socket)
+}
+
+// authenticate checks the credentials for the identity, which is the last segment of the path.
+func (s *Server) authenticate(request *http.Request) (pki.Peer, error) {
+	identity := request.URL.Path[strings.LastIndexByte(request.URL.Path, '/')+1:]
+	if len(request.TLS.PeerCertificates) > 0 {
+		peer, err := pki.GetPeer(*request.TLS)
+		if err == nil && peer.Name != identity {
+			err = fmt.Errorf("the URL must end with %q, the charger id in the certificate", peer.Name)
+		}
+		return peer, err
+	}
+	username, password, hasPassword := request.BasicAuth()
+	switch {
+	case s.config.Passwords == nil:
+		return pki.Peer{}, errors.New("a client certificate is required, because the gateway has no --ocpp-passwords")
+	case !hasPassword || username != identity:
+		return pki.Peer{}, errors.New("a client certificate, or a password under the charger id that ends the URL, is required")
+	}
+	deviceID, err := s.config.Passwords.Authenticate(identity, password)
+	if err != nil {
+		s.node.Logger.Warn("password file not reloaded", "error", err)
+	}
+	if deviceID == nil {
+		return pki.Peer{}, fmt.Errorf("the password of charger %.64q is wrong", identity)
+	}
+	peer := pki.Peer{Role: pki.RoleCharger, Name: identity, DeviceID: deviceID}
+	return peer, s.node.Credentials.CheckPeer(peer)
+}
+
+func (s *Server) newConnectionID(now time.Time) uint64 {
+	for {
+		last := s.lastConnectionID.Load()
+		if next := max(last+1, uint64(now.UnixMicro())); s.lastConnectionID.CompareAndSwap(last, next) {
+			return next
+		}
+	}
+}
+
+// handoffListener gives http.Server the connections that the gateway has admitted.
+type handoffListener struct {
+	connections chan net.Conn
+	closed      chan struct{}
+	close       func()
+}
+
+func (l handoffListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l handoffListener) Close() error {
+	l.close()
+	return nil
+}
+
+func (handoffListener) Addr() net.Addr {
+	return &net.TCPAddr{}
+}

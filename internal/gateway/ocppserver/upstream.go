@@ -1,0 +1,127 @@
+package ocppserver
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+)
+
+const (
+	upstreamDialTimeout = 10 * time.Second
+	maxUpstreamBackoff  = 30 * time.Second
+	upstreamLogInterval = 10 * time.Second
+)
+
+// Upstream is the fleet's CSMS. Each charger has its own connection to it, under its own id.
+type Upstream struct {
+	Policy ocpp.ProxyPolicy
+	// Passwords, if not nil, holds the chargers' passwords at the CSMS. They differ from
+	// those at the gateway, or the CSMS could acknowledge cuts in a charger's name.
+	Passwords *passwordfile.File
+
+	url    string
+	client *http.Client
+	// logLimiter spares the log a line for each charger during an outage.
+	logLimiter rate.Sometimes
+}
+
+// NewUpstream returns the CSMS whose chargers' URLs are baseURL and their ids.
+func NewUpstream(baseURL string, tlsConfig *tls.Config) (*Upstream, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil {
+		return nil, err
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname()) // A name is not a loopback address.
+	isLocal := parsed.Scheme == "ws" && (address.IsLoopback() || parsed.Hostname() == "localhost")
+	if (parsed.Scheme != "wss" && !isLocal) || parsed.Host == "" || parsed.RawQuery != "" {
+		return nil, fmt.Errorf("URL %q must start with wss://, or ws:// for a loopback address, and have no query", parsed.Redacted())
+	}
+	client := &http.Client{
+		Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
+		// A redirect would carry a password to another server.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: client, logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
+}
+
+func (u *Upstream) dial(ctx context.Context, chargerID string, version ocpp.Version) (*websocket.Conn, error) {
+	options := &websocket.DialOptions{HTTPClient: u.client, Subprotocols: []string{string(version)}, HTTPHeader: http.Header{}}
+	if u.Passwords != nil {
+		passwords, err := u.Passwords.ListSecrets(chargerID)
+		if len(passwords) > 0 {
+			options.HTTPHeader.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(chargerID+":"+passwords[len(passwords)-1])))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, upstreamDialTimeout)
+	defer cancel()
+	socket, _, err := websocket.Dial(ctx, u.url+"/"+url.PathEscape(chargerID), options) //nolint:bodyclose // Dial closes the body.
+	if err != nil {
+		return nil, err
+	}
+	if socket.Subprotocol() == "" {
+		_ = socket.CloseNow()
+		return nil, fmt.Errorf("the CSMS does not speak %s", version)
+	}
+	socket.SetReadLimit(ocpp.MaxMessageBytes)
+	return socket, nil
+}
+
+// runUpstream keeps the charger's connection to the CSMS open until ctx ends.
+func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version) {
+	delays := backoff.NewExponentialBackOff()
+	delays.MaxInterval = maxUpstreamBackoff
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {
+		startedAt := time.Now()
+		err := c.useUpstream(ctx, version)
+		c.update(func(time.Time) {
+			c.dropUpstreamLocked(err)
+			c.session.HandleUpstreamState(false)
+		})
+		if time.Since(startedAt) > maxUpstreamBackoff {
+			delays.Reset()
+		}
+	}
+}
+
+// useUpstream returns why one connection to the CSMS has ended or failed to open.
+func (c *Connection) useUpstream(ctx context.Context, version ocpp.Version) error {
+	socket, err := c.server.config.Upstream.dial(ctx, c.chargerID, version)
+	if err != nil {
+		return err
+	}
+	defer socket.CloseNow() //nolint:errcheck // It has usually been closed already.
+	defer context.AfterFunc(ctx, func() { _ = socket.CloseNow() })()
+	c.update(func(time.Time) {
+		c.upstream = &sender{socket: socket}
+		c.session.HandleUpstreamState(true)
+	})
+	return readMessages(socket, func(message []byte) {
+		c.update(func(now time.Time) { c.session.HandleUpstreamMessage(now, message) })
+	})
+}
+
+func (c *Connection) dropUpstreamLocked(cause error) {
+	c.server.config.Upstream.logLimiter.Do(func() {
+		c.server.node.Logger.Warn("connection to the CSMS failed", "charger", c.chargerID, "error", cause)
+	})
+	if c.upstream != nil {
+		go c.upstream.close("")
+		c.upstream = nil
+	}
+}
