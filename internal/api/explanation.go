@@ -14,6 +14,10 @@ const maxNamedBlockers = 3
 // limit differs from the target if it does.
 func explainStatus(status *client.ChargerStatus) string {
 	subject := fmt.Sprintf("%s has a limit of %d A", status.ID, status.LimitAmps)
+	if !status.Connected && status.LimitAmps < status.ExposureAmps {
+		// A new owner has had no report from it, so LimitAmps is 0 whatever it draws.
+		subject = fmt.Sprintf("%s has an unknown limit of at most %d A", status.ID, status.ExposureAmps)
+	}
 	if status.LimitAmps != status.TargetAmps {
 		subject += fmt.Sprintf(" and a target of %d A", status.TargetAmps)
 	}

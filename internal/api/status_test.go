@@ -134,6 +134,9 @@ func TestExplanationNamesConstraintAndDelay(t *testing.T) {
 		"x has a limit of 32 A and a target of 8 A because rule slow caps it at 8 A; it counts as 32 A until it acknowledges the cut.": {
 			LimitAmps: 32, ExposureAmps: 32, TargetAmps: 8, Constraint: &wire.Constraint{Kind: "charger_rule", Amps: 8, RuleId: "slow"},
 		},
+		"x has an unknown limit of at most 32 A and a target of 32 A because it is not connected, so it gets no increase.": {
+			ExposureAmps: 32, TargetAmps: 32, Constraint: &wire.Constraint{Kind: "unresponsive"},
+		},
 		"x has a limit of 6 A because it is not connected, so it gets no increase.": {
 			LimitAmps: 6, ExposureAmps: 6, TargetAmps: 6, Constraint: &wire.Constraint{Kind: "unresponsive"},
 		},

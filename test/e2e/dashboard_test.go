@@ -1,128 +1,211 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"os/exec"
+	"net/http"
+	"path/filepath"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
-// browser is a headless Chromium tab.
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func startBrowser(t *testing.T) *browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("chromium is not on PATH")
+// newZonedDepots returns depot-N with the label zone=N and the charger van+N, for N from 1 to count.
+func newZonedDepots(count int) []topology.Depot {
+	var depots []topology.Depot
+	for number := 1; number <= count; number++ {
+		depot := newDepot(fmt.Sprint("depot-", number), 40, fmt.Sprint("van+", number))
+		depot.Labels = map[string]string{"zone": fmt.Sprint(number), "note": "<img src=x>"}
+		depots = append(depots, depot)
 	}
-	require.NoError(t, err)
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WSURLReadTimeout(waitTimeout))
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	b := &browser{t, ctx}
-	require.NoError(t, chromedp.Do(ctx)) // The first call starts the browser, which lives as long as its context.
-	return b
+	return depots
 }
 
-func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, waitTimeout)
-	defer cancel()
-	require.NoError(b.t, chromedp.Do(ctx, actions...))
-}
-
-func (b *browser) evaluate(expression string) string {
-	b.t.Helper()
-	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-	require.NoError(b.t, err)
-	return result
-}
-
-// waitForText waits until the first element that matches selector contains expected.
-func (b *browser) waitForText(selector, expected string) {
-	b.t.Helper()
-	waitUntil(b.t, func() error {
-		text := fmt.Sprintf("document.querySelector(%q)?.textContent", selector)
-		if b.evaluate(fmt.Sprintf("%s?.includes(%q)", text, expected)) != "true" {
-			return fmt.Errorf("%s lacks %q in %q", selector, expected, b.evaluate("document.body.innerText"))
-		}
-		return nil
-	})
-}
-
-func (b *browser) signIn(bearer string) {
-	b.t.Helper()
-	b.runActions(chromedp.SendKeys(chromedp.CSS("[name=token]"), bearer+"\r"))
-}
-
-func TestDashboardShowsFaultsAndChangesRules(t *testing.T) {
+func TestDashboardKeepsFilterPositionAndFocus(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)
-	const markup = "<img src=x>"
-	south := newDepot("south", 40, "south-1", "south-2")
-	south.Labels = map[string]string{"note": markup}
-	south.Chargers[1].FallbackAmps = 0
-	c := startCluster(t, newDepot("north", 40, "north-1"), south)
-	c.plug("south-1", "south-2")
-	c.waitForLimits(limits{"south-1": 20, "south-2": 20})
+	c := startUnverifiedCluster(t, newZonedDepots(40)...)
+	b.openDashboard(c, c.APIURL)
+	b.waitForText("#depots", "note=<img src=x>")
+	for _, filter := range []string{"zone=1", "Zone = 1", "depot-1", "note=<img src=x>"} {
+		b.typeText("filter", filter)
+		b.waitForText("#depots tbody", "depot-1 ok")
+		assert.Equal(t, filter != "note=<img src=x>", b.evaluate(`document.querySelector("#depots tbody").rows.length`) == "1", filter)
+	}
 
-	b.runActions(chromedp.Navigate(c.APIURL))
+	b.typeText("filter", "depot")
+	b.click(getRowSelector("depots", "depot-9") + " a")
+	b.waitForText("#chargers", "van+9")
+	for _, script := range []string{"history.back()", "setTimeout(() => location.reload()), window.isOld = true"} {
+		b.evaluate("%s", script)
+		waitUntil(t, func() error {
+			// The reload may interrupt an evaluation.
+			actual, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](
+				`[window.isOld, document.querySelector("#filter")?.value, document.activeElement.text, scrollY > 300].join()`))
+			if actual != ",depot,depot-9,true" {
+				return fmt.Errorf("after %s: %q", script, actual)
+			}
+			return nil
+		})
+	}
+
+	// The focused row moves to the top, and its figures change.
+	c.changeAsOtherUser(http.MethodPut, "rules/stop", object{"tier": "safety", "scope": object{"depot": "depot-9"}, "max_amps": 0})
+	c.plug("van+9")
+	b.waitForText("#depots tbody tr:first-child", "depot-9 vehicles paused")
+	assert.Equal(t, "depot-9", b.evaluate("document.activeElement.text"))
+
+	// From a charger's id to a saved rule, by keyboard alone.
+	b.typeText("filter", "van+17")
+	b.waitForText("#charger-match", "Charger van+17 is in depot depot-17")
+	b.runActions(chromedp.KeyEvent("\t\r"))
+	b.waitForText("#chargers tbody tr:only-child", "van+17")
+	for count := 0; b.evaluate("document.activeElement.ariaLabel") != "Cap van+17"; count++ {
+		require.Less(t, count, 20)
+		b.runActions(chromedp.KeyEvent("\t"))
+	}
+	c.plug("van+17")
+	b.waitForText("#chargers", "charging")
+	b.runActions(chromedp.KeyEvent("\r" + kb.Escape + "\r9\r"))
+	b.waitForText("#review", "32 → 9 A")
+	for count := 0; b.evaluate("document.activeElement.id") != "confirm"; count++ {
+		require.Less(t, count, 20)
+		b.runActions(chromedp.KeyEvent("\t"))
+	}
+	b.runActions(chromedp.KeyEvent("\r"))
+	b.waitForText("#chargers", "rule cap-van+17 caps it at 9 A")
+	assert.Equal(t, "Cap van+17", b.evaluate("document.activeElement.ariaLabel"))
+}
+
+func TestDashboardFitsAPhoneAndAcceptsPastedTokens(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	const longID = "a_charger_with_an_id_that_is_much_wider_than_the_screen_of_a_phone"
+	c := startUnverifiedCluster(t, newDepot("north", 40, longID))
+	c.changeAsOtherUser(http.MethodPut, "rules/"+longID, object{"tier": "safety", "scope": object{"charger": longID}, "max_amps": 8})
+	b.runActions(chromedp.EmulateViewport(phoneWidth, viewportHeight), chromedp.Navigate(c.APIURL))
+	b.signIn("admin.wr’ong")
+	b.waitForFieldError("token", "Copy the token again")
 	b.signIn("admin.wrong")
-	b.waitForText("#error", "token")
-	b.signIn(c.Tokens[token.RoleAdmin])
+	b.waitForFieldError("token", "This token is unknown")
+	b.signIn("“" + c.Tokens[token.RoleAdmin] + "” ")
+
+	for _, step := range []struct{ control, selector, expected string }{
+		{"#cluster-link", "#stores", "leader"},
+		{"#fleet-link", "#depots", "north"},
+		{"#depots a", "#rules", "enforced"},
+		{getButtonSelector("Edit rule " + longID), "dialog", "Applies to"},
+		{"[name=has-dates]", "dialog", "Time zone"},
+		{"[name=has-dates]", "dialog", "Applies to"},
+		{"#review-rule", "#review", "at most 8 A"},
+		{"#confirm", "#notices", "enforced"},
+	} {
+		b.click(step.control)
+		b.waitForText(step.selector, step.expected)
+		assert.Empty(t, b.evaluate(`[...document.querySelectorAll("body *")].filter((element) =>
+			element.getBoundingClientRect().right > %d || element.matches("td, dd, dialog, h2") && element.scrollWidth > element.clientWidth
+		).map((element) => element.outerHTML.slice(0, 80))`, phoneWidth), step.control)
+	}
+}
+
+func TestDashboardShowsDeadNodesAndUnknownFigures(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
+	c.plug("a")
+	b.openDashboard(c, c.APIURL+"/#/cluster")
 	b.waitForText("#cluster-health", "healthy")
-	b.waitForText("#depots", markup)
-	require.Equal(t, "0", b.evaluate(`document.querySelectorAll("#depots img").length`))
 
-	b.runActions(chromedp.Click(chromedp.CSS(`a[href="#/depots/south"]`)))
-	b.waitForText("#circuits", "main")
-	b.runActions(chromedp.Click(chromedp.CSS("#only-no-fallback")))
-	b.waitForText("#chargers tbody tr:only-child", "south-2")
-
-	b.runActions(
-		chromedp.SendKeys(chromedp.CSS("[name=id]"), "repair"),
-		chromedp.SendKeys(chromedp.CSS("[name=tier]"), "safety"),
-		chromedp.SendKeys(chromedp.CSS("[name=value]"), "10"),
-		chromedp.Click(chromedp.CSS("[value=preview]")))
-	b.waitForText("#rule-result", "south-1 20 → 10 A, south-2 20 → 0 A")
-	require.Empty(t, c.listRuleVersions())
-	b.runActions(chromedp.Click(chromedp.CSS("[value=add]")))
-	b.waitForText("#rule-result", "Rule repair is")
-	c.waitForLimits(limits{"south-1": 10, "south-2": 0})
-	b.waitForText("#chargers", "repair")
-	b.runActions(chromedp.Click(chromedp.CSS("[value=add]")))
-	b.waitForText("#rule-result", "A rule repair exists")
-
-	b.runActions(chromedp.Click(chromedp.CSS("nav a")))
-	b.waitForText("#depots tbody tr:first-child", "southvehicles paused")
-	b.runActions(chromedp.Click(chromedp.CSS(`a[href="#/depots/south"]`)))
-	b.waitForText("#rules", "repairsafety")
-	b.evaluate(`window.confirm = (question) => question.includes("safety rule repair")`)
-	b.evaluate(`document.querySelector("#rules button").click()`)
-	c.waitForLimits(limits{"south-1": 20, "south-2": 20})
-	require.Empty(t, c.listRuleVersions())
-
-	b.runActions(chromedp.Click(chromedp.CSS("#sign-out")))
-	b.signIn(c.Tokens[token.RoleViewer])
-	b.waitForText("#circuits", "main")
-	require.Equal(t, "true", b.evaluate(`document.querySelector("#rule-form").hidden`))
-
-	require.NoError(t, c.GetNodes(localcluster.RoleStore)[0].Kill())
-	b.runActions(chromedp.Click(chromedp.CSS(`a[href="#/cluster"]`)))
-	b.waitForText("#stores", "unreachable")
+	controllers, gateway := c.GetNodes(localcluster.RoleController), c.GetNodes(localcluster.RoleGateway)[0]
+	require.NoError(t, controllers[0].Kill())
+	require.NoError(t, gateway.Kill())
+	b.waitForText(getRowSelector("controllers", controllers[0].Name), "unreachable")
+	b.waitForText(getRowSelector("gateways", gateway.Name), "unreachable")
+	b.waitForText("#problems", gateway.Name)
 	b.waitForText("#cluster-health", "degraded")
+
+	require.NoError(t, controllers[1].Kill())
+	b.waitForText("#totals", "Depots without a controller 1")
+	b.click("#fleet-link")
+	b.waitForText(getRowSelector("depots", "north"), "no controller unknown unknown")
+	assert.NotContains(t, b.getText("#totals"), "0")
+	assert.Regexp(t, `north +no_owner( +unknown){8}`, c.runCLI("status"))
+
+	// A cap can still be saved, and nothing claims that it holds.
+	b.click("#depots a")
+	b.waitForText("#error", "No controller answers")
+	b.click("#add-rule")
+	b.setValue("scope", "depot")
+	b.typeText("value", "10")
+	b.typeText("id", "cut\r")
+	b.waitForText("#review", "It is not known which vehicles would be paused.")
+	b.click("#confirm")
+	b.waitForText(getRowSelector("rules", "cut"), "not confirmed")
+	assert.NotContains(t, b.getText("#totals"), "0")
+}
+
+func TestDashboardMarksOldFigures(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
+	c.changeAsOtherUser(http.MethodPut, "rules/cut", object{"tier": "safety", "scope": object{"depot": "north"}, "max_amps": 10})
+	proxy := startProxy(t, c.APIURL)
+	b := startBrowser(t)
+	b.openDashboard(c, proxy.URL+"/#/depots/north")
+	checkOutage := func(expected string, start, end func()) {
+		b.waitForText(getRowSelector("rules", "cut"), "cut enforced")
+		b.waitForCondition(`document.querySelector("#error").hidden && !document.querySelector(".stale")`)
+		start()
+		defer end()
+		b.waitForText("#error", expected)
+		b.waitForText("#cluster-health", "unknown")
+		b.waitForText("#title", "unknown")
+		b.waitForText(getRowSelector("rules", "cut"), "status unknown")
+		b.waitForCondition(`document.querySelector("#totals").matches(".stale")`)
+	}
+	api := c.GetNodes(localcluster.RoleAPI)[0]
+	checkOutage("Not live. The server", func() { require.NoError(t, api.Pause()) }, func() { require.NoError(t, api.Resume()) })
+	checkOutage("a proxy in front of it sent HTTP 502", func() {
+		proxy.setFault(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { writeBadGateway(w) })
+	}, proxy.clearFault)
+}
+
+func TestDashboardDoesNotCountVehiclesAtZeroFallbackAsCharging(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	depot := newDepot("north", 64, "a", "b")
+	depot.Chargers[1].FallbackAmps = 0
+	c := startUnverifiedCluster(t, depot)
+	c.plug("a", "b")
+	b.openDashboard(c, c.APIURL+"/#/depots/north")
+	b.waitForText("#totals", "Vehicles charging 2 of 2")
+	b.click("#only-no-fallback")
+	b.waitForText("#chargers tbody tr:only-child", "b charging")
+
+	for _, store := range c.GetNodes(localcluster.RoleStore)[1:] {
+		require.NoError(t, store.Kill())
+	}
+	b.waitForText("#cluster-health", "no quorum")
+	b.waitForText("#title", "store unreachable")
+	b.waitForText("#totals", "Vehicles charging 1 of 2")
+	assert.NotContains(t, b.getText(getRowSelector("chargers", "b")), "charging")
+}
+
+func TestDashboardShowsAnUnconfirmedRestore(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
+	b.openDashboard(c, c.APIURL+"/#/depots/north")
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	tokenFile := c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	b.waitForText("#cluster-health", "restore not confirmed")
+	b.waitForText("#condition", "ampgrant cluster confirm")
+	c.confirmRecovery(tokenFile)
+	b.waitForText("#cluster-health", "healthy")
 }

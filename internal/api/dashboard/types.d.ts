@@ -1,10 +1,14 @@
 // The parts of the REST API's documents that the dashboard reads, and its own types.
 
-interface DepotSummary {
+/** What is known of a depot even if no controller answers for it. */
+interface DepotHeader {
   id: string;
   labels?: Record<string, string>;
-  condition: "no_owner" | "unconfirmed" | "over_cap" | "unresponsive" | "draining" | "paused" | "ok";
+  condition: "no_owner" | "unconfirmed" | "over_cap" | "restored" | "unresponsive" | "draining" | "paused" | "ok";
   owner?: string;
+}
+
+interface DepotFigures {
   rating_amps: number;
   cap_amps: number;
   exposure_amps: number;
@@ -12,8 +16,19 @@ interface DepotSummary {
   connected_count: number;
   unresponsive_count: number;
   plugged_count: number;
+  charging_count: number;
   paused_count: number;
   no_fallback_count: number;
+}
+
+interface DepotSummary extends DepotHeader, DepotFigures {}
+
+/** A depot's configuration. */
+interface Depot {
+  id: string;
+  time_zone?: string;
+  circuits: { id: string }[];
+  chargers?: { id: string }[];
 }
 
 interface DepotStatus extends DepotSummary {
@@ -44,6 +59,9 @@ interface ChargerStatus {
   target_amps: number;
   limit_amps: number;
   fallback_amps: number;
+  exposure_amps: number;
+  rule_version: number;
+  demand_min_amps: number;
   demand_max_amps: number;
   connected: boolean;
   responsive: boolean;
@@ -60,32 +78,83 @@ interface Scope {
   charger?: string;
 }
 
-interface Rule {
-  id: string;
-  version: number;
-  tier: string;
-  scope: Scope;
+type ScopeKind = keyof Scope;
+
+interface RuleEffects {
   max_amps?: number;
   max_percent?: number;
   charger_max_amps?: number;
   priority?: number;
   floor_amps?: number;
+}
+
+interface RuleBody extends RuleEffects {
+  tier: string;
+  scope: Scope;
+  start_time?: string;
   end_time?: string;
-  daily?: { start: string; end: string };
+  daily?: { start: string; end: string; weekdays?: string[] };
+  reason?: string;
+}
+
+interface Rule extends RuleBody {
+  id: string;
+  /** Undefined until the rule is saved. */
+  version?: number;
+}
+
+interface RuleStatus {
+  id: string;
+  version: number;
+  status: "saved" | "blocked" | "enforced" | "scheduled" | "inactive" | "superseded";
+  pending_depots?: PendingDepot[];
+}
+
+interface PendingDepot {
+  id: string;
+  status: "saved" | "blocked";
+  excess_amps?: number;
+  blockers?: { charger: string; exposure_amps: number; excess_amps: number; lease_remaining_ms: number; fallback_amps: number }[];
 }
 
 interface WriteResult {
-  status?: string;
-  pending_depots?: { blockers?: { charger: string; excess_amps: number }[] }[];
-  target_changes?: { charger: string; old_target_amps: number; new_target_amps: number }[];
+  version?: number;
+  target_changes?: TargetChange[];
+  paused_count?: number;
+}
+
+interface TargetChange {
+  depot: string;
+  charger: string;
+  old_target_amps: number;
+  new_target_amps: number;
+  plugged: boolean;
 }
 
 interface ClusterStatus {
   has_quorum: boolean;
+  healthy: boolean;
+  problems: string[];
+  /** Set until an admin confirms a restore. */
+  recovery?: object;
   depot_count: number;
   unowned_depot_count: number;
-  stores: { name: string; address: string; voter: boolean; leader: boolean; reachable: boolean; unavailable_reason?: string }[];
-  controllers: { name: string; address: string; reachable: boolean; draining: boolean; depot_count: number }[];
+  stores: NodeStatus[];
+  controllers: NodeStatus[];
+  gateways: NodeStatus[];
+  apis: NodeStatus[];
+}
+
+/** A node of any role. Only stores have voter and leader, and only controllers draining and depot_count. */
+interface NodeStatus {
+  name: string;
+  reachable: boolean;
+  address?: string;
+  unavailable_reason?: string;
+  voter?: boolean;
+  leader?: boolean;
+  draining?: boolean;
+  depot_count?: number;
 }
 
 interface Identity {
@@ -93,15 +162,81 @@ interface Identity {
   role: string;
 }
 
-type Severity = "ok" | "warning" | "critical" | "muted";
+type Severity = "ok" | "info" | "warning" | "critical" | "muted";
 
+/** An empty string stands for nothing. */
 type Content = Node | string | number;
+
+type Attributes = Record<string, string | number>;
 
 interface Column<Row> {
   title: string;
-  className?: "number" | "text";
-  render(row: Row): Content;
+  /** Selects the cell's alignment, and its position in the card that a row becomes on a phone. */
+  className?: "name" | "state" | "load" | "number" | "text" | "text explanation" | "detail" | "actions";
+  render(row: Row): Content | Content[];
 }
 
-/** A view's update: it fetches fresh data and renders it, unless signal is aborted. */
-type Refresh = (signal: AbortSignal, cluster: ClusterStatus) => Promise<void>;
+interface Table<Row> {
+  columns: Column<Row>[];
+  /** Identifies a row across refreshes. */
+  getKey(row: Row): string;
+  emptyText: string;
+  maxRowCount?: number;
+}
+
+interface Total {
+  label: string;
+  value: Content;
+  note?: string;
+  severity?: Severity | false;
+}
+
+interface Effect {
+  field: keyof RuleEffects;
+  /** The choice in the form. */
+  label: string;
+  unit: string;
+  minimum: number;
+  maximum: number;
+  isCap?: boolean;
+  /** The only tier that may have the effect. */
+  tier?: string;
+  describe(value: string, scope: Scope): string;
+}
+
+interface RequestOptions {
+  method?: string;
+  query?: Record<string, string>;
+  headers?: Record<string, string>;
+  body?: object;
+  signal?: AbortSignal;
+}
+
+/** Data that the page polls. */
+interface Source<Value> {
+  /** Elements with this data-source attribute turn grey while the value is stale. */
+  name: string;
+  load(signal: AbortSignal): Promise<Value>;
+  /** Called after each request, and when the value becomes stale. The value is undefined if none has arrived. */
+  render(value: Value | undefined, isStale: boolean): void;
+  /** Returns an empty string for the general description. */
+  describeError?(error: unknown): string;
+}
+
+/** What the parts of a depot's view share. */
+interface DepotContext {
+  id: string;
+  identity: Identity;
+  /** The latest from the store. */
+  configuration?: Depot;
+  /** The latest from the controller. */
+  status?: DepotStatus;
+  describeError(error: unknown): string;
+}
+
+/** One change of a rule. All attempts to send it carry the same key. */
+interface Write {
+  rule: Rule;
+  method: "PUT" | "DELETE";
+  idempotencyKey: string;
+}

@@ -108,7 +108,7 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 			continue
 		}
 		r.addRow(depot.ID, depot.Condition, formatAmps(depot.ExposureAmps), formatAmps(depot.CapAmps), formatAmps(depot.RatingAmps),
-			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, depot.ChargingCount, depot.PausedCount, depot.WaitingCount, depot.Owner)
+			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, formatChargingCount(&depot), depot.PausedCount, depot.WaitingCount, depot.Owner)
 	}
 	if slices.ContainsFunc(depots, func(depot client.DepotSummary) bool { return depot.Condition == client.ConditionRestored }) {
 		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run.")
@@ -127,8 +127,24 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 	r.startTable("CHARGER", "CIRCUIT", "STATE", "DEMAND", "TARGET", "LIMIT", "FALLBACK", "BOUND BY")
 	for _, charger := range status.Chargers {
 		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatAmps(charger.DemandMaxAmps), formatAmps(charger.TargetAmps),
-			formatAmps(charger.LimitAmps), formatAmps(charger.FallbackAmps), formatConstraint(charger.Constraint))
+			formatLimit(&charger), formatAmps(charger.FallbackAmps), formatConstraint(charger.Constraint))
 	}
+}
+
+// formatLimit gives only a bound for a disconnected charger, whose last report may be old or missing.
+func formatLimit(charger *client.ChargerStatus) string {
+	if !charger.Connected && charger.ExposureAmps > 0 {
+		return "up to " + formatAmps(charger.ExposureAmps)
+	}
+	return formatAmps(charger.LimitAmps)
+}
+
+// formatChargingCount marks a lower bound, since a vehicle at a disconnected charger may be charging too.
+func formatChargingCount(depot *client.DepotSummary) string {
+	if depot.ConnectedCount < depot.ChargerCount {
+		return fmt.Sprintf(">=%d", depot.ChargingCount)
+	}
+	return fmt.Sprint(depot.ChargingCount)
 }
 
 func formatChargerState(charger *client.ChargerStatus) string {
@@ -186,7 +202,7 @@ func (r *report) addExplanation(charger *client.ChargerStatus) {
 		charger.DemandMinAmps, charger.DemandMaxAmps, charger.SessionEnergyWh, charger.Priority))
 	r.addRow("Target", formatAmps(charger.TargetAmps))
 	r.addRow("Bound by", formatConstraint(charger.Constraint))
-	r.addRow("Active limit", formatAmps(charger.LimitAmps))
+	r.addRow("Active limit", formatLimit(charger))
 	r.addRow("Fallback", formatAmps(charger.FallbackAmps))
 	pending := charger.PendingIncrease
 	if pending == nil {

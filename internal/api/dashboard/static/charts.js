@@ -1,4 +1,5 @@
-import { createSVGElement, formatNumber } from "./dom.js";
+import { createSVGElement } from "./dom.js";
+import { formatNumber } from "./format.js";
 
 /**
  * Draws the exposure as a share of the rating, with a mark at the cap.
@@ -17,12 +18,18 @@ export function createLoadBar({ rating_amps: ratingAmps, cap_amps: capAmps, expo
   return bar;
 }
 
-const plot = { width: 660, height: 170, left: 56, right: 650, top: 8, bottom: 148 };
-
-/** @param {ExposureSample[]} samples Oldest first, and not empty. @param {number} ratingAmps @returns {SVGElement} */
-export function createExposurePlot(samples, ratingAmps) {
+/**
+ * @param {DepotStatus} depot
+ * @param {number} width In pixels, so that the text has the same size on a phone.
+ * @param {boolean} isStale
+ * @returns {SVGElement}
+ */
+export function createExposurePlot(depot, width, isStale) {
+  const height = Math.min(280, Math.round(width / 1.8));
+  const plot = { width, height, left: 64, right: width - 2, top: 8, bottom: height - 22 };
+  const samples = [...depot.samples, { age_ms: 0, cap_amps: depot.cap_amps, exposure_amps: depot.exposure_amps }];
   const spanMs = Math.ceil(Math.max(samples[0].age_ms, 1) / 60_000) * 60_000;
-  const topAmps = Math.max(ratingAmps, 1, ...samples.map((sample) => sample.exposure_amps));
+  const topAmps = Math.max(depot.rating_amps, 1, ...samples.map((sample) => sample.exposure_amps));
   /** @type {(ageMs: number) => number} */
   const getX = (ageMs) => plot.right - ((plot.right - plot.left) * ageMs) / spanMs;
   /** @type {(amps: number) => number} */
@@ -44,8 +51,8 @@ export function createExposurePlot(samples, ratingAmps) {
     );
   }
   svg.append(
-    createSVGElement("text", { x: plot.left, y: plot.height - 4 }, `${spanMs / 60_000} min ago`),
-    createSVGElement("text", { x: plot.right, y: plot.height - 4, "text-anchor": "end" }, "now"),
+    createSVGElement("text", { x: plot.left, y: plot.height - 4 }, `${spanMs / 60_000} min ${isStale ? "earlier" : "ago"}`),
+    createSVGElement("text", { x: plot.right, y: plot.height - 4, "text-anchor": "end" }, isStale ? "last update" : "now"),
     createSVGElement("path", { class: "exposure", d: `M${startX},${plot.bottom}${getSteps("exposure_amps")}V${plot.bottom}` }),
     createSVGElement("path", { class: "cap", d: `M${startX},${getY(samples[0].cap_amps)}${getSteps("cap_amps")}` }),
   );

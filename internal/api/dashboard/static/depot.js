@@ -1,76 +1,145 @@
-import { callAPI } from "./api.js";
+import { callAPI, hasStatus } from "./api.js";
 import { createExposurePlot, createLoadBar } from "./charts.js";
-import { createBadge, createElement, getElement, matchesFilter, renderTable, showView } from "./dom.js";
-import { connectRules } from "./rules.js";
-import { createConditionBadge, renderDepotTotals } from "./summary.js";
+import { createBadge, createButton, createElement, getElement, renderContent, showView } from "./dom.js";
+import { filterRows } from "./filter.js";
+import { formatLabels } from "./format.js";
+import { bindParameter } from "./navigation.js";
+import { startPolling } from "./polling.js";
+import { editRule } from "./rule_dialog.js";
+import { watchRules } from "./rule_list.js";
+import { listWritableTiers } from "./rule_text.js";
+import { conditions, createConditionBadge, renderDepotTotals } from "./summary.js";
+import { renderTable } from "./table.js";
 
-/** @typedef {CircuitStatus & {depth: number}} CircuitRow */
+/** @typedef {CircuitStatus & {path: string[]}} CircuitRow The path has the ids from the root to the circuit. */
 
-/** @type {Column<CircuitRow>[]} */
-const circuitColumns = [
-  { title: "Circuit", render: (circuit) => createElement("span", { class: "indent" }, "    ".repeat(circuit.depth) + circuit.id) },
-  { title: "Load", render: createLoadBar },
-  { title: "Exposure (A)", className: "number", render: (circuit) => circuit.exposure_amps },
-  { title: "Cap (A)", className: "number", render: (circuit) => circuit.cap_amps },
-  { title: "Rating (A)", className: "number", render: (circuit) => circuit.rating_amps },
-  { title: "Capped by", className: "text", render: (circuit) => circuit.cap_rule ?? "" },
+/** Buttons that open the form with these defaults. @type {{text: string, defaults: Partial<Rule>}[]} */
+const chargerActions = [
+  { text: "Stop", defaults: { max_amps: 0 } },
+  { text: "Cap", defaults: {} },
+  { text: "Prioritize", defaults: { tier: "operator", priority: 10 } },
 ];
 
-/** @type {Column<ChargerStatus>[]} */
-const chargerColumns = [
-  { title: "Charger", render: (charger) => charger.id },
-  { title: "Circuit", render: (charger) => charger.circuit },
-  { title: "State", render: (charger) => createBadge(...getChargerState(charger)) },
-  { title: "Limit (A)", className: "number", render: (charger) => charger.limit_amps },
-  { title: "Target (A)", className: "number", render: (charger) => charger.target_amps },
-  { title: "Offline (A)", className: "number", render: (charger) => charger.fallback_amps || createBadge("warning", "no charge") },
-  { title: "Explanation", className: "text", render: (charger) => charger.explanation },
-];
+/** @param {DepotContext} context @param {typeof chargerActions} actions @param {string} id @param {Scope} scope @returns {Content[]} */
+function createActions(context, actions, id, scope) {
+  const writableTiers = listWritableTiers(context.identity);
+  // Rule ids are fleet-wide, and circuit ids are not.
+  const target = scope.circuit ? `${context.id}-${id}` : id;
+  return actions
+    .filter(({ defaults }) => writableTiers.some((tier) => tier === (defaults.tier ?? tier)))
+    .map(({ text, defaults }) => createButton(text, id, () => editRule(context, { ...defaults, id: `${text.toLowerCase()}-${target}`, scope })));
+}
+
+/** @param {DepotContext} context @returns {Column<CircuitRow>[]} */
+function listCircuitColumns(context) {
+  return [
+    { title: "Circuit", className: "name", render: ({ id, path }) => [createElement("span", { class: "indent" }, "   ".repeat(path.length - 1)), id] },
+    { title: "Load", className: "load", render: createLoadBar },
+    { title: "Exposure (A)", className: "number", render: (circuit) => circuit.exposure_amps },
+    { title: "Cap (A)", className: "number", render: (circuit) => circuit.cap_amps },
+    { title: "Rating (A)", className: "number", render: (circuit) => circuit.rating_amps },
+    { title: "Capped by", className: "text", render: (circuit) => circuit.cap_rule ?? "" },
+    { title: "Actions", className: "actions", render: ({ id }) => createActions(context, [{ text: "Cap", defaults: {} }], id, { depot: context.id, circuit: id }) },
+  ];
+}
+
+/** @param {DepotContext} context @returns {Column<ChargerStatus>[]} */
+function listChargerColumns(context) {
+  return [
+    { title: "Charger", className: "name", render: (charger) => charger.id },
+    { title: "State", className: "state", render: (charger) => createBadge(...getChargerState(charger)) },
+    { title: "Limit (A)", className: "number", render: formatLimit },
+    { title: "Target (A)", className: "number", render: (charger) => charger.target_amps },
+    { title: "Offline (A)", className: "number", render: (charger) => (hasReported(charger) ? charger.fallback_amps : "unknown") },
+    { title: "Circuit", className: "detail", render: (charger) => charger.circuit },
+    { title: "Why", className: "text explanation", render: (charger) => charger.explanation },
+    { title: "Actions", className: "actions", render: (charger) => (charger.draining ? [] : createActions(context, chargerActions, charger.id, { charger: charger.id })) },
+  ];
+}
+
+/** @param {ChargerStatus} charger @returns {boolean} False if it has been silent since its controller took over. */
+function hasReported(charger) {
+  return charger.connected || charger.rule_version > 0;
+}
+
+/** @param {ChargerStatus} charger @returns {Content} Of a charger that does not answer, only a bound is known. */
+function formatLimit(charger) {
+  const isKnown = (charger.connected && charger.responsive) || charger.exposure_amps === 0;
+  return isKnown ? charger.limit_amps : `up to ${charger.exposure_amps}`;
+}
 
 /** @param {ChargerStatus} charger @returns {[Severity, string]} */
 function getChargerState(charger) {
+  if (charger.draining) return ["warning", "draining"];
   if (!charger.connected) return ["critical", "disconnected"];
   if (!charger.responsive) return ["critical", "unresponsive"];
-  if (charger.draining) return ["warning", "draining"];
   if (charger.demand_max_amps === 0) return ["muted", "idle"];
-  if (charger.pending_increase) return ["warning", "waiting"];
-  return charger.limit_amps === 0 ? ["warning", "paused"] : ["ok", "charging"];
+  if (charger.limit_amps >= Math.max(charger.demand_min_amps, 1)) return ["ok", "charging"];
+  return ["warning", charger.pending_increase ? "waiting" : "paused"];
 }
 
 /** @param {CircuitStatus[]} circuits @returns {CircuitRow[]} The circuits in depth-first order. */
 function flattenTree(circuits) {
   const children = Map.groupBy(circuits, (circuit) => circuit.parent ?? "");
-  /** @type {(parent: string, depth: number) => CircuitRow[]} */
-  const listBelow = (parent, depth) =>
-    (children.get(parent) ?? []).flatMap((circuit) => [{ ...circuit, depth }, ...listBelow(circuit.id, depth + 1)]);
-  return listBelow("", 0);
+  /** @type {(path: string[]) => CircuitRow[]} */
+  const listBelow = (path) =>
+    (children.get(path.at(-1) ?? "") ?? []).flatMap((circuit) => [{ ...circuit, path: [...path, circuit.id] }, ...listBelow([...path, circuit.id])]);
+  return listBelow([]);
 }
 
-/** @param {string} id @param {Identity} identity @returns {Refresh} */
-export function showDepot(id, identity) {
-  showView("depot-view");
-  const title = getElement("#title", HTMLElement);
-  title.textContent = id;
-  const onlyNoFallback = getElement("#only-no-fallback", HTMLInputElement);
-  /** @type {ChargerStatus[]} */
-  let chargers = [];
-  /** @type {(charger: ChargerStatus) => boolean} */
-  const isShown = (charger) => matchesFilter(charger.id, charger.circuit) && (!onlyNoFallback.checked || charger.fallback_amps === 0);
-  const renderChargers = () => renderTable("#chargers", chargerColumns, chargers.filter(isShown));
-  onlyNoFallback.addEventListener("input", renderChargers);
-  getElement("#filter", HTMLInputElement).addEventListener("input", renderChargers);
-  const renderRules = connectRules(identity);
+/** @param {DepotContext} context @param {boolean} isStale */
+function renderOverview(context, isStale) {
+  const depot = context.status;
+  const isKnown = depot && !isStale;
+  const condition = isKnown ? conditions[depot.condition] : undefined;
+  renderContent("#title", context.id, isKnown ? createConditionBadge(depot) : createBadge("muted", "unknown"));
+  renderContent("#labels", formatLabels(depot?.labels));
+  renderContent("#condition", condition?.explanation ? createElement("p", { class: `callout ${condition.severity}` }, condition.explanation) : "");
+  renderDepotTotals(depot && [depot]);
+  renderContent("#plot", depot ? createExposurePlot(depot, getElement("#plot", HTMLElement).clientWidth, isStale) : createElement("p", { class: "muted" }, "Not known yet."));
+  renderTable("#circuits", { columns: listCircuitColumns(context), getKey: (circuit) => circuit.id, emptyText: "No circuits." }, depot && flattenTree(depot.circuits));
+}
 
-  return async (signal) => {
-    /** @type {DepotStatus} */
-    const depot = await callAPI(`depots/${encodeURIComponent(id)}/status`, { signal });
-    title.replaceChildren(id, createConditionBadge(depot));
-    renderDepotTotals([depot]);
-    const current = { age_ms: 0, cap_amps: depot.cap_amps, exposure_amps: depot.exposure_amps };
-    getElement("#plot", HTMLElement).replaceChildren(createExposurePlot([...depot.samples, current], depot.rating_amps));
-    renderTable("#circuits", circuitColumns, flattenTree(depot.circuits));
-    renderRules(depot);
-    chargers = depot.chargers;
+/** @param {AbortSignal} signal @param {string} id @param {Identity} identity @returns {Promise<unknown>} Resolves after the first results or failures. */
+export function showDepot(signal, id, identity) {
+  showView("depot-view", id);
+  /** @type {DepotContext} */
+  const context = { id, identity, describeError: (error) => (hasStatus(error, 403, 404, 422) ? `There is no depot ${id} that this token may see.` : "") };
+  /** @type {PromiseWithResolvers<void>} */
+  const firstRender = Promise.withResolvers();
+
+  const renderChargers = () => {
+    const paths = new Map(flattenTree(context.status?.circuits ?? []).map((circuit) => [circuit.id, circuit.path]));
+    const candidates = context.status?.chargers.filter((charger) => !onlyNoFallback.checked || charger.fallback_amps === 0);
+    const matches = candidates && filterRows(candidates, filter.value, (charger) => ({
+      names: [charger.id, getChargerState(charger)[1], ...(paths.get(charger.circuit) ?? [charger.circuit])],
+    }));
+    renderTable("#chargers", { columns: listChargerColumns(context), getKey: (charger) => charger.id, emptyText: "No charger matches." }, matches);
+  };
+  const filter = bindParameter("#filter", renderChargers);
+  const onlyNoFallback = bindParameter("#only-no-fallback", renderChargers);
+  // A link to a charger opens at its row.
+  getElement("#charger-section", HTMLElement).toggleAttribute("data-target", filter.value !== "");
+
+  for (const button of getElement("#sections", HTMLElement).querySelectorAll("button")) {
+    button.addEventListener("click", () => getElement(`#${button.value}`, HTMLElement).scrollIntoView());
+  }
+  const addButton = getElement("#add-rule", HTMLButtonElement);
+  addButton.hidden = listWritableTiers(identity).length === 0;
+  addButton.addEventListener("click", () => editRule(context, {}));
+
+  /** @type {(depot: DepotStatus | undefined, isStale: boolean) => void} */
+  const render = (depot, isStale) => {
+    context.status = depot;
+    renderOverview(context, isStale);
     renderChargers();
   };
+  render(undefined, false);
+  startPolling(signal, {
+    name: "depot",
+    load: () => /** @type {Promise<DepotStatus>} */ (callAPI(`depots/${encodeURIComponent(id)}/status`, { signal })),
+    render: (depot, isStale) => firstRender.resolve(render(depot, isStale)),
+    describeError: (error) => (hasStatus(error, 503) ? "No controller answers for this depot, so its currents are unknown." : context.describeError(error)),
+  });
+  return Promise.all([firstRender.promise, watchRules(signal, context)]);
 }

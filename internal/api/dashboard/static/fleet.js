@@ -1,33 +1,84 @@
-import { callAPI } from "./api.js";
+import { callAPI, describeError, hasStatus } from "./api.js";
 import { createLoadBar } from "./charts.js";
-import { createElement, getElement, matchesFilter, renderTable, showView } from "./dom.js";
-import { createConditionBadge, formatLabels, renderDepotTotals } from "./summary.js";
+import { createElement, renderContent, showView } from "./dom.js";
+import { filterRows } from "./filter.js";
+import { formatLabels } from "./format.js";
+import { bindParameter, getDepotURL } from "./navigation.js";
+import { sleep, startPolling } from "./polling.js";
+import { conditions, createConditionBadge, formatFigure, hasFigures, renderDepotTotals } from "./summary.js";
+import { renderTable } from "./table.js";
 
-/** @type {Column<DepotSummary>[]} */
+/** Typing an id causes one search, not one for each character. */
+const searchDelayMs = 200;
+
+/** @param {string} title @param {keyof DepotFigures} field @param {(depot: DepotSummary) => boolean} isLowerBound @returns {Column<DepotHeader>} */
+function createFigureColumn(title, field, isLowerBound = () => false) {
+  return { title, className: "number", render: (depot) => (hasFigures(depot) ? formatFigure(depot[field], isLowerBound(depot)) : "unknown") };
+}
+
+/** @type {Column<DepotHeader>[]} */
 const columns = [
-  { title: "Depot", render: (depot) => createElement("a", { href: `#/depots/${encodeURIComponent(depot.id)}` }, depot.id) },
-  { title: "Condition", render: createConditionBadge },
-  { title: "Load", render: createLoadBar },
-  { title: "Exposure (A)", className: "number", render: (depot) => depot.exposure_amps },
-  { title: "Cap (A)", className: "number", render: (depot) => depot.cap_amps },
-  { title: "Chargers", className: "number", render: (depot) => depot.charger_count },
-  { title: "Plugged", className: "number", render: (depot) => depot.plugged_count },
-  { title: "Paused", className: "number", render: (depot) => depot.paused_count },
-  { title: "Unresponsive", className: "number", render: (depot) => depot.unresponsive_count },
-  { title: "Labels", render: (depot) => formatLabels(depot.labels) },
-  { title: "Controller", render: (depot) => depot.owner ?? "" },
+  { title: "Depot", className: "name", render: (depot) => createElement("a", { href: getDepotURL(depot.id) }, depot.id) },
+  { title: "Condition", className: "state", render: createConditionBadge },
+  { title: "Load", className: "load", render: (depot) => (hasFigures(depot) ? createLoadBar(depot) : "") },
+  createFigureColumn("Exposure (A)", "exposure_amps"),
+  createFigureColumn("Cap (A)", "cap_amps"),
+  createFigureColumn("Chargers", "charger_count"),
+  createFigureColumn("Charging", "charging_count", (depot) => depot.connected_count < depot.charger_count),
+  createFigureColumn("Paused", "paused_count", (depot) => depot.connected_count === 0 && depot.charger_count > 0),
+  createFigureColumn("Unresponsive", "unresponsive_count"),
+  { title: "Labels", className: "text", render: (depot) => formatLabels(depot.labels) },
+  { title: "Controller", className: "detail", render: (depot) => depot.owner ?? "" },
 ];
 
-/** @returns {Refresh} */
-export function showFleet() {
-  showView("fleet-view");
-  /** @type {DepotSummary[]} */
-  let depots = [];
-  const renderDepots = () => renderTable("#depots", columns, depots.filter((depot) => matchesFilter(depot.id, formatLabels(depot.labels))));
-  getElement("#filter", HTMLInputElement).addEventListener("input", renderDepots);
-  return async (signal) => {
-    ({ depots } = /** @type {{depots: DepotSummary[]}} */ (await callAPI("depots", { signal })));
-    renderDepotTotals(depots);
-    renderDepots();
+/** @param {AbortSignal} signal @param {string} chargerID @returns {Promise<Content[]>} A link to the charger, if it exists. */
+async function findCharger(signal, chargerID) {
+  if (!/^[^\s=]{1,128}$/.test(chargerID)) return [];
+  await sleep(searchDelayMs, signal);
+  try {
+    /** @type {{depots: DepotHeader[]}} */
+    const { depots } = await callAPI("depots", { query: { charger: chargerID }, signal });
+    return depots.map(({ id }) => createElement("a", { href: getDepotURL(id, { filter: chargerID }) }, `Charger ${chargerID} is in depot ${id}`));
+  } catch (error) {
+    return [createElement("span", { class: "warning" }, `Chargers cannot be searched. ${describeError(error)}`)];
+  }
+}
+
+/** @param {AbortSignal} signal @returns {Promise<void>} Resolves after the first result or failure. */
+export function showFleet(signal) {
+  showView("fleet-view", "Fleet");
+  /** @type {PromiseWithResolvers<void>} */
+  const firstRender = Promise.withResolvers();
+  const filter = bindParameter("#filter", () => {
+    renderDepots(poller.value);
+    void searchChargers();
+  });
+
+  let search = new AbortController();
+  const searchChargers = async () => {
+    search.abort();
+    search = new AbortController();
+    const searchSignal = AbortSignal.any([signal, search.signal]);
+    renderContent("#charger-match");
+    const content = await findCharger(searchSignal, filter.value.trim());
+    if (!searchSignal.aborted) renderContent("#charger-match", ...content);
   };
+
+  /** @type {(depots: DepotHeader[] | undefined) => void} */
+  const renderDepots = (depots) => {
+    renderDepotTotals(depots);
+    const matches = depots && filterRows(depots, filter.value, ({ id, condition, labels }) => ({ names: [id, conditions[condition].name], labels }));
+    const emptyText = filter.value ? "No depot has this id or label. To find a charger, enter its whole id." : "There are no depots that this token may see.";
+    renderTable("#depots", { columns, getKey: (depot) => depot.id, emptyText }, matches);
+  };
+
+  renderDepots(undefined);
+  void searchChargers();
+  const poller = startPolling(signal, {
+    name: "depots",
+    load: async () => /** @type {{depots: DepotHeader[]}} */ (await callAPI("depots", { signal })).depots,
+    render: (depots) => firstRender.resolve(renderDepots(depots)),
+    describeError: (error) => (hasStatus(error, 503) ? "This api node is cut off from the store. Use another one." : ""),
+  });
+  return firstRender.promise;
 }

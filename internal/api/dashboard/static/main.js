@@ -1,74 +1,102 @@
-// Signs the user in, selects the view that the URL names, and refreshes it.
+// Signs the user in, and selects the view that the URL names.
 
-import { callAPI, deleteToken, describeError, hasToken, Problem, saveToken } from "./api.js";
-import { createHealthBadge, showCluster } from "./cluster.js";
+import { callAPI, deleteToken, describeError, hasStatus, hasToken, isWellFormedToken, saveToken } from "./api.js";
+import { showCluster, watchClusterHealth } from "./cluster.js";
 import { showDepot } from "./depot.js";
-import { getElement, showView } from "./dom.js";
+import { getElement, renderContent, showView } from "./dom.js";
+import { showFieldError } from "./fields.js";
 import { showFleet } from "./fleet.js";
+import { getRoute, trackPosition } from "./navigation.js";
+import { refreshAll, sessionEvents, startPolling } from "./polling.js";
+import { closeRuleDialog } from "./rule_dialog.js";
+import { watchWrites } from "./rule_writes.js";
 
-const refreshPeriodMs = 2000;
-
+/** Aborted when the user signs out. */
+let sessionLifetime = new AbortController();
 /** Aborted when the user leaves the current view. */
 let viewLifetime = new AbortController();
+/** @type {Identity | undefined} */
+let identity;
 
-/** @param {string} message Empty to hide the error. */
-function showError(message) {
-  const banner = getElement("#error", HTMLElement);
-  banner.textContent = message;
-  banner.hidden = message === "";
-  getElement("#view", HTMLElement).classList.toggle("stale", message !== "" && hasToken());
+/** @param {string} text As pasted, perhaps from a mail or from cluster.json. @returns {string} */
+function cleanToken(text) {
+  return text.replaceAll(/\p{Cf}/gu, "").replaceAll(/^[\s\p{Quotation_Mark}`]*(bearer\s+)?|[\s\p{Quotation_Mark}`,]*$/giu, "");
+}
+
+/** @param {HTMLInputElement} input */
+async function signIn(input) {
+  const token = cleanToken(input.value);
+  if (token === "") return showFieldError(input, "Enter your API token.");
+  if (!isWellFormedToken(token)) return showFieldError(input, "This text has a space or a character that no token has. Copy the token again.");
+  try {
+    await callAPI("identity", { headers: { Authorization: `Bearer ${token}` } });
+  } catch (error) {
+    return showFieldError(input, hasStatus(error, 503) ? "The server cannot check tokens until it reaches the store." : describeError(error));
+  }
+  saveToken(token);
+  startSession();
 }
 
 /** @param {string} message */
 function showSignIn(message) {
-  viewLifetime.abort();
+  sessionLifetime.abort();
+  leaveView();
   deleteToken();
-  showError(message);
-  getElement("#navigation", HTMLElement).hidden = true;
-  showView("sign-in-view");
+  identity = undefined;
+  refreshAll();
+  getElement("#navigation", HTMLElement).hidden = getElement("#account", HTMLElement).hidden = true;
+  showView("sign-in-view", "Sign in");
+  const input = getElement("[name=token]", HTMLInputElement);
+  input.focus();
+  if (message) showFieldError(input, message);
   getElement("#sign-in", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
-    saveToken(getElement("[name=token]", HTMLInputElement).value.trim());
-    void runView();
+    void signIn(input);
   });
 }
 
-/** @param {AbortSignal} signal @returns {Promise<Refresh>} */
-async function openView(signal) {
-  /** @type {Identity} */
-  const identity = await callAPI("identity", { signal });
-  getElement("#identity", HTMLElement).textContent = `${identity.id} (${identity.role})`;
-  getElement("#navigation", HTMLElement).hidden = false;
-  const [, section, id] = location.hash.split("/");
-  if (section === "depots" && id) return showDepot(decodeURIComponent(id), identity);
-  return section === "cluster" ? showCluster() : showFleet();
+function leaveView() {
+  viewLifetime.abort();
+  closeRuleDialog();
 }
 
-async function runView() {
-  viewLifetime.abort();
-  if (!hasToken()) return showSignIn("");
+function openView() {
+  if (!identity) return;
+  leaveView();
   viewLifetime = new AbortController();
   const { signal } = viewLifetime;
-  /** @type {Refresh | undefined} */
-  let refresh;
-  while (!signal.aborted) {
-    try {
-      refresh ??= await openView(signal);
-      /** @type {ClusterStatus} */
-      const cluster = await callAPI("cluster", { signal });
-      getElement("#cluster-health", HTMLElement).replaceChildren(createHealthBadge(cluster));
-      await refresh(signal, cluster);
-      showError("");
-    } catch (error) {
-      if (signal.aborted) return;
-      if (error instanceof Problem && error.status === 401) return showSignIn(error.message);
-      showError(describeError(error));
-    }
-    // A hidden tab gets no animation frames, so it stops polling.
-    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), refreshPeriodMs));
-  }
+  const [section, id] = getRoute().segments;
+  const isCluster = section === "cluster";
+  getElement("#fleet-link", HTMLElement).ariaCurrent = isCluster ? null : "page";
+  getElement("#cluster-link", HTMLElement).ariaCurrent = isCluster ? "page" : null;
+  if (section === "depots" && id) void trackPosition(signal, showDepot(signal, id, identity));
+  else void trackPosition(signal, isCluster ? showCluster(signal) : showFleet(signal));
+}
+
+function startSession() {
+  sessionLifetime.abort();
+  sessionLifetime = new AbortController();
+  const { signal } = sessionLifetime;
+  getElement("#navigation", HTMLElement).hidden = getElement("#account", HTMLElement).hidden = false;
+  renderContent("#view");
+  renderContent("#identity");
+  watchClusterHealth(signal);
+  watchWrites(signal);
+  startPolling(signal, {
+    name: "identity",
+    load: async () => identity ?? callAPI("identity", { signal }),
+    /** @param {Identity | undefined} loaded */
+    render(loaded) {
+      if (identity || !loaded) return;
+      identity = loaded;
+      renderContent("#identity", identity.id === identity.role ? identity.id : `${identity.id} (${identity.role})`);
+      openView();
+    },
+  });
 }
 
 getElement("#sign-out", HTMLButtonElement).addEventListener("click", () => showSignIn(""));
-addEventListener("hashchange", runView);
-void runView();
+sessionEvents.addEventListener("unauthorized", () => showSignIn("Your token has expired or was revoked. Sign in again."));
+addEventListener("hashchange", openView);
+if (hasToken()) startSession();
+else showSignIn("");

@@ -1,40 +1,87 @@
 // What the fleet view and the depot view both show of a depot's summary.
 
-import { createBadge, formatNumber, renderTotals } from "./dom.js";
+import { createBadge } from "./dom.js";
+import { formatCount, formatNumber, sumBy } from "./format.js";
+import { renderTotals } from "./table.js";
 
-/** @type {Record<DepotSummary["condition"], [Severity, string]>} */
-const conditions = {
-  no_owner: ["critical", "no controller"],
-  unconfirmed: ["critical", "store unreachable"],
-  over_cap: ["critical", "cap not enforced"],
-  unresponsive: ["warning", "chargers unresponsive"],
-  draining: ["warning", "chargers draining"],
-  paused: ["warning", "vehicles paused"],
-  ok: ["ok", "ok"],
+/** @type {Record<DepotSummary["condition"], {severity: Severity, name: string, explanation: string}>} */
+export const conditions = {
+  no_owner: { severity: "critical", name: "no controller", explanation: "" },
+  unconfirmed: {
+    severity: "critical", name: "store unreachable",
+    explanation: "This depot's controller cannot reach the store, so no rule can change and chargers fall to their offline current when their leases end.",
+  },
+  over_cap: { severity: "critical", name: "cap not enforced", explanation: "Chargers may still draw more than a cap or a rating allows." },
+  restored: {
+    severity: "critical", name: "restore not confirmed",
+    explanation: "The store was restored from an older state, so recent rules and ratings may be missing. No limit rises until an admin runs “ampgrant cluster confirm”.",
+  },
+  unresponsive: { severity: "warning", name: "chargers unresponsive", explanation: "" },
+  draining: { severity: "warning", name: "chargers draining", explanation: "" },
+  paused: { severity: "warning", name: "vehicles paused", explanation: "" },
+  ok: { severity: "ok", name: "ok", explanation: "" },
 };
 
-/** @param {DepotSummary} depot @returns {HTMLElement} */
-export function createConditionBadge(depot) {
-  return createBadge(...conditions[depot.condition]);
+/** @param {DepotHeader} depot @returns {HTMLElement} */
+export function createConditionBadge({ condition }) {
+  return createBadge(conditions[condition].severity, conditions[condition].name);
 }
 
-/** @param {Record<string, string>} labels @returns {string} */
-export function formatLabels(labels = {}) {
-  return Object.entries(labels).map((entry) => entry.join("=")).join(", ");
+/** @param {DepotHeader} depot @returns {depot is DepotSummary} */
+export function hasFigures(depot) {
+  return "exposure_amps" in depot;
 }
 
-/** @param {DepotSummary[]} depots */
+/** @param {number} value @param {boolean} isLowerBound @param {string} unit @returns {string} */
+export function formatFigure(value, isLowerBound, unit = "") {
+  if (isLowerBound && value === 0) return "unknown";
+  return `${isLowerBound ? "≥ " : ""}${formatNumber(value)} ${unit}`.trim();
+}
+
+/** @typedef {(field: keyof DepotFigures) => number} Sum */
+
+/** @param {Sum} sum @returns {number} */
+function countDisconnected(sum) {
+  return sum("charger_count") - sum("connected_count");
+}
+
+/** @type {{label: string, field: keyof DepotFigures, unit?: string, describe: (sum: Sum) => {note: string, isLow?: boolean, isLowerBound?: boolean}}[]} */
+const totals = [
+  { label: "Exposure", field: "exposure_amps", unit: "A", describe: (sum) => ({ note: `of a cap of ${formatNumber(sum("cap_amps"))} A` }) },
+  {
+    label: "Vehicles charging",
+    field: "charging_count",
+    describe(sum) {
+      const isLow = sum("charging_count") < sum("plugged_count");
+      if (countDisconnected(sum) === 0) return { note: `of ${formatNumber(sum("plugged_count"))} plugged in`, isLow };
+      return { note: `unknown at ${formatCount(countDisconnected(sum), "disconnected charger")}`, isLow, isLowerBound: true };
+    },
+  },
+  {
+    label: "Chargers connected",
+    field: "connected_count",
+    describe: (sum) => ({ note: `of ${formatNumber(sum("charger_count"))}`, isLow: countDisconnected(sum) > 0 }),
+  },
+  {
+    label: "Would not charge offline",
+    field: "no_fallback_count",
+    // A controller counts the chargers that have not reported to it.
+    describe: (sum) => ({ note: `of ${formatCount(sum("charger_count"), "charger")}${countDisconnected(sum) > 0 ? "; may include disconnected ones" : ""}` }),
+  },
+];
+
+/** @param {DepotHeader[] | undefined} depots Undefined if they are not known. */
 export function renderDepotTotals(depots) {
-  /** @type {(getValue: (depot: DepotSummary) => number) => number} */
-  const sum = (getValue) => depots.reduce((total, depot) => total + getValue(depot), 0);
-  /** @type {(part: number, whole: number) => string} */
-  const formatShare = (part, whole) => `${formatNumber(part)} / ${formatNumber(whole)}`;
-  const [chargerCount, connectedCount] = [sum((depot) => depot.charger_count), sum((depot) => depot.connected_count)];
-  const [pluggedCount, pausedCount] = [sum((depot) => depot.plugged_count), sum((depot) => depot.paused_count)];
-  renderTotals([
-    { label: "exposure / cap (A)", value: formatShare(sum((depot) => depot.exposure_amps), sum((depot) => depot.cap_amps)) },
-    { label: "vehicles charging", value: formatShare(pluggedCount - pausedCount, pluggedCount), severity: pausedCount > 0 && "warning" },
-    { label: "chargers connected", value: formatShare(connectedCount, chargerCount), severity: connectedCount < chargerCount && "warning" },
-    { label: "would not charge offline", value: sum((depot) => depot.no_fallback_count) },
-  ]);
+  if (!depots) return renderTotals(totals.map(({ label }) => ({ label, value: "unknown", severity: "muted" })));
+  const knownDepots = depots.filter(hasFigures);
+  const unknownCount = depots.length - knownDepots.length;
+  /** @type {Sum} */
+  const sum = (field) => sumBy(knownDepots, (depot) => depot[field]);
+  renderTotals(
+    totals.map(({ label, field, unit, describe }) => {
+      const { note, isLow = false, isLowerBound = false } =
+        unknownCount === 0 ? describe(sum) : { note: `unknown in ${formatCount(unknownCount, "depot")}`, isLow: true, isLowerBound: true };
+      return { label, value: formatFigure(sum(field), isLowerBound, unit), note, severity: isLow && "warning" };
+    }),
+  );
 }

@@ -1,0 +1,104 @@
+// The rules that apply to a depot, now or later, each with its live status.
+
+import { callAPI } from "./api.js";
+import { createButton, createElement, createNote, getElement } from "./dom.js";
+import { filterRows } from "./filter.js";
+import { bindParameter } from "./navigation.js";
+import { refreshAll, startPolling } from "./polling.js";
+import { editRule, liftRule } from "./rule_dialog.js";
+import { createRuleStatus, fetchRuleStatuses } from "./rule_status.js";
+import { describeEffects, describeSchedule, describeScope, listEffects, listWritableTiers, spansDepots, tiers } from "./rule_text.js";
+import { renderTable } from "./table.js";
+
+/** Bounds the cost of a refresh, which asks for the status of each row. */
+const maxRowCount = 50;
+const maxPageSize = 10_000;
+/** A depot's configuration is large and rarely changes. */
+const configurationMaxAgeMs = 60_000;
+
+/** @typedef {{rules: Rule[], isComplete: boolean, statuses: Map<string, RuleStatus>}} Listing */
+
+/** @param {Rule} a @param {Rule} b @returns {number} The highest tier first, and caps before priorities. */
+function compareRules(a, b) {
+  /** @type {(rule: Rule) => number} */
+  const countCaps = (rule) => Number(listEffects(rule).some(([effect]) => effect.isCap));
+  return tiers.indexOf(a.tier) - tiers.indexOf(b.tier) || countCaps(b) - countCaps(a) || a.id.localeCompare(b.id, "en", { numeric: true });
+}
+
+/** @param {DepotContext} context @param {(rule: Rule) => RuleStatus | undefined} getStatus @returns {Column<Rule>[]} */
+function listColumns(context, getStatus) {
+  /** @type {(rule: Rule) => Content[]} */
+  const createActions = (rule) => {
+    if (!listWritableTiers(context.identity).includes(rule.tier)) return [];
+    return [
+      createButton("Edit", `rule ${rule.id}`, () => editRule(context, rule)),
+      createButton("Lift", `rule ${rule.id}`, () => liftRule(context, rule)),
+    ];
+  };
+  return [
+    { title: "Rule", className: "name", render: (rule) => [createElement("span", {}, rule.id), createNote(rule.reason ?? "")] },
+    { title: "Status here", className: "text", render: (rule) => createRuleStatus(rule, getStatus(rule)) },
+    { title: "Effect", className: "text", render: describeEffects },
+    { title: "Applies to", className: "text", render: ({ scope }) => createElement(spansDepots(scope) ? "strong" : "span", {}, describeScope(scope)) },
+    { title: "When", className: "text", render: (rule) => describeSchedule(rule, context.configuration) },
+    { title: "Tier", className: "text", render: (rule) => rule.tier },
+    { title: "Actions", className: "actions", render: createActions },
+  ];
+}
+
+/**
+ * Keeps the rule table and context.configuration current until signal is aborted.
+ * @param {AbortSignal} signal @param {DepotContext} context
+ * @returns {Promise<void>} Resolves after the first result or failure.
+ */
+export function watchRules(signal, context) {
+  /** @type {PromiseWithResolvers<void>} */
+  const firstRender = Promise.withResolvers();
+  const filter = bindParameter("#rule-filter", () => {
+    render(poller.value, poller.isStale);
+    refreshAll();
+  });
+
+  /** @type {(listing: Pick<Listing, "rules" | "isComplete"> | undefined) => Rule[] | undefined} */
+  const selectRules = (listing) => {
+    // Without the store, the controller still knows the rules that are active.
+    const activeRules = listing?.isComplete ? [] : context.status?.active_rules;
+    if (!listing && !activeRules) return undefined;
+    const rulesByID = new Map([...(activeRules ?? []), ...(listing?.rules ?? [])].map((rule) => [rule.id, rule]));
+    return filterRows([...rulesByID.values()], filter.value, ({ id, tier, scope, reason }) => ({
+      names: [id, tier, scope.circuit ?? "", scope.charger ?? "", reason ?? ""],
+      labels: scope.labels,
+    })).toSorted(compareRules);
+  };
+
+  let configurationLoadedAt = 0;
+  /** @type {() => Promise<Listing>} */
+  const load = async () => {
+    if (Date.now() - configurationLoadedAt > configurationMaxAgeMs) {
+      context.configuration = await callAPI(`depots/${encodeURIComponent(context.id)}`, { signal });
+      configurationLoadedAt = Date.now();
+    }
+    /** @type {{rules: Rule[], next_after?: string}} */
+    const page = await callAPI("rules", { query: { depot: context.id, limit: String(maxPageSize) }, signal });
+    const listing = { rules: page.rules, isComplete: !page.next_after };
+    const ids = (selectRules(listing) ?? []).slice(0, maxRowCount).map((rule) => rule.id);
+    return { ...listing, statuses: await fetchRuleStatuses(ids, { query: { depot: context.id }, signal }) };
+  };
+
+  /** @type {(listing: Listing | undefined, isStale: boolean) => void} */
+  const render = (listing, isStale) => {
+    const columns = listColumns(context, (rule) => {
+      const status = listing?.statuses.get(rule.id);
+      return !isStale && status?.version === rule.version ? status : undefined;
+    });
+    const noRulesText = listing ? "No rule applies to this depot." : "No rule is active. Scheduled rules are not known.";
+    const emptyText = filter.value ? "No rule matches the filter." : noRulesText;
+    renderTable("#rules", { columns, getKey: (rule) => rule.id, emptyText, maxRowCount }, selectRules(listing));
+    getElement("#rules-incomplete", HTMLElement).hidden = listing?.isComplete ?? !context.status;
+    firstRender.resolve();
+  };
+
+  renderTable("#rules", { columns: [], getKey: String, emptyText: "" }, undefined);
+  const poller = startPolling(signal, { name: "rules", load, render, describeError: context.describeError });
+  return firstRender.promise;
+}

@@ -1,0 +1,51 @@
+# A dashboard that does not mislead
+
+## The problem
+
+Used as a depot operator would, the first dashboard saved wrong rules and showed things that were not so. A 0 A cap for one
+charger became a cap for the depot when an admin added a charger; `12,5` was saved as 125 A; with all controllers dead the
+fleet read 0 A. The cases had four causes.
+
+## Patching by position
+
+A refresh replaced the n-th child if it differed. An inserted `<option>` replaced the selected one, so the select fell back to
+its first option, the whole depot. A changed figure replaced its row, and with it the focus.
+
+| Option | Verdict |
+|---|---|
+| Keep the selected value across a refresh | Fixes one control, and not the focus. |
+| Preact or lit-html | Keyed, but a copy of fetched code in the repository, or a build step. Not built. |
+| A keyed patch in `dom.js`, about 60 lines | Chosen. |
+
+The DOM blurs an element that is moved, so keys alone do not keep the focus on a depot that rises in the list. The patch
+moves the other rows around the focused one. The form is outside of rendered content altogether, and has no default scope.
+
+## One loop for all requests
+
+The cluster's and the view's requests ran in sequence, and staleness followed only from an error, which a frozen server does not
+cause for 10 s. Now each source has its own loop and its own age. A depot's figures (controller) and its rules (store) fail
+separately, so a cap can be saved without a controller, and figures are live without a store.
+
+## Unknown as 0
+
+`no_owner` depots had zero figures in JSON. Pointers in the Go client would have made existing callers panic or stop compiling,
+so the structure keeps its integers, `HasFigures` says whether they count, and the JSON omits them. A first version of
+`charging_count` repeated the fault one level down: with every gateway dead it read 0. It is now shown as a lower bound, or as
+unknown, while chargers are disconnected.
+
+## Writes without an outcome
+
+A 504 followed by a 503 read as "not saved", although the first attempt was applied. A write now has one idempotency key from its
+review on, and stays "not known" until an attempt succeeds. The repeats end after 5 minutes of wall time, because a phone that
+wakes up next morning must not lift a safety rule.
+
+## The status of listed rules
+
+| Option | Verdict |
+|---|---|
+| One status request for each row | 50 requests every 2 s, behind a browser's six connections. |
+| `include=status` on the paged list | Pages are in id order, so 300 priority rules could push a safety cap off the page. |
+| `GET /v1/rules:status?ids=` | Chosen: the page sorts by tier, and asks for the 50 rows that it shows. |
+
+These were decided by reasoning; none was timed. "Waiting will help" is computed from the blockers' fallbacks. It ignores phases,
+so with single-phase chargers it can promise too much until their leases end, when it corrects itself.
