@@ -68,11 +68,3 @@ func (s *server) getStatusAuthenticator(isOutageShared bool) *authenticator {
 func (s *server) getAuthenticator(op *operation) *authenticator {
 	return s.getStatusAuthenticator(op.worksWithoutQuorum && s.quorumless.isOutageShared.Load())
 }
-
-// checkBalancerReadiness is behind /readyz on the API's own port.
-func (s *server) checkBalancerReadiness() error {
-	if s.quorumless.isOutageShared.Load() && !s.isDraining() {
-		return nil
-	}
-	return s.checkReadiness()
-}

@@ -90,7 +90,7 @@ func (s *server) newHandler() http.Handler {
 		writeContent(w, "text/plain", []byte("ok\n"), nil)
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		writeContent(w, "text/plain", []byte("ok\n"), s.checkBalancerReadiness())
+		writeContent(w, "text/plain", []byte("ok\n"), s.checkReadiness())
 	})
 	return mux
 }
@@ -168,7 +168,7 @@ func (s *server) checkReadiness() error {
 	switch {
 	case s.isDraining():
 		return errors.New("the node is draining")
-	case !s.store.IsDirectoryFresh():
+	case !s.store.IsDirectoryFresh() && !s.quorumless.isOutageShared.Load():
 		return errors.New("the node has received no message from a store leader in the last 2 s")
 	}
 	return s.node.CheckCertificates()

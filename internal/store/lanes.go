@@ -122,6 +122,8 @@ func (s *laneSet) mustWait(submitted *proposal) bool {
 
 func (s *laneSet) isWindowOpen(next *proposal) bool {
 	switch {
+	case len(next.leadingFragments) > 0:
+		return false
 	case next.lane == laneControl || next.lane == laneSafety:
 		return true
 	case !next.lane.isBulk() && next.sizeBytes <= maxSmallEntryBytes:
@@ -146,16 +148,20 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 // returns nil.
 func (s *laneSet) takeAdmitted() *proposal {
 	for l, queue := range &s.queues {
-		if len(queue) == 0 || !s.isWindowOpen(queue[0]) {
-			continue
+		if len(queue) > 0 && s.isWindowOpen(queue[0]) {
+			return s.dequeueProposal(lane(l))
 		}
-		next := queue[0]
-		queue[0], s.queues[l] = nil, queue[1:]
-		s.backlogBytes[l] -= next.getBacklogBytes()
-		s.queuedBytes[l] -= next.sizeBytes
-		return next
 	}
 	return nil
+}
+
+func (s *laneSet) dequeueProposal(l lane) *proposal {
+	queue := s.queues[l]
+	next := queue[0]
+	queue[0], s.queues[l] = nil, queue[1:]
+	s.backlogBytes[l] -= next.getBacklogBytes()
+	s.queuedBytes[l] -= next.sizeBytes
+	return next
 }
 
 func (s *laneSet) addToLog(proposed *proposal) {

@@ -30,6 +30,18 @@ type proposal struct {
 	data                     []byte
 	sizeBytes                int
 	submittedAt, committedAt time.Time
+	// leadingFragments must enter the log before data does. See splitEntry.
+	leadingFragments []*wire.Fragment
+}
+
+// encodeEntry leaves room for the proposal id before the entry, and for its header after it.
+func encodeEntry(entry *wire.Entry) ([]byte, error) {
+	sizeBytes := proposalIDBytes + entry.SizeVT()
+	data := make([]byte, sizeBytes, sizeBytes+headerBytes)
+	if _, err := entry.MarshalToSizedBufferVT(data[proposalIDBytes:]); err != nil {
+		return nil, fmt.Errorf("encode entry: %w", err)
+	}
+	return data, nil
 }
 
 // proposer orders one term's proposals. Small safety writes and control proposals
@@ -47,6 +59,8 @@ type proposer struct {
 	nextID uint64
 	inLog  map[uint64]*proposal
 	lanes  laneSet
+	// fragmentInLogCount counts the leading fragments in inLog.
+	fragmentInLogCount int
 }
 
 func newProposer(log replicatedLog, metrics *metrics) *proposer {
@@ -55,12 +69,16 @@ func newProposer(log replicatedLog, metrics *metrics) *proposer {
 
 // submitProposal does not block. After an error the entry is certainly not in the
 // log; replica.ErrOverloaded is backpressure.
-func (p *proposer) submitProposal(submitted *proposal, lane lane) error {
+func (p *proposer) submitProposal(submitted *proposal, lane lane) (err error) {
 	submitted.lane, submitted.submittedAt = lane, time.Now()
-	submitted.sizeBytes = proposalIDBytes + submitted.entry.SizeVT()
-	submitted.data = make([]byte, submitted.sizeBytes, submitted.sizeBytes+headerBytes)
-	if _, err := submitted.entry.MarshalToSizedBufferVT(submitted.data[proposalIDBytes:]); err != nil {
-		return fmt.Errorf("encode entry: %w", err)
+	if submitted.data, err = encodeEntry(submitted.entry); err != nil {
+		return err
+	}
+	submitted.sizeBytes = len(submitted.data)
+	if lane.isBulk() && submitted.sizeBytes > proposalIDBytes+maxFragmentBytes {
+		if err := submitted.splitEntry(); err != nil {
+			return err
+		}
 	}
 
 	p.mutex.Lock()
@@ -70,6 +88,7 @@ func (p *proposer) submitProposal(submitted *proposal, lane lane) error {
 		return replica.ErrOverloaded
 	case p.lanes.mustWait(submitted):
 		p.lanes.enqueueProposal(submitted)
+		p.proposeFragmentsLocked()
 		return nil
 	}
 	return p.proposeLocked(submitted)
@@ -117,6 +136,10 @@ func (p *proposer) takeProposals(ids ...uint64) []*proposal {
 		}
 		proposals[index] = committed
 		delete(p.inLog, id)
+		if committed.isLeadingFragment() {
+			p.fragmentInLogCount--
+			continue
+		}
 		committed.committedAt = time.Now()
 		p.metrics.commitSeconds[committed.lane].Observe(committed.committedAt.Sub(committed.submittedAt).Seconds())
 		p.lanes.removeFromLog(committed)
@@ -144,7 +167,12 @@ func (p *proposer) changeLanes(change func()) {
 }
 
 func (p *proposer) refillWindowsLocked() {
-	for next := p.lanes.takeAdmitted(); next != nil; next = p.lanes.takeAdmitted() {
+	for {
+		p.proposeFragmentsLocked()
+		next := p.lanes.takeAdmitted()
+		if next == nil {
+			return
+		}
 		if err := p.proposeLocked(next); err != nil {
 			next.handleFailure(err)
 		}
