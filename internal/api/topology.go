@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"maps"
+	"mime"
 	"net/http"
 	"reflect"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -25,7 +27,7 @@ const (
 func (s *server) registerTopologyOperations(r *router) {
 	register(r, operation{id: "get-topology", route: "GET /v1/topology", summary: "Get the topology"}, s.getTopology)
 	register(r, operation{
-		id: "put-topology", route: "PUT /v1/topology", summary: "Replace the whole topology, given as JSON or YAML",
+		id: "put-topology", route: "PUT /v1/topology", summary: "Replace the whole topology, given as JSON, YAML or CSV",
 		access: accessAdmin, bodyType: reflect.TypeFor[client.Fleet](), maxBodyBytes: document.MaxBytes,
 	}, s.putTopology)
 	register(r, operation{
@@ -79,7 +81,8 @@ type TopologyParameters struct {
 
 type putTopologyInput struct {
 	TopologyParameters
-	AllowRemoval bool `query:"allow_removal" doc:"Removes the stored depots that the body lacks, instead of refusing the write"`
+	ContentType  string `header:"Content-Type" doc:"text/csv for a spreadsheet; any other body is JSON or YAML"`
+	AllowRemoval bool   `query:"allow_removal" doc:"Removes the stored depots that the body lacks, instead of refusing the write"`
 	RawBody      []byte
 }
 
@@ -90,7 +93,11 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 	}
 	ctx, cancel := context.WithTimeout(ctx, replaceTopologyTimeout)
 	defer cancel()
-	fleet, err := topology.Parse(input.RawBody)
+	parse := topology.Parse
+	if mediaType, _, _ := mime.ParseMediaType(input.ContentType); mediaType == "text/csv" {
+		parse = topologycsv.Parse
+	}
+	fleet, err := parse(input.RawBody)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +121,7 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input 
 			"the topology exists, and has revision %d", current.TopologyRevision)
 	}
 	change, summary := diffTopology(current.Depots, fleet)
-	summary.Notices = fleet.Notices
+	summary.Notices, summary.Warnings = fleet.Notices, fleet.ListWarnings()
 	if ids := change.DeletedDepotIds; len(ids) > 0 && !input.AllowRemoval {
 		return nil, newFieldProblem(http.StatusConflict, "depots", ids[0],
 			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
@@ -184,7 +191,7 @@ func (s *server) patchTopology(ctx context.Context, caller *wire.Token, input *p
 	}
 	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, "", change)
 	if err == nil {
-		response.Body.Notices = notices
+		response.Body.Notices, response.Body.Warnings = notices, (&topology.Fleet{Depots: patch.Depots}).ListWarnings()
 	}
 	return response, err
 }
@@ -213,7 +220,7 @@ func (s *server) putDepot(ctx context.Context, caller *wire.Token, input *putDep
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{wire.EncodeDepot(&body.Depot)}}
 	response, err := s.changeTopology(ctx, caller, input.TopologyParameters, input.ID, change)
 	if err == nil {
-		response.Body.Notices = notices
+		response.Body.Notices, response.Body.Warnings = notices, (&topology.Fleet{Depots: []topology.Depot{body.Depot}}).ListWarnings()
 	}
 	return response, err
 }

@@ -24,6 +24,7 @@ func TestPutTopologyWritesOnlyTheDifference(t *testing.T) {
 	require.Equal(t, expected, fleet)
 	result, err := f.admin.PutTopology(t.Context(), fleet, client.WriteOptions{})
 	require.NoError(t, err)
+	result.Warnings = nil
 	assert.Equal(t, &client.WriteResult{Version: revision}, result)
 
 	fleet.Depots[0].Circuits[0].RatingAmps = 90
@@ -96,4 +97,12 @@ func TestPatchTopologyKeepsOtherDepotsAndNamesLoosenedRules(t *testing.T) {
 	fleet, _, err := f.admin.GetTopology(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, []string{"south", "west"}, convertAll(fleet.Depots, func(depot client.Depot) string { return depot.ID }))
+}
+
+func TestPutTopologyReadsCSVAndWarnsOfFallbacksOfZero(t *testing.T) {
+	f := newFixture(t)
+	response := f.send("admin", "PUT /v1/topology?allow_removal=true", "depot;circuit;rating_amps;charger;max_amps\nwest;main;32,5;w1;16\n", "Content-Type: text/csv")
+	require.Equal(t, http.StatusOK, response.status, response.body)
+	assert.Regexp(t, "rounded down to 32", response.body)
+	assert.Regexp(t, "every charger of depot west has a fallback_amps of 0", response.body)
 }

@@ -42,6 +42,8 @@ type WriteResult struct {
 	PausedCount int `json:"paused_count,omitempty"`
 	// Notices has a line for each number of the request that was rounded.
 	Notices []string `json:"notices,omitempty"`
+	// Warnings describes what is valid in a topology, but probably not intended.
+	Warnings []string `json:"warnings,omitempty"`
 	// The ids of the depots that a write of the whole topology affects.
 	AddedDepots   []string `json:"added_depots,omitempty"`
 	ChangedDepots []string `json:"changed_depots,omitempty"`

@@ -5,7 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
+	"github.com/veltra-depots/ampgrant/internal/common/fleetfile"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -15,12 +16,35 @@ func newTopologyCommand() *cobra.Command {
 		newTopologyRetireCommand(), newTopologyIsolateCommand())
 }
 
-func addTopologyFileFlag(command *cobra.Command, path *string) {
-	addFileFlag(command, path)
+// topologyFile is the input of validate, diff and apply.
+type topologyFile struct {
+	path  string
+	isCSV bool
 }
 
-func readTopologyFile(command *cobra.Command, path string) (*client.Fleet, error) {
-	return parseFile(command, path, topology.Parse)
+func (f *topologyFile) addFlags(command *cobra.Command) {
+	addFileFlag(command, &f.path)
+	command.Flags().Lookup("file").Usage = "YAML, JSON or CSV `file`, or - for standard input"
+	command.Flags().BoolVar(&f.isCSV, "csv", false, "read CSV, although the name of the file does not end in .csv or .tsv")
+}
+
+// readFleet returns the depots with depotIDs, or all, and prints their warnings.
+func (f *topologyFile) readFleet(command *cobra.Command, depotIDs []string) (*client.Fleet, error) {
+	parse := fleetfile.SelectParser(f.path)
+	if f.isCSV {
+		parse = topologycsv.Parse
+	}
+	fleet, err := parseFile(command, f.path, parse)
+	if err != nil {
+		return nil, err
+	}
+	if fleet.Depots, err = selectDepots(fleet.Depots, depotIDs, f.path); err != nil {
+		return nil, err
+	}
+	for _, warning := range fleet.ListWarnings() {
+		command.PrintErrln("Warning: " + warning)
+	}
+	return fleet, nil
 }
 
 func (r *report) addTopologyNotices(notices []string) {
@@ -38,16 +62,16 @@ type topologySummary struct {
 
 func newTopologyValidateCommand() *cobra.Command {
 	p := new(printer)
-	var path string
+	var file topologyFile
 	command := &cobra.Command{
 		Use:     "validate -f FILE",
 		Short:   "Check a topology file, without a cluster",
-		Example: "  ampgrant topology validate -f depots.yaml",
+		Example: "  ampgrant topology validate -f depots.yaml\n  ampgrant topology validate -f north.csv",
 		Args:    cobra.NoArgs,
 	}
-	addTopologyFileFlag(command, &path)
+	file.addFlags(command)
 	return p.bindOfflineCommand(command, func(context.Context, []string) error {
-		fleet, err := readTopologyFile(command, path)
+		fleet, err := file.readFleet(command, nil)
 		if err != nil {
 			return err
 		}

@@ -15,13 +15,13 @@ import (
 
 // topologySource is a file, and the depots that it is to describe.
 type topologySource struct {
-	path      string
+	topologyFile
 	isPartial bool
 	depotIDs  []string
 }
 
 func (o *topologySource) addFlags(command *cobra.Command) {
-	addTopologyFileFlag(command, &o.path)
+	o.topologyFile.addFlags(command)
 	command.Flags().BoolVar(&o.isPartial, "partial", false, "change only the depots in the file, and keep all others")
 	command.Flags().StringSliceVar(&o.depotIDs, "depot", nil, "like --partial, for the file's depot with this `ID`; repeat for several")
 }
@@ -44,11 +44,8 @@ func (p *topologyPlan) newResult() topologyResult {
 }
 
 func (s *session) planTopology(ctx context.Context, source topologySource) (*topologyPlan, error) {
-	fleet, err := readTopologyFile(s.command, source.path)
+	fleet, err := source.readFleet(s.command, source.depotIDs)
 	if err != nil {
-		return nil, err
-	}
-	if fleet.Depots, err = selectDepots(fleet.Depots, source.depotIDs, source.path); err != nil {
 		return nil, err
 	}
 	stored, revision, err := s.api.GetTopology(ctx)

@@ -1,0 +1,112 @@
+package topologycsv
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+)
+
+// maxTitleRowCount bounds the search for the header.
+const maxTitleRowCount = 100
+
+var (
+	// delimiters are those that Excel writes, depending on locale and file type.
+	delimiters       = []rune{',', ';', '\t'}
+	lineEnds         = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	headerUnit       = regexp.MustCompile(`[(\[](a|v|s|%)[)\]]$`)
+	headerSeparators = regexp.MustCompile(`[\pZ\s._-]+`)
+)
+
+// table reads the rows below a header.
+type table struct {
+	reader *csv.Reader
+	// header has the normalized column names, and headerCells those in the file.
+	header, headerCells []string
+	headerLine          int
+}
+
+// openTable finds the first row that names the depot and circuit columns. The rows
+// above it are titles.
+func openTable(data []byte) (*table, error) {
+	if len(data) > document.MaxBytes {
+		return nil, invalid.Errorf("", "", "the file has %d bytes; the limit is %d", len(data), document.MaxBytes)
+	}
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, invalid.Errorf("", "", "the file is not UTF-8 or UTF-16: %v", err)
+	}
+	text := []byte(lineEnds.Replace(string(decoded)))
+	for _, delimiter := range delimiters {
+		t := &table{reader: csv.NewReader(bytes.NewReader(text))}
+		t.reader.Comma, t.reader.FieldsPerRecord = delimiter, -1
+		// With a tab as the delimiter, trimming would drop empty cells.
+		t.reader.TrimLeadingSpace = delimiter != '\t'
+		if t.findHeader() {
+			return t, nil
+		}
+	}
+	return nil, &invalid.Error{Line: 1, Message: "found no header row with the columns depot and circuit; " +
+		"save the sheet as CSV UTF-8, separated by commas, semicolons or tabs"}
+}
+
+func (t *table) findHeader() bool {
+	for range maxTitleRowCount {
+		cells, err := t.reader.Read()
+		if errors.Is(err, io.EOF) {
+			return false
+		}
+		if err != nil { // A title may have quotes that are wrong for this delimiter.
+			continue
+		}
+		t.header, t.headerCells = normalizeHeader(cells), cells
+		if slices.Contains(t.header, depotColumn) && slices.Contains(t.header, circuitColumn) {
+			t.headerLine, _ = t.reader.FieldPos(0)
+			return true
+		}
+	}
+	return false
+}
+
+// normalizeHeader turns "Max. Amps (A)" into "max_amps".
+func normalizeHeader(cells []string) []string {
+	names := make([]string, len(cells))
+	for index, cell := range cells {
+		name := headerUnit.ReplaceAllString(strings.ToLower(strings.TrimSpace(cell)), "")
+		names[index] = strings.Trim(headerSeparators.ReplaceAllString(name, "_"), "_")
+	}
+	return names
+}
+
+// readRow returns the next row's trimmed cells, or io.EOF. It skips empty rows, and
+// a header that is repeated for each page or depot.
+func (t *table) readRow() (cells []string, line int, err error) {
+	for {
+		cells, err = t.reader.Read()
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, 0, &invalid.Error{Line: parseError.StartLine, Message: "syntax error: " + parseError.Err.Error()}
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if slices.Equal(cells, t.headerCells) {
+			continue
+		}
+		for index := range cells {
+			cells[index] = strings.TrimSpace(cells[index])
+		}
+		if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
+			line, _ = t.reader.FieldPos(0)
+			return cells, line, nil
+		}
+	}
+}

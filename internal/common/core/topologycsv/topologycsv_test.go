@@ -1,0 +1,95 @@
+package topologycsv_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
+)
+
+const northYAML = `depots:
+- id: north
+  time_zone: Europe/Berlin
+  labels: {region: east}
+  circuits:
+  - {id: transformer, rating_amps: 2000}
+  - {id: panel-1, parent: transformer, rating_amps: 400}
+  - {id: circuit-1, parent: panel-1, rating_amps: 32}
+  chargers:
+  - {id: 007, circuit: panel-1, max_amps: 16, fallback_amps: 6, phases: [2]}
+  - {id: north-001, circuit: circuit-1, max_amps: 32, fallback_amps: 6, phases: [1, 2, 3]}
+  - {id: north-002, circuit: circuit-1, max_amps: 32}`
+
+func editSample(t *testing.T, replacements ...string) string {
+	data, err := os.ReadFile("testdata/north.csv")
+	require.NoError(t, err)
+	return strings.NewReplacer(replacements...).Replace(string(data))
+}
+
+func TestSheetAsExcelSavesItEqualsTheYAMLForm(t *testing.T) {
+	expected, err := topology.Parse([]byte(northYAML))
+	require.NoError(t, err)
+	unicodeText, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(editSample(t, ",", "\t", "\n", "\r\n"))
+	require.NoError(t, err)
+	german, err := charmap.Windows1252.NewEncoder().String(editSample(t, ",", ";", "32.5", "32,5", "2000", "2.000,0"))
+	require.NoError(t, err)
+	for name, text := range map[string]string{
+		"plain":          editSample(t),
+		"CSV UTF-8":      "\uFEFF" + editSample(t, "\n", "\r\n"),
+		"Macintosh":      editSample(t, "\n", "\r"),
+		"Unicode text":   unicodeText,
+		"German":         "sep=;\n" + german,
+		"title and gaps": "Wiring of \"north\",,\n,,\n" + editSample(t, "\n", ",,\n,,,\n"),
+		"typed header":   editSample(t, "max_amps", "Max. Amps (A)", "depot", " Depot ", "time_zone", "Time zone"),
+		"units":          editSample(t, "2000", "2\u00A0000 A", ",16,", ", 16A ,", "L1 L2 L3", `"l1,l2,l3"`),
+		"merged cells":   editSample(t, "north,,,", ",,,", "panel-1,32.5,north-002", ",,north-002"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet, err := topologycsv.Parse([]byte(text))
+			require.NoError(t, err)
+			assert.Equal(t, expected.Depots, fleet.Depots)
+			require.Len(t, fleet.Notices, 1)
+			assert.Contains(t, fleet.Notices[0], "rounded down to 32")
+		})
+	}
+}
+
+func TestAmbiguousOrWrongSheetIsRefusedWithItsLine(t *testing.T) {
+	for expected, replacements := range map[string][]string{
+		`line 3: phases "3": is ambiguous`:                           {",L2,", ",3,"},
+		`line 3: phases "L1-L3": is ambiguous`:                       {",L2,", ",L1-L3,"},
+		`line 3: phases "01-Feb": must list phases`:                  {",L2,", ",01-Feb,"},
+		`line 2: rating_amps "2,000": is ambiguous`:                  {"2000", `"2,000"`},
+		`line 3: charger "1.23E+11": is a number whose`:              {"007", "1.23E+11"},
+		`line 1: column "phase": is unknown`:                         {"phases", "phase"},
+		`line 1: column "max_amps": appears twice`:                   {"fallback_amps", "max_amps"},
+		`line 5: rating_amps "63": differs from the value`:           {"32.5,north-002", "63,north-002"},
+		`line 5: charger "north-002": needs its circuit`:             {"circuit-1,panel-1,32.5,north-002", ",,,north-002"},
+		`line 3: max_amps "16": belongs to a charger`:                {"007", ""},
+		`line 4: cell "left": is in a column without a name`:         {`"`, ""},
+		`line 2: labels "region=s` + "\uFFFD" + `d": is not UTF-8`:   {"east", "s\xfcd"},
+		`line 3: depots[0].circuits[1].parent "trafo": depot north`:  {"panel-1,transformer", "panel-1,trafo"},
+		`line 3: depots[0].chargers[0].max_amps "11 kW": must be an`: {",16,", ",11 kW,"},
+		`line 1: found no header row`:                                {"depot", "site"},
+	} {
+		_, err := topologycsv.Parse([]byte(editSample(t, replacements...)))
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestColumnsOfAnOCPPModel(t *testing.T) {
+	fleet, err := topologycsv.Parse([]byte("depot,circuit,rating_amps,charger,max_amps,protocol,ocpp.trust\nnorth,main,63,a,32,OCPP,acknowledged\n"))
+	require.NoError(t, err)
+	assert.Equal(t, topology.Trust("acknowledged"), fleet.Depots[0].Chargers[0].OCPP.Trust)
+	assert.Equal(t, []string{"every charger of depot north has a fallback_amps of 0, so no vehicle there charges during an uplink outage"}, fleet.ListWarnings())
+
+	fleet.Depots[0].Chargers[0].FallbackAmps = 6
+	assert.Empty(t, fleet.ListWarnings())
+}
