@@ -45,21 +45,26 @@ func (p *printer) printDocument(content any) error {
 	if p.isJSON {
 		return writeJSON(p.command.OutOrStdout(), content)
 	}
-	// The conversion through JSON applies the json tags and keeps the fields' order.
-	encoded, err := json.Marshal(content)
+	encoded, err := encodeYAML(content)
 	if err != nil {
-		return err
-	}
-	var root yaml.Node
-	if err := yaml.Unmarshal(encoded, &root); err != nil {
-		return err
-	}
-	setYAMLStyle(&root)
-	if encoded, err = yaml.Dump(&root, yaml.WithIndent(2), yaml.WithLineWidth(-1)); err != nil {
 		return err
 	}
 	_, err = p.command.OutOrStdout().Write(encoded)
 	return err
+}
+
+func encodeYAML(content any) ([]byte, error) {
+	// The conversion through JSON applies the json tags and keeps the fields' order.
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return nil, err
+	}
+	var root yaml.Node
+	if err := yaml.Unmarshal(encoded, &root); err != nil {
+		return nil, err
+	}
+	setYAMLStyle(&root)
+	return yaml.Dump(&root, yaml.WithIndent(2), yaml.WithLineWidth(-1))
 }
 
 // setYAMLStyle removes unnecessary quotes, and selects block style only for

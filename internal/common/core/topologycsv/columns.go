@@ -51,7 +51,7 @@ var columns = map[string]column{
 	"settle_seconds":    {chargerColumn, newNumberConverter("s")},
 	"min_pause_seconds": {chargerColumn, newNumberConverter("s")},
 
-	"notes": {}, "note": {}, "comment": {}, "description": {},
+	"notes": {}, "note": {}, "comment": {}, "comments": {}, "remark": {}, "remarks": {}, "description": {},
 }
 
 // findColumn leaves the names below ocppPrefix to the decoder, which knows the fields.
