@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"reflect"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -25,7 +24,6 @@ func (s *server) registerRuleOperations(r *router) {
 	register(r, operation{
 		id: "get-rule-status", route: "GET /v1/rules/{id}/status", summary: "Get whether a rule is enforced", canWait: true,
 	}, s.getRuleStatus)
-	register(r, operation{id: "list-audit-entries", route: "GET /v1/audit", summary: "List changes, newest first"}, s.listAuditEntries)
 }
 
 type idInput struct {
@@ -71,40 +69,4 @@ func (s *server) listRules(ctx context.Context, caller *wire.Token, input *listR
 
 func convertRule(rule *wire.Rule) client.RuleEntry {
 	return rules.Entry{ID: rule.Id, Version: rule.Version, Rule: rule.Decode()}
-}
-
-type listAuditEntriesInput struct {
-	Rule   string `query:"rule" doc:"Changes of the rule with this id"`
-	Token  string `query:"token" doc:"Changes by the token with this id"`
-	Before uint64 `query:"before" doc:"next_before of the previous page"`
-	Limit  uint32 `query:"limit" default:"100" minimum:"1" maximum:"10000"`
-}
-
-func (s *server) listAuditEntries(ctx context.Context, caller *wire.Token, input *listAuditEntriesInput) (*output[client.AuditPage], error) {
-	result, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_Audit{Audit: &wire.AuditFilter{
-		RuleId: input.Rule, TokenId: input.Token, BeforeNumber: input.Before, Limit: input.Limit,
-	}}})
-	if err != nil {
-		return nil, err
-	}
-	page := client.AuditPage{Entries: convertAll(result.AuditEntries, convertAuditEntry)}
-	if result.Truncated {
-		page.NextBefore = page.Entries[len(page.Entries)-1].Number
-	}
-	return &output[client.AuditPage]{page}, nil
-}
-
-func convertAuditEntry(entry *wire.AuditEntry) client.AuditEntry {
-	converted := client.AuditEntry{
-		Number:  entry.Number,
-		Version: entry.Version,
-		Time:    time.UnixMicro(entry.UnixMicros).UTC(),
-		Token:   entry.TokenId,
-		Action:  entry.Action,
-		Subject: entry.SubjectId,
-	}
-	if entry.Rule != nil {
-		converted.Rule = new(entry.Rule.Decode())
-	}
-	return converted
 }

@@ -72,6 +72,7 @@ func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	router := &router{server: s, api: humago.New(mux, newHumaConfig())}
 	s.registerRuleOperations(router)
+	s.registerAuditOperations(router)
 	s.registerTopologyOperations(router)
 	s.registerStatusOperations(router)
 	s.registerTokenOperations(router)

@@ -99,38 +99,6 @@ type PendingDepot struct {
 	Blockers   []Blocker `json:"blockers,omitempty"`
 }
 
-// AuditFilter selects audit entries. A zero field selects all.
-type AuditFilter struct {
-	Rule  string
-	Token string
-	// Before is the NextBefore of the previous page.
-	Before uint64
-	// Limit is the page size.
-	Limit uint32
-}
-
-// AuditPage is one page of the audit trail, newest first.
-type AuditPage struct {
-	Entries []AuditEntry `json:"entries"`
-	// NextBefore is 0 on the last page.
-	NextBefore uint64 `json:"next_before,omitempty"`
-}
-
-// AuditEntry records who changed what and when.
-type AuditEntry struct {
-	Number  uint64    `json:"number"`
-	Version uint64    `json:"version"`
-	Time    time.Time `json:"time"`
-	// Token is the id of the writer's token.
-	Token string `json:"token"`
-	// Action is, for example, "put_rule" or "revoke_token".
-	Action string `json:"action"`
-	// Subject is the id of the rule, depot, charger or token.
-	Subject string `json:"subject"`
-	// Rule is the saved rule, or the deleted one.
-	Rule *Rule `json:"rule,omitempty"`
-}
-
 func getRulePath(id string) string {
 	return "/v1/rules/" + url.PathEscape(id)
 }
@@ -183,11 +151,4 @@ func (c *Client) ListAllRules(ctx context.Context, filter RuleFilter) ([]RuleEnt
 		}
 		filter.After = page.NextAfter
 	}
-}
-
-// ListAuditEntries returns one page of the audit trail.
-func (c *Client) ListAuditEntries(ctx context.Context, filter AuditFilter) (*AuditPage, error) {
-	query := newQuery(map[string]string{"rule": filter.Rule, "token": filter.Token},
-		map[string]uint64{"before": filter.Before, "limit": uint64(filter.Limit)})
-	return fetchJSON[AuditPage](ctx, c, newGetRequest("/v1/audit", query))
 }

@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -117,38 +116,4 @@ func (s *session) checkEnforced(ruleID string, state client.RuleState) error {
 		return newExitError(ExitNotEnforced, "rule %q is not enforced; its status is %s", ruleID, state)
 	}
 	return nil
-}
-
-func newRuleAuditCommand() *cobra.Command {
-	s := new(session)
-	var filter client.AuditFilter
-	command := &cobra.Command{
-		Use:               "audit [RULE]",
-		Short:             "Show who changed what and when, newest first",
-		Example:           "  ampgrant rule audit hot-panel\n  ampgrant rule audit --token-id north-ops --limit 500",
-		Args:              cobra.MaximumNArgs(1),
-		ValidArgsFunction: s.completeIDs(listRuleIDs),
-	}
-	command.Flags().StringVar(&filter.Token, "token-id", "", "only changes by the token with this `id`")
-	command.Flags().Uint32Var(&filter.Limit, "limit", 50, "`count` of entries, at most 10000")
-	command.Flags().Uint64Var(&filter.Before, "before", 0, "only entries below this `number`")
-	setFlagCompletion(command, "token-id", s.completeIDs(listTokenIDs))
-	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
-		if len(arguments) > 0 {
-			filter.Rule = arguments[0]
-		}
-		page, err := s.api.ListAuditEntries(ctx, filter)
-		if err != nil {
-			return err
-		}
-		return s.printResult(page, func(r *report) {
-			r.startTable("NUMBER", "TIME", "TOKEN", "ACTION", "SUBJECT", "VERSION", "RULE")
-			for _, entry := range page.Entries {
-				r.addRow(entry.Number, entry.Time.UTC().Format(time.RFC3339), entry.Token, entry.Action, entry.Subject, entry.Version, formatRule(entry.Rule))
-			}
-			if page.NextBefore != 0 {
-				r.addLine("For older entries, add --before %d.", page.NextBefore)
-			}
-		})
-	})
 }

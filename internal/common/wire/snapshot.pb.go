@@ -38,12 +38,17 @@ type Snapshot struct {
 	Clients []*StoredClient `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`
 	// Oldest first, 32 bytes each: key hash, body hash and version.
 	IdempotencyRecords []byte `protobuf:"bytes,11,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
-	// Oldest first.
+	// The entries from cluster version 1, oldest first.
 	RoutineAuditEntries  []*AuditEntry `protobuf:"bytes,12,rep,name=routine_audit_entries,json=routineAuditEntries,proto3" json:"routine_audit_entries,omitempty"`
 	CriticalAuditEntries []*AuditEntry `protobuf:"bytes,13,rep,name=critical_audit_entries,json=criticalAuditEntries,proto3" json:"critical_audit_entries,omitempty"`
 	AuditNumber          uint64        `protobuf:"varint,14,opt,name=audit_number,json=auditNumber,proto3" json:"audit_number,omitempty"`
 	// Like idempotency_records, for safety and admin tokens only.
 	CriticalIdempotencyRecords []byte `protobuf:"bytes,15,opt,name=critical_idempotency_records,json=criticalIdempotencyRecords,proto3" json:"critical_idempotency_records,omitempty"`
+	// Likewise for utility tokens.
+	UtilityIdempotencyRecords []byte `protobuf:"bytes,16,opt,name=utility_idempotency_records,json=utilityIdempotencyRecords,proto3" json:"utility_idempotency_records,omitempty"`
+	// The later entries: those of each tier in turn, oldest first.
+	AuditEntries []*AuditEntry `protobuf:"bytes,17,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
+	AuditGaps    []*AuditGap   `protobuf:"bytes,18,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
 	// In name order.
 	Nodes     []*ExpectedNode `protobuf:"bytes,40,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	DepotWork *DepotWork      `protobuf:"bytes,41,opt,name=depot_work,json=depotWork,proto3" json:"depot_work,omitempty"`
@@ -190,6 +195,27 @@ func (x *Snapshot) GetAuditNumber() uint64 {
 func (x *Snapshot) GetCriticalIdempotencyRecords() []byte {
 	if x != nil {
 		return x.CriticalIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetUtilityIdempotencyRecords() []byte {
+	if x != nil {
+		return x.UtilityIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetAuditEntries() []*AuditEntry {
+	if x != nil {
+		return x.AuditEntries
+	}
+	return nil
+}
+
+func (x *Snapshot) GetAuditGaps() []*AuditGap {
+	if x != nil {
+		return x.AuditGaps
 	}
 	return nil
 }
@@ -481,7 +507,8 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\x85\t\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xc3\n" +
+	"\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -499,7 +526,11 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x15routine_audit_entries\x18\f \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x13routineAuditEntries\x12R\n" +
 	"\x16critical_audit_entries\x18\r \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x14criticalAuditEntries\x12!\n" +
 	"\faudit_number\x18\x0e \x01(\x04R\vauditNumber\x12@\n" +
-	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x124\n" +
+	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x12>\n" +
+	"\x1butility_idempotency_records\x18\x10 \x01(\fR\x19utilityIdempotencyRecords\x12A\n" +
+	"\raudit_entries\x18\x11 \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x129\n" +
+	"\n" +
+	"audit_gaps\x18\x12 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x124\n" +
 	"\x05nodes\x18( \x03(\v2\x1e.ampgrant.wire.v1.ExpectedNodeR\x05nodes\x12:\n" +
 	"\n" +
 	"depot_work\x18) \x01(\v2\x1b.ampgrant.wire.v1.DepotWorkR\tdepotWork\x128\n" +
@@ -551,15 +582,16 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Token)(nil),           // 6: ampgrant.wire.v1.Token
 	(*ControllerEntry)(nil), // 7: ampgrant.wire.v1.ControllerEntry
 	(*AuditEntry)(nil),      // 8: ampgrant.wire.v1.AuditEntry
-	(*ExpectedNode)(nil),    // 9: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),       // 10: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),        // 11: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),        // 12: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),   // 13: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),           // 14: ampgrant.wire.v1.Depot
-	(*DrainingCharger)(nil), // 15: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),   // 16: ampgrant.wire.v1.ChargerRecord
-	(*WriteResult)(nil),     // 17: ampgrant.wire.v1.WriteResult
+	(*AuditGap)(nil),        // 9: ampgrant.wire.v1.AuditGap
+	(*ExpectedNode)(nil),    // 10: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),       // 11: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),        // 12: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),        // 13: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),   // 14: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),           // 15: ampgrant.wire.v1.Depot
+	(*DrainingCharger)(nil), // 16: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),   // 17: ampgrant.wire.v1.ChargerRecord
+	(*WriteResult)(nil),     // 18: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -570,21 +602,23 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	2,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
 	8,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	8,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 8: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	10, // 9: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	11, // 10: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	12, // 11: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	13, // 12: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	14, // 13: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	15, // 14: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	16, // 15: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	3,  // 16: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	17, // 17: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 8: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 9: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	10, // 10: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	11, // 11: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	12, // 12: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	13, // 13: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	14, // 14: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	15, // 15: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	16, // 16: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	17, // 17: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	3,  // 18: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	18, // 19: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }

@@ -97,6 +97,25 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpBytes, rhs)
 		r.CriticalIdempotencyRecords = tmpBytes
 	}
+	if rhs := m.UtilityIdempotencyRecords; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UtilityIdempotencyRecords = tmpBytes
+	}
+	if rhs := m.AuditEntries; rhs != nil {
+		tmpContainer := make([]*AuditEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AuditEntries = tmpContainer
+	}
+	if rhs := m.AuditGaps; rhs != nil {
+		tmpContainer := make([]*AuditGap, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AuditGaps = tmpContainer
+	}
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*ExpectedNode, len(rhs))
 		for k, v := range rhs {
@@ -394,6 +413,43 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	}
 	if string(this.CriticalIdempotencyRecords) != string(that.CriticalIdempotencyRecords) {
 		return false
+	}
+	if string(this.UtilityIdempotencyRecords) != string(that.UtilityIdempotencyRecords) {
+		return false
+	}
+	if len(this.AuditEntries) != len(that.AuditEntries) {
+		return false
+	}
+	for i, vx := range this.AuditEntries {
+		vy := that.AuditEntries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AuditEntry{}
+			}
+			if q == nil {
+				q = &AuditEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.AuditGaps) != len(that.AuditGaps) {
+		return false
+	}
+	for i, vx := range this.AuditGaps {
+		vy := that.AuditGaps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AuditGap{}
+			}
+			if q == nil {
+				q = &AuditGap{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if len(this.RevokedKeyIds) != len(that.RevokedKeyIds) {
 		return false
@@ -733,6 +789,43 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if len(m.AuditGaps) > 0 {
+		for iNdEx := len(m.AuditGaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AuditGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if len(m.AuditEntries) > 0 {
+		for iNdEx := len(m.AuditEntries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AuditEntries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if len(m.UtilityIdempotencyRecords) > 0 {
+		i -= len(m.UtilityIdempotencyRecords)
+		copy(dAtA[i:], m.UtilityIdempotencyRecords)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UtilityIdempotencyRecords)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.CriticalIdempotencyRecords) > 0 {
 		i -= len(m.CriticalIdempotencyRecords)
@@ -1187,6 +1280,22 @@ func (m *Snapshot) SizeVT() (n int) {
 	l = len(m.CriticalIdempotencyRecords)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UtilityIdempotencyRecords)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AuditEntries) > 0 {
+		for _, e := range m.AuditEntries {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AuditGaps) > 0 {
+		for _, e := range m.AuditGaps {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.RevokedKeyIds) > 0 {
 		for _, b := range m.RevokedKeyIds {
@@ -1787,6 +1896,108 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			m.CriticalIdempotencyRecords = append(m.CriticalIdempotencyRecords[:0], dAtA[iNdEx:postIndex]...)
 			if m.CriticalIdempotencyRecords == nil {
 				m.CriticalIdempotencyRecords = []byte{}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UtilityIdempotencyRecords", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UtilityIdempotencyRecords = append(m.UtilityIdempotencyRecords[:0], dAtA[iNdEx:postIndex]...)
+			if m.UtilityIdempotencyRecords == nil {
+				m.UtilityIdempotencyRecords = []byte{}
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditEntries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditEntries = append(m.AuditEntries, &AuditEntry{})
+			if err := m.AuditEntries[len(m.AuditEntries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditGaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditGaps = append(m.AuditGaps, &AuditGap{})
+			if err := m.AuditGaps[len(m.AuditGaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 20:

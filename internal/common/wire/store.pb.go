@@ -1376,8 +1376,11 @@ type AuditFilter struct {
 	TokenId string                 `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// Entries are returned newest first, starting below this entry number; 0
 	// starts at the newest.
-	BeforeNumber  uint64 `protobuf:"varint,3,opt,name=before_number,json=beforeNumber,proto3" json:"before_number,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	BeforeNumber uint64 `protobuf:"varint,3,opt,name=before_number,json=beforeNumber,proto3" json:"before_number,omitempty"`
+	Limit        uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, entries are returned oldest first, starting above this number.
+	AfterNumber   *uint64 `protobuf:"varint,5,opt,name=after_number,json=afterNumber,proto3,oneof" json:"after_number,omitempty"`
+	Tier          string  `protobuf:"bytes,6,opt,name=tier,proto3" json:"tier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1443,20 @@ func (x *AuditFilter) GetLimit() uint32 {
 	return 0
 }
 
+func (x *AuditFilter) GetAfterNumber() uint64 {
+	if x != nil && x.AfterNumber != nil {
+		return *x.AfterNumber
+	}
+	return 0
+}
+
+func (x *AuditFilter) GetTier() string {
+	if x != nil {
+		return x.Tier
+	}
+	return ""
+}
+
 type ReadResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Refusal  *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -1454,11 +1471,13 @@ type ReadResult struct {
 	// The limit cut the result short.
 	Truncated bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// For a charger_id query: the depot that counts the charger now.
-	ChargerDepotId string           `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
-	DryRunResult   *WriteResult     `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
-	Devices        []*DeviceBinding `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ChargerDepotId    string           `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	DryRunResult      *WriteResult     `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
+	AuditGaps         []*AuditGap      `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
+	LatestAuditNumber uint64           `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
+	Devices           []*DeviceBinding `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -1568,6 +1587,20 @@ func (x *ReadResult) GetDryRunResult() *WriteResult {
 	return nil
 }
 
+func (x *ReadResult) GetAuditGaps() []*AuditGap {
+	if x != nil {
+		return x.AuditGaps
+	}
+	return nil
+}
+
+func (x *ReadResult) GetLatestAuditNumber() uint64 {
+	if x != nil {
+		return x.LatestAuditNumber
+	}
+	return 0
+}
+
 func (x *ReadResult) GetDevices() []*DeviceBinding {
 	if x != nil {
 		return x.Devices
@@ -1586,9 +1619,17 @@ type AuditEntry struct {
 	// The id of the rule, depot, charger or token.
 	SubjectId string `protobuf:"bytes,6,opt,name=subject_id,json=subjectId,proto3" json:"subject_id,omitempty"`
 	// The saved rule, or the deleted one.
-	Rule          *Rule `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rule *Rule `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The rule that the saved one replaced.
+	PreviousRule *Rule `protobuf:"bytes,8,opt,name=previous_rule,json=previousRule,proto3" json:"previous_rule,omitempty"`
+	// A depot after and before a change, with only the circuits and chargers that
+	// differ. Each is absent if the depot was.
+	Depot         *Depot `protobuf:"bytes,9,opt,name=depot,proto3" json:"depot,omitempty"`
+	PreviousDepot *Depot `protobuf:"bytes,10,opt,name=previous_depot,json=previousDepot,proto3" json:"previous_depot,omitempty"`
+	// The circuits and chargers that differ and are not listed.
+	OmittedElementCount uint32 `protobuf:"varint,11,opt,name=omitted_element_count,json=omittedElementCount,proto3" json:"omitted_element_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -1670,6 +1711,95 @@ func (x *AuditEntry) GetRule() *Rule {
 	return nil
 }
 
+func (x *AuditEntry) GetPreviousRule() *Rule {
+	if x != nil {
+		return x.PreviousRule
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetDepot() *Depot {
+	if x != nil {
+		return x.Depot
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetPreviousDepot() *Depot {
+	if x != nil {
+		return x.PreviousDepot
+	}
+	return nil
+}
+
+func (x *AuditEntry) GetOmittedElementCount() uint32 {
+	if x != nil {
+		return x.OmittedElementCount
+	}
+	return 0
+}
+
+// AuditGap is the newest entry of a tier that is no longer kept.
+type AuditGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tier          string                 `protobuf:"bytes,1,opt,name=tier,proto3" json:"tier,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	UnixMicros    int64                  `protobuf:"varint,3,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditGap) Reset() {
+	*x = AuditGap{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditGap) ProtoMessage() {}
+
+func (x *AuditGap) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
+func (*AuditGap) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AuditGap) GetTier() string {
+	if x != nil {
+		return x.Tier
+	}
+	return ""
+}
+
+func (x *AuditGap) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AuditGap) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
 // Directory is the routing and authentication state that other roles cache.
 type Directory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1688,7 +1818,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1830,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1843,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -1770,7 +1900,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1912,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1925,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -1839,7 +1969,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1981,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1994,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -1911,7 +2041,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2053,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2066,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recovery) GetTokenId() string {
@@ -2082,12 +2212,15 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x1b\n" +
 	"\tdevice_id\x18\x03 \x01(\fR\bdeviceId\x12,\n" +
-	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\"|\n" +
+	"\x12retired_device_ids\x18\x04 \x03(\fR\x10retiredDeviceIds\"\xc9\x01\n" +
 	"\vAuditFilter\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12#\n" +
 	"\rbefore_number\x18\x03 \x01(\x04R\fbeforeNumber\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xd0\x04\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
+	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
+	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
+	"\r_after_number\"\xbb\x05\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -2102,7 +2235,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x10charger_depot_id\x18\n" +
 	" \x01(\tR\x0echargerDepotId\x12C\n" +
 	"\x0edry_run_result\x18\x0f \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\fdryRunResult\x129\n" +
-	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\"\xdd\x01\n" +
+	"\n" +
+	"audit_gaps\x18\x10 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12.\n" +
+	"\x13latest_audit_number\x18\x11 \x01(\x04R\x11latestAuditNumber\x129\n" +
+	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\"\xbd\x03\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2113,7 +2249,17 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x1d\n" +
 	"\n" +
 	"subject_id\x18\x06 \x01(\tR\tsubjectId\x12*\n" +
-	"\x04rule\x18\a \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\"\xb3\x02\n" +
+	"\x04rule\x18\a \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12;\n" +
+	"\rprevious_rule\x18\b \x01(\v2\x16.ampgrant.wire.v1.RuleR\fpreviousRule\x12-\n" +
+	"\x05depot\x18\t \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12>\n" +
+	"\x0eprevious_depot\x18\n" +
+	" \x01(\v2\x17.ampgrant.wire.v1.DepotR\rpreviousDepot\x122\n" +
+	"\x15omitted_element_count\x18\v \x01(\rR\x13omittedElementCount\"W\n" +
+	"\bAuditGap\x12\x12\n" +
+	"\x04tier\x18\x01 \x01(\tR\x04tier\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1f\n" +
+	"\vunix_micros\x18\x03 \x01(\x03R\n" +
+	"unixMicros\"\xb3\x02\n" +
 	"\tDirectory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12C\n" +
 	"\vcontrollers\x18\x02 \x03(\v2!.ampgrant.wire.v1.ControllerEntryR\vcontrollers\x124\n" +
@@ -2158,7 +2304,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),           // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),       // 1: ampgrant.wire.v1.Refusal.Code
@@ -2179,15 +2325,16 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*AuditFilter)(nil),     // 16: ampgrant.wire.v1.AuditFilter
 	(*ReadResult)(nil),      // 17: ampgrant.wire.v1.ReadResult
 	(*AuditEntry)(nil),      // 18: ampgrant.wire.v1.AuditEntry
-	(*Directory)(nil),       // 19: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil), // 20: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),      // 21: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),        // 22: ampgrant.wire.v1.Recovery
-	nil,                     // 23: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                     // 24: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Rule)(nil),            // 25: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 26: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),    // 27: ampgrant.wire.v1.DepotPreview
+	(*AuditGap)(nil),        // 19: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),       // 20: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil), // 21: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),      // 22: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),        // 23: ampgrant.wire.v1.Recovery
+	nil,                     // 24: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                     // 25: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Rule)(nil),            // 26: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 27: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),    // 28: ampgrant.wire.v1.DepotPreview
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -2195,15 +2342,15 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
 	0,  // 3: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
 	4,  // 4: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	25, // 5: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	26, // 5: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
 	5,  // 6: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
 	6,  // 7: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
 	6,  // 8: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	26, // 9: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	27, // 9: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
 	5,  // 10: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	23, // 11: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	24, // 11: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
 	10, // 12: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	27, // 13: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
+	28, // 13: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
 	1,  // 14: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
 	12, // 15: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
 	13, // 16: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
@@ -2211,22 +2358,26 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	2,  // 18: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
 	14, // 19: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
 	10, // 20: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	25, // 21: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	26, // 22: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	26, // 21: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	27, // 22: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
 	18, // 23: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
 	9,  // 24: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	15, // 25: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	25, // 26: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	20, // 27: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	21, // 28: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 29: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	22, // 30: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	24, // 31: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	19, // 25: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	15, // 26: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	26, // 27: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	26, // 28: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	27, // 29: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	27, // 30: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	21, // 31: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	22, // 32: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 33: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	23, // 34: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	25, // 35: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -2258,13 +2409,14 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_DryRun)(nil),
 		(*Read_Devices)(nil),
 	}
+	file_ampgrant_wire_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,15 +1,28 @@
 package state
 
 import (
-	"iter"
-	"sort"
+	"math"
+	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// RetainedAuditCount is how many of the latest audit entries are kept, of the
-// routine and of the critical kind each.
-const RetainedAuditCount = 20_000
+// Each tier keeps its latest RetainedAuditCount entries, or fewer if they exceed
+// RetainedAuditBytes. The count holds the largest batch, and lets an export that
+// follows 5,000 changes/s be interrupted for 20 s.
+const (
+	RetainedAuditCount = 100_000
+	RetainedAuditBytes = 32 << 20
+	// oldRetainedAuditCount applies to each of the two logs of Version1.
+	oldRetainedAuditCount = 20_000
+)
+
+// The fields of wire.AuditEntry that are copied without the generated code.
+const (
+	auditRuleField         = 7
+	auditPreviousRuleField = 8
+)
 
 // The values of AuditEntry.action.
 const (
@@ -25,99 +38,132 @@ const (
 	actionRestore        = "restore"
 )
 
-// auditEntry is a wire.AuditEntry without the message overhead.
-type auditEntry struct {
-	number, version            uint64
-	unixMicros                 int64
-	tokenID, action, subjectID string
-	rule                       encodedRule
-}
-
-func (e *auditEntry) encode() *wire.AuditEntry {
-	return &wire.AuditEntry{
-		Number: e.number, Version: e.version, UnixMicros: e.unixMicros,
-		TokenId: e.tokenID, Action: e.action, SubjectId: e.subjectID, Rule: e.rule.decode(),
-	}
-}
-
-func decodeAuditEntry(encoded *wire.AuditEntry) auditEntry {
-	entry := auditEntry{
-		number: encoded.Number, version: encoded.Version, unixMicros: encoded.UnixMicros,
-		tokenID: encoded.TokenId, action: encoded.Action, subjectID: encoded.SubjectId,
-	}
-	if encoded.Rule != nil {
-		entry.rule, _ = encodeRule(encoded.Rule)
-	}
-	return entry
-}
-
-// auditTrail has two logs, so that a flood of utility and operator rules does not
-// displace the changes of safety rules, topology and tokens.
+// auditTrail has a log for each tier, so that no tier displaces another's entries.
+// A copy stays valid while the original grows.
 type auditTrail struct {
-	latestNumber      uint64
-	routine, critical boundedLog[auditEntry]
+	latestNumber uint64
+	// byTier is in the order of wire.AuditTiers.
+	byTier [len(wire.AuditTiers)]auditLog
+	// Version1 has one log for the utility and operator tiers and one for the rest.
+	// Later versions keep both and add nothing to them.
+	oldRoutine, oldCritical auditLog
 }
 
 func newAuditTrail() auditTrail {
-	return auditTrail{
-		routine:  boundedLog[auditEntry]{retainedCount: RetainedAuditCount},
-		critical: boundedLog[auditEntry]{retainedCount: RetainedAuditCount},
+	old := auditLog{retainedCount: oldRetainedAuditCount, retainedBytes: math.MaxInt}
+	trail := auditTrail{oldRoutine: old, oldCritical: old}
+	for index := range trail.byTier {
+		trail.byTier[index] = auditLog{retainedCount: RetainedAuditCount, retainedBytes: RetainedAuditBytes}
 	}
+	return trail
 }
 
-// recordAudit records a change of the current revision, of anything but a rule.
+func (a *auditTrail) getLog(tier string) *auditLog {
+	return &a.byTier[slices.Index(wire.AuditTiers[:], tier)]
+}
+
+func (a *auditTrail) getOldLog(tier string) *auditLog {
+	if tier == string(rules.TierSafety) || tier == wire.AuditTierAdmin {
+		return &a.oldCritical
+	}
+	return &a.oldRoutine
+}
+
+// recordAudit records a change of the current revision, of anything but a rule or a depot.
 func (s *State) recordAudit(tokenID, action, subjectID string) {
-	s.appendAuditEntry(auditEntry{tokenID: tokenID, action: action, subjectID: subjectID}, true)
+	s.appendAuditEntry(wire.AuditTierAdmin, &wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: subjectID}, "", nil)
 }
 
-// recordRuleAudit records the new rule, or else the deleted one.
+// recordRuleAudit records the new rule and the one that it replaces, or else the
+// deleted one. Call it before the edit is applied.
 func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
-	entry := auditEntry{tokenID: tokenID, action: action, subjectID: newRule.GetId(), rule: edit.encoded}
-	if newRule == nil {
-		entry.subjectID = oldRule.Id
-		entry.rule, _ = encodeRule(oldRule)
+	entry := wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: newRule.GetId()}
+	rule := edit.encoded
+	var previous []byte
+	switch {
+	case newRule == nil:
+		entry.SubjectId = oldRule.Id
+		rule, _ = encodeRule(oldRule)
+	case oldRule != nil && s.IsVersionAtLeast(Version2):
+		previous, _ = s.rules.byID.Get(oldRule.Id)
 	}
-	s.appendAuditEntry(entry, oldRule.IsSafety() || newRule.IsSafety())
+	s.appendAuditEntry(wire.GetAuditTier(oldRule, newRule), &entry, rule, previous)
 }
 
-func (s *State) appendAuditEntry(entry auditEntry, isCritical bool) {
+func (s *State) appendAuditEntry(tier string, entry *wire.AuditEntry, rule encodedRule, previousRule []byte) {
 	s.audit.latestNumber++
-	entry.number, entry.version, entry.unixMicros = s.audit.latestNumber, s.revision, s.clock.unixMicros
-	if isCritical {
-		s.audit.critical.appendValue(entry)
-	} else {
-		s.audit.routine.appendValue(entry)
+	entry.Number, entry.Version, entry.UnixMicros = s.audit.latestNumber, s.revision, s.clock.unixMicros
+	log := s.audit.getOldLog(tier)
+	if s.IsVersionAtLeast(Version2) {
+		log = s.audit.getLog(tier)
+	}
+	log.addEntry(entry, rule, previousRule)
+}
+
+// addEntry takes the rules apart from entry, because they are encoded already.
+func (l *auditLog) addEntry(entry *wire.AuditEntry, rule encodedRule, previousRule []byte) {
+	l.appendEntry(entry.Number, func(data []byte) []byte {
+		// A call of appendMessage would move entry to the heap.
+		start := len(data)
+		data = append(data, make([]byte, entry.SizeVT())...)
+		_, _ = entry.MarshalToSizedBufferVT(data[start:])
+		if rule != "" {
+			data = append(appendFieldHeader(data, auditRuleField, len(rule)), rule...)
+		}
+		if len(previousRule) > 0 {
+			data = append(appendFieldHeader(data, auditPreviousRuleField, len(previousRule)), previousRule...)
+		}
+		return data
+	})
+}
+
+// restoreEntry takes ownership of entry.
+func (l *auditLog) restoreEntry(entry *wire.AuditEntry) {
+	var rule, previousRule encodedRule
+	if entry.Rule != nil {
+		rule, _ = encodeRule(entry.Rule)
+	}
+	if entry.PreviousRule != nil {
+		previousRule, _ = encodeRule(entry.PreviousRule)
+	}
+	entry.Rule, entry.PreviousRule = nil, nil
+	l.addEntry(entry, rule, []byte(previousRule))
+}
+
+func (a *auditTrail) restore(snapshot *wire.Snapshot) {
+	a.latestNumber = snapshot.AuditNumber
+	for _, entry := range snapshot.RoutineAuditEntries {
+		a.oldRoutine.restoreEntry(entry)
+	}
+	for _, entry := range snapshot.CriticalAuditEntries {
+		a.oldCritical.restoreEntry(entry)
+	}
+	for _, entry := range snapshot.AuditEntries {
+		a.getLog(entry.GetTier()).restoreEntry(entry)
+	}
+	for _, gap := range snapshot.AuditGaps {
+		log := a.getLog(gap.Tier)
+		log.droppedNumber, log.droppedUnixMicros = gap.Number, gap.UnixMicros
 	}
 }
 
-// listBefore yields the entries of both logs with a number below beforeNumber,
-// newest first.
-func (a *auditTrail) listBefore(beforeNumber uint64) iter.Seq[*auditEntry] {
-	type cursor struct {
-		log *boundedLog[auditEntry]
-		// remainingCount is the number of entries that have not been yielded.
-		remainingCount int
+func (e *snapshotEncoder) writeAuditTrail(trail *auditTrail) {
+	for entry := range trail.oldRoutine.all() {
+		e.writeField(routineAuditField, entry)
 	}
-	newCursor := func(log *boundedLog[auditEntry]) *cursor {
-		return &cursor{log, sort.Search(log.getLength(), func(index int) bool { return log.getValue(index).number >= beforeNumber })}
+	for entry := range trail.oldCritical.all() {
+		e.writeField(criticalAuditField, entry)
 	}
-	getNextNumber := func(c *cursor) uint64 {
-		if c.remainingCount == 0 {
-			return 0
+	var gaps []*wire.AuditGap
+	for index, tier := range wire.AuditTiers {
+		log := &trail.byTier[index]
+		for entry := range log.all() {
+			e.writeField(auditField, entry)
 		}
-		return c.log.getValue(c.remainingCount - 1).number
-	}
-	return func(yield func(*auditEntry) bool) {
-		newer, older := newCursor(&a.routine), newCursor(&a.critical)
-		for newer.remainingCount+older.remainingCount > 0 {
-			if getNextNumber(newer) < getNextNumber(older) {
-				newer, older = older, newer
-			}
-			newer.remainingCount--
-			if !yield(newer.log.getValue(newer.remainingCount)) {
-				return
-			}
+		if log.droppedNumber != 0 {
+			gaps = append(gaps, &wire.AuditGap{Tier: tier, Number: log.droppedNumber, UnixMicros: log.droppedUnixMicros})
 		}
 	}
+	e.writePart(&wire.Snapshot{AuditGaps: gaps})
 }

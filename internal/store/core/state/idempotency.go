@@ -7,8 +7,8 @@ import "hash/maphash"
 const (
 	// RetainedKeyCount is how many of the latest idempotency keys are remembered.
 	RetainedKeyCount = 500_000
-	// RetainedCriticalKeyCount is how many keys of safety and admin tokens are
-	// remembered as well, so that routine writes cannot displace them.
+	// RetainedCriticalKeyCount is how many keys of safety and admin tokens, and how
+	// many of utility tokens, are remembered as well, so that no lower tier displaces them.
 	RetainedCriticalKeyCount = 20_000
 
 	keyHashBytes = 16

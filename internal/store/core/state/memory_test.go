@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 func countHeapObjects() int {
@@ -20,9 +18,7 @@ func countHeapObjects() int {
 func TestStateHasNoObjectForEachChargerOrRule(t *testing.T) {
 	before := countHeapObjects()
 	h, _ := newFullHarness(t)
-	// The audit trail has an id and a rule for each entry.
-	const auditObjectCount = 2 * state.RetainedAuditCount
-	assert.Less(t, countHeapObjects()-before, auditObjectCount+30_000)
+	assert.Less(t, countHeapObjects()-before, 30_000)
 	assert.Equal(t, 60_000, h.state.GetCounts().RuleCount)
 	assert.Equal(t, 60_000, h.state.GetCounts().ChargerCount)
 }

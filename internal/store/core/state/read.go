@@ -2,7 +2,6 @@ package state
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"strings"
 
@@ -192,30 +191,4 @@ func (s *State) readLayouts(caller *wire.Token, depotIDs []string) (layouts []en
 		}
 	}
 	return layouts, nil
-}
-
-func (s *State) readAudit(caller *wire.Token, filter *wire.AuditFilter) *wire.ReadResult {
-	beforeNumber := filter.GetBeforeNumber()
-	if beforeNumber == 0 {
-		beforeNumber = math.MaxUint64
-	}
-	result := &wire.ReadResult{}
-	for entry := range s.audit.listBefore(beforeNumber) {
-		isMatch := (filter.GetRuleId() == "" || entry.rule != "" && entry.subjectID == filter.RuleId) &&
-			(filter.GetTokenId() == "" || entry.tokenID == filter.TokenId)
-		if !isMatch || !s.canSeeAuditEntry(caller, entry) {
-			continue
-		}
-		if len(result.AuditEntries) == getPageSize(filter.GetLimit()) {
-			result.Truncated = true
-			break
-		}
-		result.AuditEntries = append(result.AuditEntries, entry.encode())
-	}
-	return result
-}
-
-// canSeeAuditEntry shows a limited token the changes of its rules only.
-func (s *State) canSeeAuditEntry(caller *wire.Token, entry *auditEntry) bool {
-	return !caller.IsLimited() || entry.rule != "" && s.canSeeRule(caller, entry.rule.decode())
 }

@@ -67,13 +67,8 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	}
 	s.idempotency.restoreRecords(snapshot.IdempotencyRecords)
 	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
-	s.audit.latestNumber = snapshot.AuditNumber
-	for _, entry := range snapshot.RoutineAuditEntries {
-		s.audit.routine.appendValue(decodeAuditEntry(entry))
-	}
-	for _, entry := range snapshot.CriticalAuditEntries {
-		s.audit.critical.appendValue(decodeAuditEntry(entry))
-	}
+	s.utilityIdempotency.restoreRecords(snapshot.UtilityIdempotencyRecords)
+	s.audit.restore(snapshot)
 }
 
 func (t *idempotencyTable) restoreRecords(records []byte) {

@@ -168,21 +168,3 @@ func TestRulesAreFilteredAndPaged(t *testing.T) {
 		assert.Equal(t, expected, result.Truncated)
 	}
 }
-
-func TestRoutineChangesDoNotDisplaceCriticalAuditEntries(t *testing.T) {
-	h := newFleetHarness(t)
-	h.requireSaved(newRuleWrite("safety", "cut", newRule("safety", northScope)))
-	h.requireSaved(newRuleWrite("admin", "cut", newRule("operator", northScope)))
-	h.requireSaved(newNumberedBatch("utility", "cap", 2*state.RetainedAuditCount, newRule("utility", southScope)))
-	readAudit := func(filter *wire.AuditFilter) []*wire.AuditEntry {
-		return h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Audit{Audit: filter}}).Decode().AuditEntries
-	}
-
-	entries := readAudit(&wire.AuditFilter{RuleId: "cut"})
-	require.Len(t, entries, 2)
-	assert.Equal(t, []string{"admin", "safety"}, []string{entries[0].TokenId, entries[1].TokenId})
-	assert.Equal(t, h.now.UnixMicro(), entries[0].UnixMicros)
-	assert.Equal(t, "put_depot", readAudit(&wire.AuditFilter{BeforeNumber: entries[1].Number, Limit: 1})[0].Action)
-	assert.Empty(t, readAudit(&wire.AuditFilter{RuleId: "cap-000000"}))
-	assert.Len(t, readAudit(&wire.AuditFilter{RuleId: fmt.Sprintf("cap-%06d", state.RetainedAuditCount)}), 1)
-}

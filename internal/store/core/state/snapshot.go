@@ -21,7 +21,11 @@ const (
 	depotsField              = 6
 	rulesField               = 7
 	idempotencyField         = 11
+	routineAuditField        = 12
+	criticalAuditField       = 13
 	criticalIdempotencyField = 15
+	utilityIdempotencyField  = 16
+	auditField               = 17
 	depotRecordsField        = 10
 )
 
@@ -33,7 +37,8 @@ type Snapshot struct {
 	depots                                         []depot
 	rules                                          packed.Map
 	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
-	routineAudit, criticalAudit                    boundedLog[auditEntry]
+	utilityIdempotencyRecords                      boundedLog[idempotencyRecord]
+	audit                                          auditTrail
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -56,8 +61,8 @@ func (s *State) TakeSnapshot() *Snapshot {
 		rules:                      s.rules.byID.Clone(),
 		idempotencyRecords:         s.idempotency.records.clone(),
 		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
-		routineAudit:               s.audit.routine.clone(),
-		criticalAudit:              s.audit.critical.clone(),
+		utilityIdempotencyRecords:  s.utilityIdempotency.records.clone(),
+		audit:                      s.audit,
 	}
 	if s.HasDepotWork() {
 		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
@@ -92,12 +97,10 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	}
 	encoder.writeIdempotencyRecords(idempotencyField, &s.idempotencyRecords)
 	encoder.writeIdempotencyRecords(criticalIdempotencyField, &s.criticalIdempotencyRecords)
-	for entry := range s.routineAudit.all() {
-		encoder.writePart(&wire.Snapshot{RoutineAuditEntries: []*wire.AuditEntry{entry.encode()}})
+	if s.utilityIdempotencyRecords.getLength() > 0 {
+		encoder.writeIdempotencyRecords(utilityIdempotencyField, &s.utilityIdempotencyRecords)
 	}
-	for entry := range s.criticalAudit.all() {
-		encoder.writePart(&wire.Snapshot{CriticalAuditEntries: []*wire.AuditEntry{entry.encode()}})
-	}
+	encoder.writeAuditTrail(&s.audit)
 	return encoder.output.Flush()
 }
 

@@ -46,7 +46,9 @@ type State struct {
 	idempotency   idempotencyTable
 	// criticalIdempotency repeats the keys of safety and admin tokens.
 	criticalIdempotency idempotencyTable
-	audit               auditTrail
+	// utilityIdempotency repeats those of utility tokens.
+	utilityIdempotency idempotencyTable
+	audit              auditTrail
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -70,6 +72,7 @@ func New(tokens []*wire.Token) *State {
 		clients:             clientTable{clients: map[uint64]*client{}},
 		idempotency:         newIdempotencyTable(RetainedKeyCount),
 		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
+		utilityIdempotency:  newIdempotencyTable(RetainedCriticalKeyCount),
 		audit:               newAuditTrail(),
 	}
 	for _, token := range tokens {

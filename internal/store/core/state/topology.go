@@ -46,11 +46,7 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	}
 	for _, edit := range plan.edits {
 		s.configureDepot(edit.layout.depot, edit.newConfig)
-		if edit.newConfig == nil {
-			s.recordAudit(write.TokenId, actionDeleteDepot, edit.id)
-		} else {
-			s.recordAudit(write.TokenId, actionPutDepot, edit.id)
-		}
+		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)
 	}
 	s.rebuildDepots(plan.layouts)
 	return &wire.WriteResult{Version: s.revision}

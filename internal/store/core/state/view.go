@@ -42,7 +42,6 @@ func (s *State) TakeView(read *wire.Read) *View {
 	copied.chargers.entries = s.chargers.entries.Clone()
 	copied.chargers.depots = make([]*depot, len(s.chargers.depots))
 	copied.tokens, copied.controllers = maps.Clone(s.tokens), maps.Clone(s.controllers)
-	copied.audit = s.audit.clone()
 	// Sharing costs the State a copy of each page or depot that it writes next, so the
 	// frequent queries share only what they read.
 	isTopologyOrAudit := read.GetTopology() != nil || read.GetAudit() != nil
@@ -61,10 +60,6 @@ func (s *State) TakeView(read *wire.Read) *View {
 		}
 	}
 	return view
-}
-
-func (a *auditTrail) clone() auditTrail {
-	return auditTrail{latestNumber: a.latestNumber, routine: a.routine.clone(), critical: a.critical.clone()}
 }
 
 // Read answers the view's query, or returns nil if isCanceled has reported true. It

@@ -47,6 +47,10 @@ func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
 	if !exists {
 		earlier, exists = s.criticalIdempotency.findRecord(key)
 	}
+	isUtility := caller.Role == string(rules.TierUtility) && s.IsVersionAtLeast(Version2)
+	if !exists && isUtility {
+		earlier, exists = s.utilityIdempotency.findRecord(key)
+	}
 	if exists {
 		if earlier.bodyHash != write.BodyHash {
 			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.Write.IdempotencyKey,
@@ -60,6 +64,9 @@ func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
 		s.idempotency.addRecord(record)
 		if isAdmin(caller) || caller.Role == string(rules.TierSafety) {
 			s.criticalIdempotency.addRecord(record)
+		}
+		if isUtility {
+			s.utilityIdempotency.addRecord(record)
 		}
 	}
 	return result
