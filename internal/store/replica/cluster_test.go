@@ -66,6 +66,7 @@ type testCluster struct {
 	authority    *pkitest.Authority
 	members      []*testMember
 	configure    func(*Config)
+	wrapListener func(net.Listener) net.Listener
 	acknowledged []string
 	writeCount   int
 }
@@ -100,15 +101,21 @@ func (l sharedListener) Accept() (net.Conn, error) {
 }
 
 func startCluster(t testing.TB, memberCount int, configure func(*Config)) *testCluster {
+	c := newTestCluster(t, memberCount, configure)
+	c.start(c.members...)
+	c.waitUntilHealthy()
+	return c
+}
+
+func newTestCluster(t testing.TB, memberCount int, configure func(*Config)) *testCluster {
 	c := &testCluster{t: t, authority: pkitest.New(t), configure: configure}
+	c.wrapListener = func(listener net.Listener) net.Listener { return listener }
 	for range memberCount {
 		c.createMember()
 	}
 	for _, member := range c.members {
 		require.NoError(t, Bootstrap(member.dataDirectory, member.name, "cluster-1", c.getAddresses(), newSerializer([]byte("[]"))))
 	}
-	c.start(c.members...)
-	c.waitUntilHealthy()
 	return c
 }
 
@@ -184,7 +191,7 @@ func (c *testCluster) start(members ...*testMember) {
 		member.replica, member.drain, member.result = replica, cancel, result
 		go func() {
 			var serving sync.WaitGroup
-			serving.Go(func() { _ = server.Serve(sharedListener{member.listener}) })
+			serving.Go(func() { _ = server.Serve(c.wrapListener(sharedListener{member.listener})) })
 			err := replica.Run(ctx)
 			server.Stop()
 			serving.Wait()

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,10 +53,17 @@ func newHarness(t testingT) *harness {
 	for _, role := range token.Roles {
 		tokens = append(tokens, newToken(role, role))
 	}
-	return &harness{
+	h := &harness{
 		t: t, state: state.New(tokens), controllers: map[string]*controllerView{},
 		now: time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC), zones: []string{"", "Europe/Berlin", "Asia/Kolkata"},
 	}
+	// A member that restarts from a snapshot which lacks a field would stop as diverged.
+	if test, isTest := t.(*testing.T); isTest {
+		test.Cleanup(func() {
+			require.Equal(t, computeChecksum(t, h.state), computeChecksum(t, restoreCopy(t, h.state.TakeSnapshot())), "the snapshot does not restore whole")
+		})
+	}
+	return h
 }
 
 // newFleetHarness has the depots north and south, owned by the controller a.
