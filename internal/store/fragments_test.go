@@ -50,7 +50,7 @@ func TestFragmentsSurviveSnapshotsAndALeaderThatLeftSome(t *testing.T) {
 	require.NoError(t, startTerm(2).submitProposal(saved, laneBulkOperator))
 
 	follower := newAdminMachine()
-	for index := 0; index < len(log.entries); index++ {
+	for index := 0; index < len(log.entries); index++ { //nolint:intrange // The log grows.
 		assert.Zero(t, follower.state.GetCounts().ChargerCount)
 		assert.Less(t, len(log.entries[index]), maxFragmentBytes+100)
 		require.NoError(t, leader.Apply(log.entries[index:index+1]))
