@@ -87,9 +87,12 @@ type OcppGrant struct {
 	Anchor int64 `protobuf:"varint,2,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// The gateway also writes the guard and clears foreign profiles, once on each
 	// connection (O6).
-	IsSetup       bool `protobuf:"varint,3,opt,name=is_setup,json=isSetup,proto3" json:"is_setup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSetup bool `protobuf:"varint,3,opt,name=is_setup,json=isSetup,proto3" json:"is_setup,omitempty"`
+	// The last grant that the owner knew to be accepted. Only the verifier reads them.
+	AcceptedEpoch    uint64 `protobuf:"varint,4,opt,name=accepted_epoch,json=acceptedEpoch,proto3" json:"accepted_epoch,omitempty"`
+	AcceptedSequence uint64 `protobuf:"varint,5,opt,name=accepted_sequence,json=acceptedSequence,proto3" json:"accepted_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OcppGrant) Reset() {
@@ -141,6 +144,20 @@ func (x *OcppGrant) GetIsSetup() bool {
 		return x.IsSetup
 	}
 	return false
+}
+
+func (x *OcppGrant) GetAcceptedEpoch() uint64 {
+	if x != nil {
+		return x.AcceptedEpoch
+	}
+	return 0
+}
+
+func (x *OcppGrant) GetAcceptedSequence() uint64 {
+	if x != nil {
+		return x.AcceptedSequence
+	}
+	return 0
 }
 
 // OcppEncoding follows from the charger's model in the topology.
@@ -453,11 +470,13 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"}\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\xd1\x01\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
-	"\bis_setup\x18\x03 \x01(\bR\aisSetup\"\xef\x01\n" +
+	"\bis_setup\x18\x03 \x01(\bR\aisSetup\x12%\n" +
+	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12+\n" +
+	"\x11accepted_sequence\x18\x05 \x01(\x04R\x10acceptedSequence\"\xef\x01\n" +
 	"\fOcppEncoding\x12,\n" +
 	"\x12milliwatts_per_amp\x18\x01 \x01(\x03R\x10milliwattsPerAmp\x12\x18\n" +
 	"\adivisor\x18\x02 \x01(\x05R\adivisor\x128\n" +

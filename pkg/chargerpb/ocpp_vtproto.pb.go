@@ -27,6 +27,8 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.Encoding = m.Encoding.CloneVT()
 	r.Anchor = m.Anchor
 	r.IsSetup = m.IsSetup
+	r.AcceptedEpoch = m.AcceptedEpoch
+	r.AcceptedSequence = m.AcceptedSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -124,6 +126,12 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 		return false
 	}
 	if this.IsSetup != that.IsSetup {
+		return false
+	}
+	if this.AcceptedEpoch != that.AcceptedEpoch {
+		return false
+	}
+	if this.AcceptedSequence != that.AcceptedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -279,6 +287,16 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedSequence))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AcceptedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcceptedEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsSetup {
 		i--
@@ -569,6 +587,12 @@ func (m *OcppGrant) SizeVT() (n int) {
 	if m.IsSetup {
 		n += 2
 	}
+	if m.AcceptedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedEpoch))
+	}
+	if m.AcceptedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcceptedSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -777,6 +801,44 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSetup = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedEpoch", wireType)
+			}
+			m.AcceptedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptedSequence", wireType)
+			}
+			m.AcceptedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcceptedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 )
 
 // highestStackLevel is what the charger reports as its limit.
@@ -89,17 +91,21 @@ func (c *Charger) GetMemory() Memory {
 	return Memory{c.isCommissioned, c.findLimitAmps(time.Unix(math.MaxUint32, 0))}
 }
 
-// RestoreMemory gives a new charger a guard and a lease that has ended. purpose is that of both.
-func (c *Charger) RestoreMemory(memory Memory, guardID, leaseID int, purpose string) {
+// RestoreMemory gives a new charger a guard and a lease that has ended.
+func (c *Charger) RestoreMemory(memory Memory, usesTransactionDefault bool) {
 	if !memory.IsCommissioned {
 		return
 	}
+	purpose := c.choose("ChargePointMaxProfile", "ChargingStationMaxProfile")
+	if usesTransactionDefault {
+		purpose = "TxDefaultProfile"
+	}
 	limit := float64(memory.FallbackAmps) * max(c.Config.WattsPerAmp, 1)
-	if c.Config.LimitsEachConnector || purpose == "TxDefaultProfile" {
+	if c.Config.LimitsEachConnector || usesTransactionDefault {
 		limit /= float64(len(c.connectors))
 	}
-	c.AddForeignProfile(guardID, 0, purpose, 0)
-	c.AddForeignProfile(leaseID, 1, purpose, math.Floor(limit))
+	c.AddForeignProfile(ocpp.GuardProfileID, 0, purpose, 0)
+	c.AddForeignProfile(ocpp.LeaseProfileID, 1, purpose, math.Floor(limit))
 	c.isCommissioned = true
 }
 

@@ -4,6 +4,10 @@ import "slices"
 
 // checkCharger checks P3 and P5, which concern one charger at a time.
 func (c *depotChecker) checkCharger(events *chargerEvents) {
+	if events.charger.ocpp != nil {
+		c.checkOCPPCharger(events)
+		return
+	}
 	var highestVersion uint64
 	var previous *state
 	for i := range events.states {
@@ -86,11 +90,13 @@ func (c *depotChecker) checkLimitSource(events *chargerEvents, previous, current
 
 // checkLease checks a state that lasts until end.
 func (c *depotChecker) checkLease(events *chargerEvents, current *state, end int64) {
-	applied := events.getAppliedGrant(current)
-	if applied == nil {
-		return
+	if applied := events.getAppliedGrant(current); applied != nil {
+		c.checkLeaseDeadline(events, current, end, applied.time+leaseDuration)
 	}
-	deadline := applied.time + leaseDuration
+}
+
+func (c *depotChecker) checkLeaseDeadline(events *chargerEvents, current *state, end, deadline int64) {
+	applied := events.getAppliedGrant(current)
 	if c.countCheck(checkLeaseExpiry, current.activeAmps > current.fallbackAmps && end > deadline) {
 		c.addViolation(checkLeaseExpiry, max(deadline, current.time), "charger %s held %d A, above its fallback of %d A, until %.3f s after its last grant %s was sent",
 			events.charger.id, current.activeAmps, current.fallbackAmps, convertToMs(end-applied.time)/1000, applied.key)

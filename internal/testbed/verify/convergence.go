@@ -143,6 +143,9 @@ func (r *referenceReplay) applySteps(steps []ruleStep) []ruleStep {
 func (r *referenceReplay) applyExposure(exposure exposureChange) {
 	input := &r.allocator.demands[exposure.charger]
 	input.fixedAmps = exposure.amps
+	if model := r.depot.chargers[exposure.charger].ocpp; model != nil && model.isUncontrolled {
+		input.fixedAmps = model.hardwareMaxAmps
+	}
 	if input.isFixed {
 		r.updateTargets(exposure.time, nil)
 	}
@@ -210,10 +213,12 @@ func (r *referenceReplay) compareLimit(index int, now int64) {
 		tracked.mismatchStart = min(tracked.mismatchStart, now)
 	}
 	applied := r.chargers[index].getAppliedGrant(s)
+	// An OCPP limit that equals its fallback has no expiry.
+	isUnderGrant := s.expiresAt != 0 || applied != nil && r.depot.chargers[index].ocpp != nil && applied.limitAmps == applied.fallbackAmps
 	matchesLater := false
 	for i, past := range slices.Backward(tracked.pastTargets) {
 		matchesLater = matchesLater || past.amps == s.activeAmps
-		if past.change != nil && (matchesNewest || matchesLater && s.expiresAt != 0 && past.change.isReflectedBy(applied)) {
+		if past.change != nil && (matchesNewest || matchesLater && isUnderGrant && past.change.isReflectedBy(applied)) {
 			tracked.pastTargets[i].change = nil
 			if past.change.pendingCount--; past.change.pendingCount == 0 {
 				past.change.end = now

@@ -35,10 +35,13 @@ type grant struct {
 	ruleVersion, bootID     uint64
 	expiresAt, seenClock    int64
 	limitAmps, fallbackAmps int32
+	// acceptedKey is that of the last grant to an OCPP charger that the owner knew to be accepted.
+	acceptedKey grantKey
 }
 
 func newGrant(from origin, g *chargerpb.Grant) grant {
-	return grant{from, grantKey{g.Epoch, g.Sequence}, g.RuleVersion, g.BootId, g.ExpiresAt, g.SeenClock, g.LimitAmps, g.FallbackAmps}
+	acceptedKey := grantKey{g.Ocpp.GetAcceptedEpoch(), g.Ocpp.GetAcceptedSequence()}
+	return grant{from, grantKey{g.Epoch, g.Sequence}, g.RuleVersion, g.BootId, g.ExpiresAt, g.SeenClock, g.LimitAmps, g.FallbackAmps, acceptedKey}
 }
 
 // statusID identifies a Status of one charger.
@@ -105,6 +108,10 @@ type chargerEvents struct {
 // linkEvents sorts the grants and completes the grantIndex and minStatusClock of each state.
 func (e *chargerEvents) linkEvents() {
 	slices.SortFunc(e.grants, func(a, b grant) int { return cmp.Or(a.key.compare(b.key), cmp.Compare(a.time, b.time)) })
+	if e.charger.ocpp != nil {
+		e.linkOCPPEvents()
+		return
+	}
 	for i := range e.states {
 		current := &e.states[i]
 		if i > 0 && !current.hasExactStatusClock && e.states[i-1].bootID == current.bootID && e.states[i-1].clock == current.clock {
@@ -145,6 +152,9 @@ func (e *chargerEvents) getAppliedGrant(s *state) *grant {
 
 // findReportedState returns the state that status reported, or nil.
 func (e *chargerEvents) findReportedState(status statusID) *state {
+	if e.charger.ocpp != nil {
+		return nil // Its Status has the gateway's clock.
+	}
 	index := sort.Search(len(e.states), func(i int) bool {
 		return cmp.Or(cmp.Compare(e.states[i].bootID, status.bootID), cmp.Compare(e.states[i].minStatusClock, status.clock)) > 0
 	}) - 1

@@ -74,6 +74,9 @@ func (t *exposureTracker) getExpiry(g *grant) int64 {
 		return g.time + leaseDuration
 	case g.bootID < t.state.bootID || g.key.compare(t.state.key) <= 0:
 		return 0
+	case t.events.charger.ocpp != nil:
+		// Its clock is unset after a reboot.
+		return min(t.state.convertClock(g.expiresAt), g.time+t.events.charger.ocpp.lease)
 	default:
 		return t.state.convertClock(g.expiresAt)
 	}
@@ -110,6 +113,9 @@ func (t *exposureTracker) updateExposure(now int64, raisingGrant *grant) {
 // grants which that Status does not acknowledge. Up to that, a grant takes no
 // headroom, even if the charger has applied a cut in the meantime.
 func (e *chargerEvents) getReservedAmps(index int) int32 {
+	if e.charger.ocpp != nil {
+		return e.getReservedOCPPAmps(index)
+	}
 	g := &e.grants[index]
 	seen := e.findReportedState(g.getEchoedStatus())
 	if seen == nil {

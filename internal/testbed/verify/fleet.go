@@ -34,12 +34,14 @@ type circuitJSON struct {
 }
 
 type chargerJSON struct {
-	ID           string `json:"id"`
-	Circuit      string `json:"circuit"`
-	MaxAmps      int32  `json:"max_amps"`
-	MinAmps      *int32 `json:"min_amps"`
-	FallbackAmps int32  `json:"fallback_amps"`
-	Phases       []int  `json:"phases"`
+	ID            string `json:"id"`
+	Circuit       string `json:"circuit"`
+	MaxAmps       int32  `json:"max_amps"`
+	MinAmps       *int32 `json:"min_amps"`
+	FallbackAmps  int32  `json:"fallback_amps"`
+	Phases        []int  `json:"phases"`
+	SettleSeconds *int32 `json:"settle_seconds"`
+	ocppJSON
 }
 
 // fleet is the topology of a history.
@@ -83,6 +85,8 @@ type charger struct {
 	phases       []int // 0 to phaseCount-1
 	minAmps      int32
 	fallbackAmps int32
+	// ocpp is nil for a native charger.
+	ocpp *ocppModel
 }
 
 func readFleet(path string) (*fleet, error) {
@@ -175,6 +179,7 @@ func (d *depot) addCharger(source chargerJSON) error {
 		return fmt.Errorf("charger %q is on the missing circuit %q", source.ID, source.Circuit)
 	}
 	c := &charger{id: source.ID, depot: d, index: len(d.chargers), minAmps: defaultMinAmps, fallbackAmps: source.FallbackAmps}
+	c.ocpp = newOCPPModel(source)
 	c.path = append([]int{c.index}, d.nodes[circuit].path...)
 	if source.MinAmps != nil {
 		c.minAmps = *source.MinAmps

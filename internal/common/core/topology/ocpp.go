@@ -206,3 +206,20 @@ func checkOneOf[T ~string](field string, value T, allowed ...T) error {
 	}
 	return nil
 }
+
+// lowestVoltagePercent is the tolerance of a public supply (EN 50160).
+const lowestVoltagePercent = 90
+
+// GetMilliwattsPerAmp returns the least output for each ampere of input, or 0 for UnitAmps.
+func (m *OCPPModel) GetMilliwattsPerAmp(phaseCount int, voltage int32) int64 {
+	if m.Unit != UnitWatts {
+		return 0
+	}
+	return int64(phaseCount) * int64(voltage) * lowestVoltagePercent * int64(m.EfficiencyPercent) / 10
+}
+
+// GetReadingPeriodSeconds returns how often a gateway reads the charger's clock. It
+// also finds dead connections, so a long lease does not stretch it without bound.
+func (m *OCPPModel) GetReadingPeriodSeconds() int32 {
+	return min(m.LeaseSeconds/3, 30)
+}

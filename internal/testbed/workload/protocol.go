@@ -1,0 +1,50 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// The values of --protocol. With ProtocolMixed, every circuit has native chargers and
+// OCPP chargers of both versions.
+const (
+	ProtocolNative  = "native"
+	ProtocolOCPP16  = "ocpp1.6"
+	ProtocolOCPP201 = "ocpp2.0.1"
+	ProtocolMixed   = "mixed"
+)
+
+// Protocols lists the values of --protocol.
+var Protocols = []string{ProtocolNative, ProtocolOCPP16, ProtocolOCPP201, ProtocolMixed}
+
+// CheckProtocol accepts one of Protocols, or "" for ProtocolNative.
+func CheckProtocol(protocol string) error {
+	if protocol != "" && !slices.Contains(Protocols, protocol) {
+		return fmt.Errorf("protocol %q is not one of %v", protocol, Protocols)
+	}
+	return nil
+}
+
+// SelectOCPPChargers returns the chargers of fleet that speak OCPP under protocol.
+func SelectOCPPChargers(fleet *topology.Fleet, protocol string) (selected []*topology.Charger) {
+	for _, depot := range fleet.Depots {
+		for index := range depot.Chargers {
+			if protocol == ProtocolOCPP16 || protocol == ProtocolOCPP201 || protocol == ProtocolMixed && index%2 == 1 {
+				selected = append(selected, &depot.Chargers[index])
+			}
+		}
+	}
+	return selected
+}
+
+// UseProtocol makes chargers speak OCPP with the timing of native ones, so that the
+// figures of both protocols compare: 30 s leases, no settle time and no pauses.
+func UseProtocol(fleet *topology.Fleet, protocol string) {
+	model := &topology.OCPPModel{Trust: topology.TrustLeased, LeaseSeconds: topology.MinLeaseSeconds}
+	for _, charger := range SelectOCPPChargers(fleet, protocol) {
+		charger.Protocol, charger.OCPP = topology.ProtocolOCPP, model
+		charger.SettleSeconds, charger.MinPauseSeconds = new(int32(0)), new(int32(0))
+	}
+}
