@@ -221,7 +221,8 @@ func TestEditOfIDsOverdrawsNoFuseOfACutOffCharger(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startUnverifiedCluster(t, newFusedDepot("north", "fuse", "a", "b"))
+			// The history keeps the first topology, so the verifier judges by the wires and not by their ids.
+			c := startCluster(t, newFusedDepot("north", "fuse", "a", "b"))
 			load := circuitLoad{32, []string{"a", "b"}}
 			c.plug("b")
 			c.waitForLimits(limits{"a": 0, "b": 32})
