@@ -119,7 +119,7 @@ var mutations = []mutation{
 		{chargersFile, "case !isSameDevice(binding.deviceID):", "case false:"},
 	}},
 	{"S13 charger moves without a drain", []edit{
-		{drainFile, "if !stays && !record.isDrained() {", "if !stays && false {"},
+		{drainFile, "if !record.isDrained() {", "if false {"},
 	}},
 	{"S13 draining charger counts only on ids that still exist", []edit{
 		{displacementFile, "edit.layout.addAncestors(circuits, open.unidentifiedCircuitIDs...)", ""},

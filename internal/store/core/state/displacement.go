@@ -150,7 +150,10 @@ func (d *displacer) findPossibleCircuits(edit *depotEdit, chargerID string) map[
 // isConfigured reports whether any depot lists the charger after the change.
 func (d *displacer) isConfigured(chargerID string) bool {
 	before := d.state.chargers.getCharger(chargerID).configuredDepot
-	return d.plan.destinations[chargerID] != nil || before != nil && d.editsByDepot[before] == nil
+	if edit := d.editsByDepot[before]; edit != nil {
+		return d.plan.findDestination(edit, chargerID) != nil
+	}
+	return before != nil || d.plan.arrivals[chargerID] != nil
 }
 
 // displaceSlot makes the slot count on circuits too, which it takes ownership of.

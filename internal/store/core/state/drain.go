@@ -35,7 +35,9 @@ func (l *layoutSet) includeDepot(depot *depot) {
 
 // depotRebuild is a depot between the two passes of rebuildDepots.
 type depotRebuild struct {
-	layout          *depotLayout
+	layout *depotLayout
+	// staying holds the records of the chargers that keep their slot, by id.
+	staying         map[string]movableRecord
 	drainingSlots   []slot
 	drainingRecords []boundRecord
 }
@@ -108,17 +110,21 @@ func indexChargers(config *wire.Depot) map[string]*wire.Charger {
 	return chargers
 }
 
-// releaseSlots moves the record of each charger that stays or is drained to
+// releaseSlots moves the record of each drained charger that leaves its slot to
 // movable, and adds the other depots that this affects to changed. It returns the
-// chargers that must drain.
+// chargers that stay or must drain.
 func (s *State) releaseSlots(source *depotLayout, movable map[string]movableRecord, changed *layoutSet) depotRebuild {
-	rebuild := depotRebuild{layout: source}
+	rebuild := depotRebuild{layout: source, staying: make(map[string]movableRecord, len(source.slots))}
 	configured := indexChargers(source.config)
 	for index, slot := range source.slots {
 		chargerID, record := slot.charger.Id, source.depot.records[index]
 		bound := boundRecord{record, source.depot.getBinding(index)}
 		stays := !slot.isRetiring && source.isConfiguredAt(configured[chargerID], &slot)
-		if !stays && !record.isDrained() {
+		if stays {
+			rebuild.staying[chargerID] = movableRecord{bound, slot.charger}
+			continue
+		}
+		if !record.isDrained() {
 			slot.isDraining = true
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
 			rebuild.drainingRecords = append(rebuild.drainingRecords, bound)
@@ -152,10 +158,14 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 	target.slots = target.slots[:0]
 	var records []boundRecord
 	for _, charger := range target.config.GetChargers() {
-		if s.chargers.getCharger(charger.Id).countingDepot != nil {
-			continue
+		moved, isKnown := rebuild.staying[charger.Id]
+		if !isKnown {
+			if s.chargers.getCharger(charger.Id).countingDepot != nil {
+				continue
+			}
+			moved, isKnown = movable[charger.Id]
+			s.chargers.addCounting(charger.Id, target.depot)
 		}
-		moved, isKnown := movable[charger.Id]
 		if !isKnown {
 			moved.binding = s.takeRetiredDevices(charger.Id)
 		} else if charger.Protocol != moved.previousConfig.Protocol || !charger.KeepsSetupOf(moved.previousConfig) {
@@ -164,7 +174,6 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		if s.mayHoldLostGrants(charger, moved.previousConfig) {
 			moved.record.assumeLostGrants(charger)
 		}
-		s.chargers.addCounting(charger.Id, target.depot)
 		target.addActiveSlot(charger)
 		records = append(records, moved.boundRecord)
 	}

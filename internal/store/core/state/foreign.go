@@ -78,7 +78,7 @@ func (d *displacer) findPredecessors() map[*depotEdit][]*depot {
 	departedFrom := map[string][]*depot{}
 	for _, depot := range d.state.sortedDepots {
 		for _, id := range depot.departedChargerIDs {
-			if d.plan.destinations[id] != nil {
+			if d.plan.arrivals[id] != nil {
 				departedFrom[id] = append(departedFrom[id], depot)
 			}
 		}

@@ -109,7 +109,7 @@ func (c *looseningCheck) checkEdit(plan *topologyPlan, edit *depotEdit) {
 	var moves []*wire.Charger
 	isListed, successors := map[move]bool{}, map[*depotEdit]bool{}
 	for _, charger := range edit.oldConfig.Chargers {
-		destination := plan.destinations[charger.Id]
+		destination := plan.findDestination(edit, charger.Id)
 		successors[destination] = true
 		c.checkChargerRules(charger, edit, destination)
 		if destination == nil || edit.keepsPath(charger.Id) {
@@ -127,7 +127,7 @@ func (c *looseningCheck) checkEdit(plan *topologyPlan, edit *depotEdit) {
 		c.checkRule(rule, func() string {
 			for _, charger := range moves {
 				// A move within the depot matters only to the rule of a circuit.
-				destination := plan.destinations[charger.Id]
+				destination := plan.findDestination(edit, charger.Id)
 				if destination == edit && rule.Scope.Circuit == "" {
 					continue
 				}

@@ -45,7 +45,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 
 func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot := &depot{id: stored.Id}
-	s.configureDepot(depot, stored.Config)
+	s.configureDepot(depot, stored.Config, nil)
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	layout := newLayout(depot, stored)

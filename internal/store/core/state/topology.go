@@ -17,6 +17,8 @@ type depotEdit struct {
 	oldConfig, newConfig *wire.Depot
 	// These index the chargers of the configs by id.
 	oldChargers, newChargers map[string]*wire.Charger
+	// movedChargerIDs are in both configs, under different circuits.
+	movedChargerIDs map[string]bool
 	// oldPaths is the circuitPaths of oldConfig.
 	oldPaths map[string][]string
 	// layout has newConfig, and the slots from before the edit.
@@ -26,8 +28,8 @@ type depotEdit struct {
 // topologyPlan is a topology change, worked out on copies so that it can still be refused.
 type topologyPlan struct {
 	edits []*depotEdit
-	// destinations has, by charger id, the edit whose new config lists the charger.
-	destinations map[string]*depotEdit
+	// arrivals has, by charger id, the edit that adds the charger to its depot.
+	arrivals map[string]*depotEdit
 	// layouts has those of edits first.
 	layouts *layoutSet
 }
@@ -41,11 +43,13 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	s.topologyRevision = s.revision
 	for _, edit := range plan.edits {
 		for _, charger := range edit.oldConfig.GetChargers() {
-			s.chargers.removeConfigured(charger.Id)
+			if edit.newChargers[charger.Id] == nil {
+				s.chargers.removeConfigured(charger.Id)
+			}
 		}
 	}
 	for _, edit := range plan.edits {
-		s.configureDepot(edit.layout.depot, edit.newConfig)
+		s.configureDepot(edit.layout.depot, edit.newConfig, edit.oldChargers)
 		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)
 	}
 	s.rebuildDepots(plan.layouts)
@@ -53,14 +57,16 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 }
 
 // configureDepot makes a depot the configured one of the chargers in config, and
-// adds it if it is new. The caller saves its layout.
-func (s *State) configureDepot(depot *depot, config *wire.Depot) {
+// adds it if it is new. It is that of previous already. The caller saves its layout.
+func (s *State) configureDepot(depot *depot, config *wire.Depot, previous map[string]*wire.Charger) {
 	if s.depots[depot.id] == nil {
 		s.depots[depot.id] = depot
 		s.chargers.addDepot(depot)
 	}
 	for _, charger := range config.GetChargers() {
-		s.chargers.addConfigured(charger.Id, depot)
+		if previous[charger.Id] == nil {
+			s.chargers.addConfigured(charger.Id, depot)
+		}
 	}
 }
 
@@ -81,7 +87,7 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		return nil, refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *change.IfRevision,
 			"the topology has revision %d", s.topologyRevision)
 	}
-	plan := &topologyPlan{destinations: map[string]*depotEdit{}, layouts: newLayoutSet()}
+	plan := &topologyPlan{arrivals: map[string]*depotEdit{}, layouts: newLayoutSet()}
 	for _, config := range change.PutDepots {
 		layout := cmp.Or(s.depots[config.Id], &depot{id: config.Id}).decodeLayout()
 		if !config.EqualVT(layout.config) {
@@ -117,15 +123,28 @@ func (p *topologyPlan) addEdit(layout *depotLayout, config *wire.Depot) {
 	layout.setConfig(config)
 	p.edits = append(p.edits, edit)
 	p.layouts.addLayout(layout)
-	for id := range edit.newChargers {
-		p.destinations[id] = edit
+	edit.movedChargerIDs = map[string]bool{}
+	for _, charger := range config.GetChargers() {
+		before := edit.oldChargers[charger.Id]
+		if before == nil {
+			p.arrivals[charger.Id] = edit
+		} else if !slices.Equal(edit.oldPaths[before.Circuit], layout.circuitPaths[charger.Circuit]) {
+			edit.movedChargerIDs[charger.Id] = true
+		}
 	}
+}
+
+// findDestination returns the edit whose new config lists a charger of source, or nil.
+func (p *topologyPlan) findDestination(source *depotEdit, chargerID string) *depotEdit {
+	if source.newChargers[chargerID] != nil {
+		return source
+	}
+	return p.arrivals[chargerID]
 }
 
 // keepsPath reports whether both configs list the charger, under the same circuits.
 func (e *depotEdit) keepsPath(chargerID string) bool {
-	before, after := e.oldChargers[chargerID], e.newChargers[chargerID]
-	return before != nil && after != nil && slices.Equal(e.oldPaths[before.Circuit], e.layout.circuitPaths[after.Circuit])
+	return !e.movedChargerIDs[chargerID] && e.oldChargers[chargerID] != nil && e.newChargers[chargerID] != nil
 }
 
 // checkFleet checks the fleet's size, and the charger ids of the edited depots
@@ -147,6 +166,9 @@ func (s *State) checkFleet(edits []*depotEdit) *wire.Refusal {
 	}
 	for _, edit := range edits {
 		for _, charger := range edit.newConfig.GetChargers() {
+			if edit.oldChargers[charger.Id] != nil {
+				continue
+			}
 			if other := s.chargers.getCharger(charger.Id).configuredDepot; other != nil && !isEdited[other.id] {
 				return refuse(wire.Refusal_CODE_INVALID, "chargers.id", charger.Id,
 					"duplicate charger id in depot %s; it is already in depot %s", edit.id, other.id)
@@ -181,7 +203,7 @@ func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wi
 		return after.isInScope(rule.Scope) || after == nil && rule.IsWide()
 	})
 	for _, charger := range edit.oldConfig.Chargers {
-		if plan.destinations[charger.Id] == nil {
+		if plan.findDestination(edit, charger.Id) == nil {
 			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id))
 		}
 	}
