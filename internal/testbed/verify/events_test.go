@@ -11,7 +11,7 @@ import (
 )
 
 func TestVersion1StatesOfOneMicrosecondHaveOneStatusEach(t *testing.T) {
-	var events chargerEvents
+	events := chargerEvents{charger: &charger{}}
 	for _, amps := range []int32{8, 7, 6} {
 		events.states = append(events.states, newState(origin{}, &historypb.ChargerState{BootId: 1, Clock: 100, ActiveAmps: amps}))
 	}
