@@ -1,5 +1,5 @@
 // Package charger is the reference implementation of the charger's side of the
-// grant protocol: safety rules S1, S2, S3 and S11 of docs/protocol.md.
+// grant protocol: safety rules S1, S2, S3, S11 and S14 of docs/protocol.md.
 //
 // It does no I/O. Each method takes a reading of the charger's monotonic clock,
 // in microseconds, and returns Actions for the firmware to perform. The clock
@@ -59,7 +59,7 @@ type Charger struct {
 	persistent       Persistent
 	isPersisted      bool
 	applyDelayMicros int64
-	inForce          Limit
+	inForce          terms
 	// pending holds what was accepted and is not yet in force, in increasing
 	// order of (epoch, sequence) and of inForceAt.
 	pending  []transition
@@ -69,7 +69,7 @@ type Charger struct {
 // transition is an accepted Grant or Fence.
 type transition struct {
 	inForceAt int64
-	limit     Limit
+	terms
 }
 
 // Boot starts a charger at its stored fallback (S3). The caller must call
@@ -77,13 +77,13 @@ type transition struct {
 func Boot(stored Persistent) *Charger {
 	return &Charger{
 		persistent: Persistent{BootID: stored.BootID + 1, FallbackAmps: stored.FallbackAmps},
-		inForce:    Limit{ActiveAmps: stored.FallbackAmps, FallbackAmps: stored.FallbackAmps},
+		inForce:    terms{Limit: Limit{ActiveAmps: stored.FallbackAmps, FallbackAmps: stored.FallbackAmps}},
 	}
 }
 
 // GetLimit returns the limit in force as of the latest call.
 func (c *Charger) GetLimit() Limit {
-	return c.inForce
+	return c.inForce.Limit
 }
 
 // SetApplyDelay sets the longest time that the vehicle takes to follow a
@@ -123,19 +123,19 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 	// S1: the lease belongs to this boot and outlasts the apply delay.
 	isLive := grant.BootId == c.persistent.BootID && inForceAt < grant.ExpiresAt
 	// S2: a late grant never replaces a later one.
-	isNewer := grant.Epoch > newest.limit.Epoch || grant.Epoch == newest.limit.Epoch && grant.Sequence > newest.limit.Sequence
+	isNewer := grant.Epoch > newest.Epoch || grant.Epoch == newest.Epoch && grant.Sequence > newest.Sequence
 	// S3: neither expiry nor a reboot raises the limit.
-	isWellFormed := 0 <= grant.FallbackAmps && grant.FallbackAmps <= grant.LimitAmps
+	isWellFormed := 0 <= grant.FallbackAmps && grant.FallbackAmps <= grant.LimitAmps && areStepsWellFormed(grant.Steps)
 
 	if isLive && isNewer && isWellFormed && len(c.pending) < maxPendingGrants {
-		c.pending = append(c.pending, transition{inForceAt, Limit{
+		c.pending = append(c.pending, transition{inForceAt, terms{Limit{
 			Epoch:        grant.Epoch,
 			Sequence:     grant.Sequence,
 			RuleVersion:  grant.RuleVersion,
 			ActiveAmps:   grant.LimitAmps,
 			FallbackAmps: grant.FallbackAmps,
 			ExpiresAt:    grant.ExpiresAt,
-		}})
+		}, copySteps(grant.Steps)}})
 	} else {
 		c.reporter.isDue = true
 	}
@@ -146,11 +146,11 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 // new epoch only when every accepted grant is in force (S11).
 func (c *Charger) HandleFence(now int64, fence *chargerpb.Fence) Actions {
 	newest := c.getNewestTransition()
-	if fence.Epoch > newest.limit.Epoch {
-		newest.limit.Epoch, newest.limit.Sequence = fence.Epoch, 0
+	if fence.Epoch > newest.Epoch {
+		newest.Epoch, newest.Sequence = fence.Epoch, 0
 	}
 	if len(c.pending) == 0 {
-		c.inForce = newest.limit
+		c.inForce = newest.terms
 		c.reporter.isDue = true
 	} else {
 		c.pending[len(c.pending)-1] = newest
@@ -161,7 +161,7 @@ func (c *Charger) HandleFence(now int64, fence *chargerpb.Fence) Actions {
 // Advance performs what is due at now. It may be called at any time.
 func (c *Charger) Advance(now int64) Actions {
 	dueCount := c.countDueTransitions(now)
-	c.inForce = c.predictLimit(now)
+	c.inForce = c.predictTerms(now)
 	if dueCount > 0 {
 		c.pending = append(c.pending[:0], c.pending[dueCount:]...)
 		c.reporter.isDue = true
@@ -169,21 +169,21 @@ func (c *Charger) Advance(now int64) Actions {
 
 	// Commands run one apply delay ahead, so that the fallback is in force by
 	// the end of the lease (S11).
-	actions := Actions{CommandAmps: c.predictLimit(now + c.applyDelayMicros).ActiveAmps}
+	actions := Actions{CommandAmps: c.predictTerms(now + c.applyDelayMicros).ActiveAmps}
 	// A fallback is stored when it comes into force and not on acceptance, so a
 	// reboot in between does not raise the limit.
-	if !c.isPersisted || c.persistent.FallbackAmps != c.inForce.FallbackAmps {
-		c.persistent.FallbackAmps, c.isPersisted = c.inForce.FallbackAmps, true
+	if bootAmps := c.inForce.getBootAmps(); !c.isPersisted || c.persistent.FallbackAmps != bootAmps {
+		c.persistent.FallbackAmps, c.isPersisted = bootAmps, true
 		actions.Persist = &c.persistent
 	}
-	actions.Status = c.reporter.takeStatus(now, c.persistent.BootID, c.inForce)
+	actions.Status = c.reporter.takeStatus(now, c.persistent.BootID, c.inForce.Limit)
 	actions.Deadline = c.getDeadline(now)
 	return actions
 }
 
 func (c *Charger) getNewestTransition() transition {
 	if len(c.pending) == 0 {
-		return transition{limit: c.inForce}
+		return transition{terms: c.inForce}
 	}
 	return c.pending[len(c.pending)-1]
 }
@@ -196,16 +196,12 @@ func (c *Charger) countDueTransitions(clock int64) int {
 	return count
 }
 
-// predictLimit returns the limit in force at clock if no other message arrives.
-func (c *Charger) predictLimit(clock int64) Limit {
-	limit := c.inForce
+// predictTerms returns the terms in force at clock if no other message arrives.
+func (c *Charger) predictTerms(clock int64) terms {
 	if dueCount := c.countDueTransitions(clock); dueCount > 0 {
-		limit = c.pending[dueCount-1].limit
+		return c.pending[dueCount-1].advance(clock)
 	}
-	if limit.ExpiresAt <= clock {
-		limit.ActiveAmps, limit.ExpiresAt = limit.FallbackAmps, 0
-	}
-	return limit
+	return c.inForce.advance(clock)
 }
 
 // getDeadline returns the next time at which the command or the limit in force
@@ -219,10 +215,16 @@ func (c *Charger) getDeadline(now int64) int64 {
 			}
 		}
 	}
-	includeChange(c.inForce.ExpiresAt)
+	includeTerms := func(t *terms) {
+		includeChange(t.ExpiresAt)
+		for _, step := range t.steps {
+			includeChange(step.clock)
+		}
+	}
+	includeTerms(&c.inForce)
 	for _, pending := range c.pending {
 		includeChange(pending.inForceAt)
-		includeChange(pending.limit.ExpiresAt)
+		includeTerms(&pending.terms)
 	}
 	return deadline
 }

@@ -38,7 +38,7 @@ func TestBootStartsAtStoredFallback(t *testing.T) {
 	actions = charger.Boot(charger.Persistent{BootID: 4, FallbackAmps: 6}).HandleConnect(9)
 	require.Equal(t, &charger.Persistent{BootID: 5, FallbackAmps: 6}, actions.Persist)
 	require.EqualValues(t, 6, actions.CommandAmps)
-	require.True(t, actions.Status.EqualVT(&chargerpb.Status{BootId: 5, Clock: 9, LimitAmps: 6, FallbackAmps: 6}))
+	require.True(t, actions.Status.EqualVT(&chargerpb.Status{BootId: 5, Clock: 9, LimitAmps: 6, FallbackAmps: 6, SupportsSteps: true}))
 }
 
 func TestFallbackIsPersistedOnlyWhenItChanges(t *testing.T) {
@@ -107,7 +107,7 @@ func TestFenceActsOnArrivalAndIsAnsweredAfterAcceptedGrants(t *testing.T) {
 	require.Nil(t, device.HandleFence(2*second, &chargerpb.Fence{Epoch: 2}).Status)
 	require.Zero(t, device.HandleGrant(2*second, newGrant(1, 2, 32, 6)).Status.Epoch)
 
-	expected := &chargerpb.Status{BootId: 1, Clock: 5 * second, Epoch: 2, RuleVersion: 1, LimitAmps: 16, FallbackAmps: 6}
+	expected := &chargerpb.Status{BootId: 1, Clock: 5 * second, Epoch: 2, RuleVersion: 1, LimitAmps: 16, FallbackAmps: 6, SupportsSteps: true}
 	require.True(t, expected.EqualVT(device.Advance(5*second).Status))
 }
 

@@ -32,3 +32,6 @@ const (
 
 // EnergyStepWh is the granularity at which session energy affects allocation.
 const EnergyStepWh = 2000
+
+// MaxStepCount is the most steps that a grant has.
+const MaxStepCount = 8

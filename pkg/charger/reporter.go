@@ -83,6 +83,7 @@ func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.
 		DemandMinAmps:   r.demand.MinAmps,
 		DemandMaxAmps:   r.demand.MaxAmps,
 		SessionEnergyWh: r.demand.SessionEnergyWh,
+		SupportsSteps:   true,
 	}
 	if r.unechoedClock == 0 {
 		r.unechoedClock = r.status.Clock

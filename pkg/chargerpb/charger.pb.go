@@ -353,6 +353,8 @@ type Status struct {
 	// Set while the charger repeats its Status until a Grant echoes it. The owner
 	// then sends one, and a charger with a standby session uses both paths.
 	AwaitsEcho bool `protobuf:"varint,20,opt,name=awaits_echo,json=awaitsEcho,proto3" json:"awaits_echo,omitempty"`
+	// The charger follows Grant.steps.
+	SupportsSteps bool `protobuf:"varint,11,opt,name=supports_steps,json=supportsSteps,proto3" json:"supports_steps,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -466,6 +468,13 @@ func (x *Status) GetAwaitsEcho() bool {
 	return false
 }
 
+func (x *Status) GetSupportsSteps() bool {
+	if x != nil {
+		return x.SupportsSteps
+	}
+	return false
+}
+
 func (x *Status) GetOcpp() *OcppStatus {
 	if x != nil {
 		return x.Ocpp
@@ -487,6 +496,9 @@ type Grant struct {
 	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The clock of the newest Status that the owner had received.
 	SeenClock int64 `protobuf:"varint,8,opt,name=seen_clock,json=seenClock,proto3" json:"seen_clock,omitempty"`
+	// At most 8, with increasing clocks and decreasing currents. They are sent only
+	// to a charger that supports them.
+	Steps []*Step `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Set for an OCPP charger. Firmware never receives it.
 	Ocpp          *OcppGrant `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -579,11 +591,73 @@ func (x *Grant) GetSeenClock() int64 {
 	return 0
 }
 
+func (x *Grant) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 func (x *Grant) GetOcpp() *OcppGrant {
 	if x != nil {
 		return x.Ocpp
 	}
 	return nil
+}
+
+// Step lowers a grant's limit and fallback ahead of a scheduled cap. It outlasts
+// the lease, and only another grant replaces it.
+type Step struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Microseconds on the charger's clock, by which the step must be in force.
+	Clock         int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	MaxAmps       int32 `protobuf:"varint,2,opt,name=max_amps,json=maxAmps,proto3" json:"max_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Step) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Step) GetMaxAmps() int32 {
+	if x != nil {
+		return x.MaxAmps
+	}
+	return 0
 }
 
 // Fence makes the charger discard grants of lower epochs. It changes no limit.
@@ -596,7 +670,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +682,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +695,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -642,7 +716,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +728,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +741,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetRequestsProbes() bool {
@@ -689,7 +763,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +775,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_charger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +788,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_charger_v1_charger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Close) GetReason() string {
@@ -757,7 +831,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
-	"\x05Probe\"\xa2\x03\n" +
+	"\x05Probe\"\xc9\x03\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -772,8 +846,9 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x11session_energy_wh\x18\n" +
 	" \x01(\x03R\x0fsessionEnergyWh\x12\x1f\n" +
 	"\vawaits_echo\x18\x14 \x01(\bR\n" +
-	"awaitsEcho\x123\n" +
-	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocpp\"\xab\x02\n" +
+	"awaitsEcho\x12%\n" +
+	"\x0esupports_steps\x18\v \x01(\bR\rsupportsSteps\x123\n" +
+	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocpp\"\xdc\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -785,8 +860,12 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
-	"seen_clock\x18\b \x01(\x03R\tseenClock\x122\n" +
-	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"\x1d\n" +
+	"seen_clock\x18\b \x01(\x03R\tseenClock\x12/\n" +
+	"\x05steps\x18\t \x03(\v2\x19.ampgrant.charger.v1.StepR\x05steps\x122\n" +
+	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"7\n" +
+	"\x04Step\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x19\n" +
+	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\"\x1d\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"4\n" +
 	"\tHeartbeat\x12'\n" +
@@ -807,7 +886,7 @@ func file_ampgrant_charger_v1_charger_proto_rawDescGZIP() []byte {
 	return file_ampgrant_charger_v1_charger_proto_rawDescData
 }
 
-var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
 	(*Uplink)(nil),     // 0: ampgrant.charger.v1.Uplink
 	(*Downlink)(nil),   // 1: ampgrant.charger.v1.Downlink
@@ -816,28 +895,30 @@ var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
 	(*Probe)(nil),      // 4: ampgrant.charger.v1.Probe
 	(*Status)(nil),     // 5: ampgrant.charger.v1.Status
 	(*Grant)(nil),      // 6: ampgrant.charger.v1.Grant
-	(*Fence)(nil),      // 7: ampgrant.charger.v1.Fence
-	(*Heartbeat)(nil),  // 8: ampgrant.charger.v1.Heartbeat
-	(*Close)(nil),      // 9: ampgrant.charger.v1.Close
-	(*OcppStatus)(nil), // 10: ampgrant.charger.v1.OcppStatus
-	(*OcppGrant)(nil),  // 11: ampgrant.charger.v1.OcppGrant
+	(*Step)(nil),       // 7: ampgrant.charger.v1.Step
+	(*Fence)(nil),      // 8: ampgrant.charger.v1.Fence
+	(*Heartbeat)(nil),  // 9: ampgrant.charger.v1.Heartbeat
+	(*Close)(nil),      // 10: ampgrant.charger.v1.Close
+	(*OcppStatus)(nil), // 11: ampgrant.charger.v1.OcppStatus
+	(*OcppGrant)(nil),  // 12: ampgrant.charger.v1.OcppGrant
 }
 var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
 	5,  // 1: ampgrant.charger.v1.Uplink.status:type_name -> ampgrant.charger.v1.Status
 	4,  // 2: ampgrant.charger.v1.Uplink.probe:type_name -> ampgrant.charger.v1.Probe
 	6,  // 3: ampgrant.charger.v1.Downlink.grant:type_name -> ampgrant.charger.v1.Grant
-	7,  // 4: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
-	8,  // 5: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
-	9,  // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
+	8,  // 4: ampgrant.charger.v1.Downlink.fence:type_name -> ampgrant.charger.v1.Fence
+	9,  // 5: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
+	10, // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
 	3,  // 7: ampgrant.charger.v1.Downlink.welcome:type_name -> ampgrant.charger.v1.Welcome
-	10, // 8: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
-	11, // 9: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 8: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	7,  // 9: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
+	12, // 10: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }
@@ -852,7 +933,7 @@ func file_ampgrant_charger_v1_charger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_charger_proto_rawDesc), len(file_ampgrant_charger_v1_charger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,14 +39,14 @@ var mutations = []mutation{
 		{chargerFile, "isNewer := ", "isNewer := true || "},
 	}},
 	{"S2 limit is reported before it is in force", []edit{
-		{chargerFile, "c.persistent.BootID, c.inForce)", "c.persistent.BootID, c.predictLimit(now+c.applyDelayMicros))"},
+		{chargerFile, "c.persistent.BootID, c.inForce.Limit)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros).Limit)"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
 		{grantsFile, "FallbackAmps, next.limitAmps, r.writer.usable[index].fallbackAmps)", "FallbackAmps)"},
 		{chargerFile, " && grant.FallbackAmps <= grant.LimitAmps", ""},
 	}},
 	{"S3 lowered fallback is not persisted", []edit{
-		{chargerFile, "c.persistent.FallbackAmps != c.inForce.FallbackAmps", "c.persistent.FallbackAmps < c.inForce.FallbackAmps"},
+		{chargerFile, "c.persistent.FallbackAmps != bootAmps", "c.persistent.FallbackAmps < bootAmps"},
 	}},
 	{"S4 cut is counted when it is sent", []edit{
 		{outboundFile, "r.ledger.Reserve(", "r.ledger.Reset("},
@@ -109,10 +109,10 @@ var mutations = []mutation{
 	}},
 	{"S11 fence is answered before accepted grants are in force", []edit{
 		{chargerFile, "c.pending[len(c.pending)-1] = newest", `c.pending[len(c.pending)-1] = newest
-			c.inForce.Epoch, c.inForce.Sequence, c.reporter.isDue = newest.limit.Epoch, newest.limit.Sequence, true`},
+			c.inForce.Epoch, c.inForce.Sequence, c.reporter.isDue = newest.Epoch, newest.Sequence, true`},
 	}},
 	{"S11 fallback is commanded only at expiry", []edit{
-		{chargerFile, "c.predictLimit(now + c.applyDelayMicros).ActiveAmps}", `c.predictLimit(now + c.applyDelayMicros).ActiveAmps}
+		{chargerFile, "c.predictTerms(now + c.applyDelayMicros).ActiveAmps}", `c.predictTerms(now + c.applyDelayMicros).ActiveAmps}
 			if len(c.pending) == 0 { actions.CommandAmps = c.inForce.ActiveAmps }`},
 	}},
 	{"S12 any device may use a charger id", []edit{

@@ -132,7 +132,7 @@ type DepotSummary struct {
 	ChargingCount int32 `protobuf:"varint,25,opt,name=charging_count,json=chargingCount,proto3" json:"charging_count,omitempty"`
 	// How long the longest-standing excess over one cap has lasted.
 	OverCapMs int64 `protobuf:"varint,30,opt,name=over_cap_ms,json=overCapMs,proto3" json:"over_cap_ms,omitempty"`
-	// Scheduled caps that some charger has not confirmed.
+	// Scheduled caps that some charger has not confirmed. Those with one start count once.
 	UnsecuredRuleCount int32 `protobuf:"varint,31,opt,name=unsecured_rule_count,json=unsecuredRuleCount,proto3" json:"unsecured_rule_count,omitempty"`
 	// If set, the check that has failed and has stopped the depot's grants.
 	AssertionFailure string `protobuf:"bytes,32,opt,name=assertion_failure,json=assertionFailure,proto3" json:"assertion_failure,omitempty"`
@@ -625,8 +625,10 @@ type ChargerReport struct {
 	Constraint      *Constraint `protobuf:"bytes,16,opt,name=constraint,proto3" json:"constraint,omitempty"`
 	// Set while the exposure is below the target.
 	PendingIncrease *PendingIncrease `protobuf:"bytes,17,opt,name=pending_increase,json=pendingIncrease,proto3" json:"pending_increase,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The charger answers, but takes over a second to put a limit in force.
+	Slow          bool `protobuf:"varint,40,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChargerReport) Reset() {
@@ -778,6 +780,13 @@ func (x *ChargerReport) GetPendingIncrease() *PendingIncrease {
 	return nil
 }
 
+func (x *ChargerReport) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -853,7 +862,7 @@ func (x *Constraint) GetRuleId() string {
 
 type PendingIncrease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of "cuts", "store" and "charger".
+	// One of "cuts", "store", "charger" and "admin", which is the confirmation of a restore.
 	WaitingFor string `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// For "cuts": the circuit without headroom, and the unacknowledged cuts on it.
 	CircuitId     string     `protobuf:"bytes,2,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
@@ -1099,10 +1108,16 @@ type Enforcement struct {
 	// The rule is applied and the exposure is within each of its caps.
 	Enforced bool `protobuf:"varint,3,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	// The exposure above the rule's caps.
-	ExcessAmps    int32      `protobuf:"varint,4,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
-	Blockers      []*Blocker `protobuf:"bytes,5,rep,name=blockers,proto3" json:"blockers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExcessAmps int32      `protobuf:"varint,4,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
+	Blockers   []*Blocker `protobuf:"bytes,5,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	// The owner has this version of the rule among its scheduled rules.
+	Scheduled bool `protobuf:"varint,20,opt,name=scheduled,proto3" json:"scheduled,omitempty"`
+	// The scheduled rule's caps will hold from their first instant, whatever fails.
+	Secured bool `protobuf:"varint,21,opt,name=secured,proto3" json:"secured,omitempty"`
+	// If it is not secured: the chargers that may still exceed their share then.
+	UnconfirmedChargerIds []string `protobuf:"bytes,22,rep,name=unconfirmed_charger_ids,json=unconfirmedChargerIds,proto3" json:"unconfirmed_charger_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Enforcement) Reset() {
@@ -1166,6 +1181,27 @@ func (x *Enforcement) GetExcessAmps() int32 {
 func (x *Enforcement) GetBlockers() []*Blocker {
 	if x != nil {
 		return x.Blockers
+	}
+	return nil
+}
+
+func (x *Enforcement) GetScheduled() bool {
+	if x != nil {
+		return x.Scheduled
+	}
+	return false
+}
+
+func (x *Enforcement) GetSecured() bool {
+	if x != nil {
+		return x.Secured
+	}
+	return false
+}
+
+func (x *Enforcement) GetUnconfirmedChargerIds() []string {
+	if x != nil {
+		return x.UnconfirmedChargerIds
 	}
 	return nil
 }
@@ -1455,7 +1491,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"ratingAmps\x12\x19\n" +
 	"\bcap_amps\x18\x04 \x01(\x05R\acapAmps\x12\x1e\n" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
-	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\"\xff\x04\n" +
+	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\"\x93\x05\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1480,7 +1516,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"constraint\x18\x10 \x01(\v2\x1c.ampgrant.wire.v1.ConstraintR\n" +
 	"constraint\x12L\n" +
-	"\x10pending_increase\x18\x11 \x01(\v2!.ampgrant.wire.v1.PendingIncreaseR\x0fpendingIncrease\"l\n" +
+	"\x10pending_increase\x18\x11 \x01(\v2!.ampgrant.wire.v1.PendingIncreaseR\x0fpendingIncrease\x12\x12\n" +
+	"\x04slow\x18( \x01(\bR\x04slow\"l\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -1506,14 +1543,17 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x1b\n" +
 	"\tdepot_ids\x18\x02 \x03(\tR\bdepotIds\"O\n" +
 	"\x16GetEnforcementResponse\x125\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.EnforcementR\x06depots\"\xb6\x01\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.EnforcementR\x06depots\"\xa6\x02\n" +
 	"\vEnforcement\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x1a\n" +
 	"\benforced\x18\x03 \x01(\bR\benforced\x12\x1f\n" +
 	"\vexcess_amps\x18\x04 \x01(\x05R\n" +
 	"excessAmps\x125\n" +
-	"\bblockers\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\"H\n" +
+	"\bblockers\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\x12\x1c\n" +
+	"\tscheduled\x18\x14 \x01(\bR\tscheduled\x12\x18\n" +
+	"\asecured\x18\x15 \x01(\bR\asecured\x126\n" +
+	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\"H\n" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\"\x88\x01\n" +
 	"\fDepotPreview\x12\x19\n" +

@@ -228,6 +228,7 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Priority = m.Priority
 	r.Constraint = m.Constraint.CloneVT()
 	r.PendingIncrease = m.PendingIncrease.CloneVT()
+	r.Slow = m.Slow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -359,12 +360,19 @@ func (m *Enforcement) CloneVT() *Enforcement {
 	r.Applied = m.Applied
 	r.Enforced = m.Enforced
 	r.ExcessAmps = m.ExcessAmps
+	r.Scheduled = m.Scheduled
+	r.Secured = m.Secured
 	if rhs := m.Blockers; rhs != nil {
 		tmpContainer := make([]*Blocker, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Blockers = tmpContainer
+	}
+	if rhs := m.UnconfirmedChargerIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnconfirmedChargerIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -838,6 +846,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 	if !this.PendingIncrease.EqualVT(that.PendingIncrease) {
 		return false
 	}
+	if this.Slow != that.Slow {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1040,6 +1051,21 @@ func (this *Enforcement) EqualVT(that *Enforcement) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if this.Scheduled != that.Scheduled {
+		return false
+	}
+	if this.Secured != that.Secured {
+		return false
+	}
+	if len(this.UnconfirmedChargerIds) != len(that.UnconfirmedChargerIds) {
+		return false
+	}
+	for i, vx := range this.UnconfirmedChargerIds {
+		vy := that.UnconfirmedChargerIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1732,6 +1758,18 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slow {
+		i--
+		if m.Slow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.PendingIncrease != nil {
 		size, err := m.PendingIncrease.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2157,6 +2195,41 @@ func (m *Enforcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnconfirmedChargerIds) > 0 {
+		for iNdEx := len(m.UnconfirmedChargerIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnconfirmedChargerIds[iNdEx])
+			copy(dAtA[i:], m.UnconfirmedChargerIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedChargerIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
+	if m.Secured {
+		i--
+		if m.Secured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Scheduled {
+		i--
+		if m.Scheduled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Blockers) > 0 {
 		for iNdEx := len(m.Blockers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2699,6 +2772,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 		l = m.PendingIncrease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Slow {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2837,6 +2913,18 @@ func (m *Enforcement) SizeVT() (n int) {
 		for _, e := range m.Blockers {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Scheduled {
+		n += 3
+	}
+	if m.Secured {
+		n += 3
+	}
+	if len(m.UnconfirmedChargerIds) > 0 {
+		for _, s := range m.UnconfirmedChargerIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -4732,6 +4820,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5585,6 +5693,78 @@ func (m *Enforcement) UnmarshalVT(dAtA []byte) error {
 			if err := m.Blockers[len(m.Blockers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scheduled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Scheduled = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Secured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Secured = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedChargerIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedChargerIds = append(m.UnconfirmedChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

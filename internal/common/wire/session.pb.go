@@ -400,8 +400,14 @@ type Assignment struct {
 	// date: no charger's limit or fallback may rise. An admin's confirmation starts
 	// a new epoch without this flag.
 	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The revision of the depot's latest edit, which may be from an earlier epoch.
+	EditRevision uint64 `protobuf:"varint,10,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
+	// As last written by an owner.
+	EnforcedRevision uint64 `protobuf:"varint,11,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	// The revision at which a scheduled rule last became active in the depot.
+	ActivationRevision uint64 `protobuf:"varint,12,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -460,6 +466,27 @@ func (x *Assignment) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *Assignment) GetEditRevision() uint64 {
+	if x != nil {
+		return x.EditRevision
+	}
+	return 0
+}
+
+func (x *Assignment) GetEnforcedRevision() uint64 {
+	if x != nil {
+		return x.EnforcedRevision
+	}
+	return 0
+}
+
+func (x *Assignment) GetActivationRevision() uint64 {
+	if x != nil {
+		return x.ActivationRevision
+	}
+	return 0
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -558,7 +585,12 @@ type ChargerRecord struct {
 	// Devices that may not bind again. Ignored in a DepotWrite.
 	RetiredDeviceIds [][]byte `protobuf:"bytes,10,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
 	// The bound OCPP device holds the guard profile (O6).
-	IsConfigured  bool `protobuf:"varint,20,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
+	IsConfigured bool `protobuf:"varint,20,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
+	// Upper bounds of the exposure from the starts of scheduled caps on, in time order.
+	StepCeilings []*StepCeiling `protobuf:"bytes,11,rep,name=step_ceilings,json=stepCeilings,proto3" json:"step_ceilings,omitempty"`
+	// If not 0, the exposure is within fallback_ceiling_amps this long after the
+	// write. Otherwise that may take a whole lease.
+	HoldMs        uint32 `protobuf:"varint,12,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,21 +702,93 @@ func (x *ChargerRecord) GetIsConfigured() bool {
 	return false
 }
 
-// DepotWrite replaces some records. The store ignores it unless epoch is
-// current and number exceeds that of every write committed in the epoch.
+func (x *ChargerRecord) GetStepCeilings() []*StepCeiling {
+	if x != nil {
+		return x.StepCeilings
+	}
+	return nil
+}
+
+func (x *ChargerRecord) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+type StepCeiling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the store leader's clock.
+	StartUnixMicros int64 `protobuf:"varint,1,opt,name=start_unix_micros,json=startUnixMicros,proto3" json:"start_unix_micros,omitempty"`
+	Amps            int32 `protobuf:"varint,2,opt,name=amps,proto3" json:"amps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StepCeiling) Reset() {
+	*x = StepCeiling{}
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepCeiling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepCeiling) ProtoMessage() {}
+
+func (x *StepCeiling) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepCeiling.ProtoReflect.Descriptor instead.
+func (*StepCeiling) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StepCeiling) GetStartUnixMicros() int64 {
+	if x != nil {
+		return x.StartUnixMicros
+	}
+	return 0
+}
+
+func (x *StepCeiling) GetAmps() int32 {
+	if x != nil {
+		return x.Amps
+	}
+	return 0
+}
+
+// DepotWrite replaces some records. The store ignores it unless epoch and
+// layout_revision are current and number exceeds that of every write committed in the epoch.
 type DepotWrite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DepotId       string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Records       []*ChargerRecord       `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number  uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Records []*ChargerRecord       `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// The greater of epoch and Assignment.edit_revision. The records' indexes
+	// belong to that layout.
+	LayoutRevision uint64 `protobuf:"varint,5,opt,name=layout_revision,json=layoutRevision,proto3" json:"layout_revision,omitempty"`
+	// Every cap that the depot had at this revision has been enforced.
+	EnforcedRevision uint64 `protobuf:"varint,6,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DepotWrite) Reset() {
 	*x = DepotWrite{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +800,7 @@ func (x *DepotWrite) String() string {
 func (*DepotWrite) ProtoMessage() {}
 
 func (x *DepotWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +813,7 @@ func (x *DepotWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotWrite.ProtoReflect.Descriptor instead.
 func (*DepotWrite) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DepotWrite) GetDepotId() string {
@@ -740,6 +844,20 @@ func (x *DepotWrite) GetRecords() []*ChargerRecord {
 	return nil
 }
 
+func (x *DepotWrite) GetLayoutRevision() uint64 {
+	if x != nil {
+		return x.LayoutRevision
+	}
+	return 0
+}
+
+func (x *DepotWrite) GetEnforcedRevision() uint64 {
+	if x != nil {
+		return x.EnforcedRevision
+	}
+	return 0
+}
+
 // Displacement is where else a draining charger may be wired, after edits that
 // changed the meaning of ids.
 type Displacement struct {
@@ -755,7 +873,7 @@ type Displacement struct {
 
 func (x *Displacement) Reset() {
 	*x = Displacement{}
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +885,7 @@ func (x *Displacement) String() string {
 func (*Displacement) ProtoMessage() {}
 
 func (x *Displacement) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +898,7 @@ func (x *Displacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Displacement.ProtoReflect.Descriptor instead.
 func (*Displacement) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Displacement) GetCircuitIds() []string {
@@ -839,20 +957,24 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
-	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xdc\x01\n" +
+	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xdf\x02\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
 	"\bdraining\x18\x02 \x03(\v2!.ampgrant.wire.v1.DrainingChargerR\bdraining\x129\n" +
 	"\arecords\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\xca\x01\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\x12#\n" +
+	"\redit_revision\x18\n" +
+	" \x01(\x04R\feditRevision\x12+\n" +
+	"\x11enforced_revision\x18\v \x01(\x04R\x10enforcedRevision\x12/\n" +
+	"\x13activation_revision\x18\f \x01(\x04R\x12activationRevision\"\xca\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xb4\x03\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\x91\x04\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -868,13 +990,20 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\tdevice_id\x18\t \x01(\fR\bdeviceId\x12,\n" +
 	"\x12retired_device_ids\x18\n" +
 	" \x03(\fR\x10retiredDeviceIds\x12#\n" +
-	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\"\x90\x01\n" +
+	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\x12B\n" +
+	"\rstep_ceilings\x18\v \x03(\v2\x1d.ampgrant.wire.v1.StepCeilingR\fstepCeilings\x12\x17\n" +
+	"\ahold_ms\x18\f \x01(\rR\x06holdMs\"M\n" +
+	"\vStepCeiling\x12*\n" +
+	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
+	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xe6\x01\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
-	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\"k\n" +
+	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12'\n" +
+	"\x0flayout_revision\x18\x05 \x01(\x04R\x0elayoutRevision\x12+\n" +
+	"\x11enforced_revision\x18\x06 \x01(\x04R\x10enforcedRevision\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +
@@ -894,7 +1023,7 @@ func file_ampgrant_wire_v1_session_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_session_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ampgrant_wire_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*SessionRequest)(nil),  // 0: ampgrant.wire.v1.SessionRequest
 	(*SessionOpen)(nil),     // 1: ampgrant.wire.v1.SessionOpen
@@ -903,30 +1032,32 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*Assignment)(nil),      // 4: ampgrant.wire.v1.Assignment
 	(*DrainingCharger)(nil), // 5: ampgrant.wire.v1.DrainingCharger
 	(*ChargerRecord)(nil),   // 6: ampgrant.wire.v1.ChargerRecord
-	(*DepotWrite)(nil),      // 7: ampgrant.wire.v1.DepotWrite
-	(*Displacement)(nil),    // 8: ampgrant.wire.v1.Displacement
-	(*Rule)(nil),            // 9: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 10: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 11: ampgrant.wire.v1.Charger
+	(*StepCeiling)(nil),     // 7: ampgrant.wire.v1.StepCeiling
+	(*DepotWrite)(nil),      // 8: ampgrant.wire.v1.DepotWrite
+	(*Displacement)(nil),    // 9: ampgrant.wire.v1.Displacement
+	(*Rule)(nil),            // 10: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 11: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 12: ampgrant.wire.v1.Charger
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
-	7,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
+	8,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
 	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
 	4,  // 3: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	9,  // 4: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	9,  // 5: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	10, // 6: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	10, // 4: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	10, // 5: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	11, // 6: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
 	5,  // 7: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
 	6,  // 8: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	11, // 9: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	8,  // 10: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	6,  // 11: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 9: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 10: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 11: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 12: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -941,7 +1072,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_session_proto_rawDesc), len(file_ampgrant_wire_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -141,6 +141,9 @@ func (m *Assignment) CloneVT() *Assignment {
 	r := new(Assignment)
 	r.Depot = m.Depot.CloneVT()
 	r.IsUnconfirmed = m.IsUnconfirmed
+	r.EditRevision = m.EditRevision
+	r.EnforcedRevision = m.EnforcedRevision
+	r.ActivationRevision = m.ActivationRevision
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -204,6 +207,7 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.SessionEnergyWh = m.SessionEnergyWh
 	r.Responsive = m.Responsive
 	r.IsConfigured = m.IsConfigured
+	r.HoldMs = m.HoldMs
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -218,6 +222,13 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 		}
 		r.RetiredDeviceIds = tmpContainer
 	}
+	if rhs := m.StepCeilings; rhs != nil {
+		tmpContainer := make([]*StepCeiling, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StepCeilings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -229,6 +240,24 @@ func (m *ChargerRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StepCeiling) CloneVT() *StepCeiling {
+	if m == nil {
+		return (*StepCeiling)(nil)
+	}
+	r := new(StepCeiling)
+	r.StartUnixMicros = m.StartUnixMicros
+	r.Amps = m.Amps
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StepCeiling) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *DepotWrite) CloneVT() *DepotWrite {
 	if m == nil {
 		return (*DepotWrite)(nil)
@@ -237,6 +266,8 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.DepotId = m.DepotId
 	r.Epoch = m.Epoch
 	r.Number = m.Number
+	r.LayoutRevision = m.LayoutRevision
+	r.EnforcedRevision = m.EnforcedRevision
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
 		for k, v := range rhs {
@@ -523,6 +554,15 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 	if this.IsUnconfirmed != that.IsUnconfirmed {
 		return false
 	}
+	if this.EditRevision != that.EditRevision {
+		return false
+	}
+	if this.EnforcedRevision != that.EnforcedRevision {
+		return false
+	}
+	if this.ActivationRevision != that.ActivationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -609,6 +649,26 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 			return false
 		}
 	}
+	if len(this.StepCeilings) != len(that.StepCeilings) {
+		return false
+	}
+	for i, vx := range this.StepCeilings {
+		vy := that.StepCeilings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StepCeiling{}
+			}
+			if q == nil {
+				q = &StepCeiling{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.HoldMs != that.HoldMs {
+		return false
+	}
 	if this.IsConfigured != that.IsConfigured {
 		return false
 	}
@@ -617,6 +677,28 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 
 func (this *ChargerRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ChargerRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StepCeiling) EqualVT(that *StepCeiling) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartUnixMicros != that.StartUnixMicros {
+		return false
+	}
+	if this.Amps != that.Amps {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StepCeiling) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StepCeiling)
 	if !ok {
 		return false
 	}
@@ -653,6 +735,12 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 				return false
 			}
 		}
+	}
+	if this.LayoutRevision != that.LayoutRevision {
+		return false
+	}
+	if this.EnforcedRevision != that.EnforcedRevision {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1046,6 +1134,21 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ActivationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivationRevision))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.EnforcedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.EditRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditRevision))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsUnconfirmed {
 		i--
 		if m.IsUnconfirmed {
@@ -1207,6 +1310,23 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HoldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldMs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.StepCeilings) > 0 {
+		for iNdEx := len(m.StepCeilings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StepCeilings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.RetiredDeviceIds) > 0 {
 		for iNdEx := len(m.RetiredDeviceIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RetiredDeviceIds[iNdEx])
@@ -1271,6 +1391,49 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *StepCeiling) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StepCeiling) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StepCeiling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Amps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Amps))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnixMicros))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *DepotWrite) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1300,6 +1463,16 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EnforcedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LayoutRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutRevision))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
@@ -1543,6 +1716,15 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.IsUnconfirmed {
 		n += 2
 	}
+	if m.EditRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditRevision))
+	}
+	if m.EnforcedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	}
+	if m.ActivationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActivationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1614,8 +1796,33 @@ func (m *ChargerRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.StepCeilings) > 0 {
+		for _, e := range m.StepCeilings {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HoldMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldMs))
+	}
 	if m.IsConfigured {
 		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StepCeiling) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartUnixMicros))
+	}
+	if m.Amps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1642,6 +1849,12 @@ func (m *DepotWrite) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LayoutRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LayoutRevision))
+	}
+	if m.EnforcedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2616,6 +2829,63 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnconfirmed = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditRevision", wireType)
+			}
+			m.EditRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EditRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedRevision", wireType)
+			}
+			m.EnforcedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivationRevision", wireType)
+			}
+			m.ActivationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActivationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3061,6 +3331,59 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 			m.RetiredDeviceIds = append(m.RetiredDeviceIds, make([]byte, postIndex-iNdEx))
 			copy(m.RetiredDeviceIds[len(m.RetiredDeviceIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepCeilings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StepCeilings = append(m.StepCeilings, &StepCeiling{})
+			if err := m.StepCeilings[len(m.StepCeilings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldMs", wireType)
+			}
+			m.HoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsConfigured", wireType)
@@ -3081,6 +3404,95 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfigured = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StepCeiling) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StepCeiling: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StepCeiling: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUnixMicros", wireType)
+			}
+			m.StartUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Amps", wireType)
+			}
+			m.Amps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Amps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3236,6 +3648,44 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LayoutRevision", wireType)
+			}
+			m.LayoutRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LayoutRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedRevision", wireType)
+			}
+			m.EnforcedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
