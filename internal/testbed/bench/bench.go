@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench/abuse"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
@@ -150,10 +151,23 @@ func WithGenerator(ctx context.Context, config Config, target load.Target, run f
 	return generator.ReadBackRules(ctx)
 }
 
+// GetAbuseFraction gives a fleet below scale 1 smaller requests than the limits allow.
+func GetAbuseFraction(w *workload.Workload) float64 {
+	const chargersAtScaleOne = 60_000
+	return float64(w.CountChargers()) / chargersAtScaleOne
+}
+
 func runLoad(ctx context.Context, config Config, bed testbed) error {
 	// More threads only spin in search of work, on cores that the cluster needs.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(generatorThreadCount, runtime.NumCPU())))
 	return WithGenerator(ctx, config, bed.target, func(generator *load.Generator) error {
+		var abuser *abuse.Abuser
+		if config.Workload.Name == workload.Abuse && config.ShardIndex == 0 && len(bed.target.APIURLs) > 0 {
+			var err error
+			if abuser, err = abuse.Prepare(ctx, bed.target, GetAbuseFraction(config.Workload)); err != nil {
+				return err
+			}
+		}
 		group, ctx := errgroup.WithContext(ctx)
 		sender, start := generator.Connect(ctx), config.StartTime
 		if start.IsZero() {
@@ -174,6 +188,12 @@ func runLoad(ctx context.Context, config Config, bed testbed) error {
 				group.Go(func() error { return bed.injectFault(ctx, generator, fault) })
 			})
 		})
+		if abuser != nil {
+			group.Go(func() error {
+				summary.Abuse = abuser.Run(ctx, time.Until(start)+config.Workload.GetDuration())
+				return abuser.Remove(ctx)
+			})
+		}
 		if err := group.Wait(); err != nil {
 			return err
 		}

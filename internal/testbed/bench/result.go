@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench/abuse"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
@@ -34,7 +35,8 @@ type Result struct {
 	Roles          map[localcluster.Role]Resources `json:"roles"`
 	Load           load.Statistics                 `json:"load"`
 	// LinkBytesPerChargerDay extrapolates the traffic of the measured interval.
-	LinkBytesPerChargerDay float64 `json:"link_bytes_per_charger_day"`
+	LinkBytesPerChargerDay float64            `json:"link_bytes_per_charger_day"`
+	Abuse                  []abuse.Statistics `json:"abuse,omitempty"`
 }
 
 // Evaluate verifies the history of a benchmark. Of options, it overrides the
@@ -57,7 +59,7 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Workload: name, Seed: summary.Header.Seed, Report: *report, Roles: summary.Resources, Load: summary.Load}
+	result := &Result{Workload: name, Seed: summary.Header.Seed, Report: *report, Roles: summary.Resources, Load: summary.Load, Abuse: summary.Abuse}
 	// The history lacks the writes that the generator could not send at all.
 	result.FailedWriteCount = int(summary.Load.FailedWriteCount)
 	if chargerSeconds := float64(report.ChargerCount) * report.DurationSeconds; chargerSeconds > 0 {
@@ -72,7 +74,10 @@ func Evaluate(historyDirectory string, options verify.Options) (*Result, error) 
 
 // CheckValidity returns the reasons why the run does not count.
 func (r *Result) CheckValidity() error {
-	var errs []error
+	errs := []error{abuse.CheckStatistics(r.Abuse)}
+	if r.Workload == workload.Abuse && r.LeaseExpiryCount > 0 {
+		errs = append(errs, fmt.Errorf("lease_expiry_count is %d, expected 0", r.LeaseExpiryCount))
+	}
 	if r.ViolationCount > 0 {
 		errs = append(errs, fmt.Errorf("violation_count is %d, expected 0", r.ViolationCount))
 	}
@@ -107,6 +112,12 @@ func (r *Result) Format() string {
 		fmt.Fprintf(table, "%s\t%.2f\t%d\n", role, r.Roles[role].CPUCores, r.Roles[role].RSSBytes>>20)
 	}
 	fmt.Fprintf(table, "all servers\t%.2f\t%d\n", r.ServerCPUCores, r.ServerRSSBytes>>20)
+	if len(r.Abuse) > 0 {
+		fmt.Fprintln(table, "\nABUSE\tSUCCEEDED\tSTATUS 429\tLONGEST GAP (ms)")
+	}
+	for _, kind := range r.Abuse {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", kind.Kind, kind.SuccessCount, kind.RefusedCount, kind.LongestGapMs)
+	}
 	table.Flush()
 	return text.String()
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench/abuse"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench/load"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
@@ -24,6 +25,7 @@ type generatorSummary struct {
 	Load      load.Statistics                 `json:"load"`
 	Resources map[localcluster.Role]Resources `json:"resources"`
 	LinkBytes int64                           `json:"link_bytes"`
+	Abuse     []abuse.Statistics              `json:"abuse,omitempty"`
 }
 
 func (s *generatorSummary) writeFile(directory string) error {
@@ -80,6 +82,7 @@ func readSummary(filePath string) (*generatorSummary, error) {
 
 func (s *generatorSummary) add(other *generatorSummary) {
 	s.Load.Add(other.Load)
+	s.Abuse = append(s.Abuse, other.Abuse...)
 	s.LinkBytes += other.LinkBytes
 	for role, resources := range other.Resources {
 		total := s.Resources[role]

@@ -58,6 +58,9 @@ var catalog = []faultKind{
 	{name: "restart-all", summary: "kill all servers and start them again", weight: 2, inject: (*injection).restartAllServers, isOutage: true},
 	{name: "power-loss", summary: "the same, and the stores lose their runtime directories", weight: 2, inject: (*injection).losePower, isOutage: true},
 
+	{name: "abuse", summary: "send the most expensive requests for longer than a lease", weight: 1, inject: (*injection).sendAbuse, keepsLimits: true},
+	{name: "abuse-takeover", summary: "send them while a controller or the store leader fails", weight: 2, inject: (*injection).forceTakeoverDuringAbuse},
+
 	{name: "charger-loss", summary: "lose, delay, duplicate and reorder chargers' messages", weight: 5, inject: (*injection).impairChargers},
 	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},

@@ -22,10 +22,12 @@ const (
 	Failover = "failover"
 	Outage   = "outage"
 	Schedule = "schedule"
+	// Abuse has the events of Peak. Package bench/abuse sends its other requests.
+	Abuse = "abuse"
 )
 
 // Names lists the workloads.
-var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule}
+var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Abuse}
 
 const (
 	maxScale            = 100
