@@ -108,7 +108,8 @@ type laneSet struct {
 	// hasExclusiveEntry is set from an exclusive entry's proposal until it is applied.
 	hasExclusiveEntry bool
 	// pauseCount is the number of pauses after exclusive entries that have not ended.
-	pauseCount int
+	pauseCount     int
+	latestBulkLane lane
 }
 
 func (s *laneSet) isFull(l lane) bool {
@@ -145,11 +146,15 @@ func (s *laneSet) enqueueProposal(submitted *proposal) {
 }
 
 // takeAdmitted dequeues the proposal of the highest tier whose window is open, or
-// returns nil.
+// returns nil. The two lower bulk lanes take turns, so that neither starves the other.
 func (s *laneSet) takeAdmitted() *proposal {
-	for l, queue := range &s.queues {
-		if len(queue) > 0 && s.isWindowOpen(queue[0]) {
-			return s.dequeueProposal(lane(l))
+	order := [...]lane{laneUtility, laneOperator, laneBulkSafety, laneBulkUtility, laneBulkOperator}
+	if s.latestBulkLane == laneBulkUtility {
+		slices.Reverse(order[len(order)-2:])
+	}
+	for _, l := range order {
+		if queue := s.queues[l]; len(queue) > 0 && s.isWindowOpen(queue[0]) {
+			return s.dequeueProposal(l)
 		}
 	}
 	return nil
@@ -168,6 +173,9 @@ func (s *laneSet) addToLog(proposed *proposal) {
 	s.backlogBytes[proposed.lane] += proposed.getBacklogBytes()
 	s.inLogBytes[proposed.lane] += proposed.sizeBytes
 	s.hasExclusiveEntry = s.hasExclusiveEntry || proposed.isExclusive()
+	if proposed.lane.isBulk() {
+		s.latestBulkLane = proposed.lane
+	}
 }
 
 func (s *laneSet) removeFromLog(committed *proposal) {

@@ -121,6 +121,21 @@ func TestLargeEntriesEnterTheLogSinglyByTierWithPauses(t *testing.T) {
 	})
 }
 
+func TestAStreamOfTopologyEditsDoesNotStarveAnOperatorsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proposer, log := newTestProposer()
+		for range 3 {
+			edit := &proposal{entry: &wire.Entry{Writes: []*wire.ClientWrite{{Write: &wire.Write{Change: &wire.Write_RetireChargerId{}}}}}}
+			require.NoError(t, proposer.submitProposal(edit, laneBulkUtility))
+		}
+		batch := newSizedProposal(maxSmallEntryBytes)
+		require.NoError(t, proposer.submitProposal(batch, laneBulkOperator))
+		proposer.finishProposal(proposer.takeProposals(binary.BigEndian.Uint64(log.entries[0]))[0])
+		time.Sleep(time.Second)
+		assert.Same(t, batch, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[1]))[0])
+	})
+}
+
 func TestAQueuedProposalLearnsOfItsFailure(t *testing.T) {
 	proposer, log := newTestProposer()
 	require.NoError(t, proposer.submitProposal(newSizedProposal(smallEntryWindowBytes), laneOperator))

@@ -31,6 +31,20 @@ func (n *Node) SetReadinessCheck(check func() error) {
 	n.readinessCheck.Store(&check)
 }
 
+// SetHealthCheck sets the function behind /healthz, which returns why the process
+// needs a restart, or nil. It must not block. A node without one is healthy.
+func (n *Node) SetHealthCheck(check func() error) {
+	n.healthCheck.Store(&check)
+}
+
+// CheckHealth returns the result of the health check.
+func (n *Node) CheckHealth() error {
+	if check := n.healthCheck.Load(); check != nil {
+		return (*check)()
+	}
+	return nil
+}
+
 // CheckReadiness returns the result of the readiness check, unless a certificate is invalid.
 func (n *Node) CheckReadiness() error {
 	if err := n.CheckCertificates(); err != nil {
@@ -71,16 +85,8 @@ func (m *monitor) stop() {
 func (n *Node) newMonitorHandler(listenIP net.IP) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapesInFlight}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(w, "ok")
-	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := n.CheckReadiness(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
+	mux.Handle("GET /healthz", newCheckHandler(n.CheckHealth))
+	mux.Handle("GET /readyz", newCheckHandler(n.CheckReadiness))
 	if listenIP.IsLoopback() {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -88,4 +94,14 @@ func (n *Node) newMonitorHandler(listenIP net.IP) http.Handler {
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	return mux
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
 }

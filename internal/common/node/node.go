@@ -58,12 +58,12 @@ type Node struct {
 	// Credentials is nil if Options.CredentialsDirectory is empty.
 	Credentials *pki.Credentials
 
-	stopGovernor   func()
-	dialer         net.Dialer
-	monitor        *monitor
-	readinessCheck atomic.Pointer[func() error]
-	certificates   certificateWatcher
-	handshakeLog   handshakeLog
+	stopGovernor                func()
+	dialer                      net.Dialer
+	monitor                     *monitor
+	healthCheck, readinessCheck atomic.Pointer[func() error]
+	certificates                certificateWatcher
+	handshakeLog                handshakeLog
 }
 
 // Start loads the credentials and starts the monitoring endpoints. The node
