@@ -121,7 +121,7 @@ func prepareRuleOperation(operation *wire.RuleOperation) error {
 }
 
 // MaxChangedChargerCount bounds the chargers in the depots of one topology write.
-// The write is one log entry, and a much larger one costs the leader its term.
+// The store applies nothing else meanwhile, which takes about 4 µs for each charger.
 const MaxChangedChargerCount = 200_000
 
 func validateTopologyChange(change *wire.TopologyChange) error {
