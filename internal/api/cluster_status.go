@@ -99,8 +99,9 @@ func listProblems(status *client.ClusterStatus) []string {
 		}
 	}
 	checkNode := func(role pki.Role, name string, isReachable bool, unavailableReason string) {
-		addProblem(!isReachable, "The %s node %s is down.", role, name)
-		addProblem(isReachable && unavailableReason != "", "The %s node %s is not ready: %s.", role, name, unavailableReason)
+		// A controller with an expired certificate answers no new connection, but still reports why.
+		addProblem(!isReachable && unavailableReason == "", "The %s node %s is down.", role, name)
+		addProblem(unavailableReason != "", "The %s node %s is not ready: %s.", role, name, unavailableReason)
 	}
 	addProblem(!status.HasQuorum, "The api node %s reaches no store leader.", status.APINode)
 	addProblem(len(status.Stores) == 0, "No store node answers, so the state of the gateways and api nodes is unknown.")

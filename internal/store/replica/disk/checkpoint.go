@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -143,7 +144,8 @@ func (d *Directory) addCheckpoint(last *replicapb.EntryID, temporaryPath string,
 	}
 	log, err := wal.Create(zap.NewNop(), d.getWALPath(index), nil)
 	if err != nil {
-		return fmt.Errorf("create %s: %w", d.getWALPath(index), err)
+		// On a full disk the library returns a bare ENOSPC, which callers would not take for a disk failure.
+		return &fs.PathError{Op: "create", Path: d.getWALPath(index), Err: err}
 	}
 	d.checkpoints[index] = &checkpoint{WAL: log}
 	if err := log.SaveSnapshot(getWALStart(last)); err != nil {
