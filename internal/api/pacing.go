@@ -31,6 +31,8 @@ const (
 	// then one for each pacingTimeout.
 	maxWriteWork   = 100_000
 	writeWorkBurst = 2 * maxWriteWork
+	// chargerWork is what an edit costs for each charger or circuit of its depot.
+	chargerWork = 4
 	// A write with a fleet or label rule makes the controllers visit every depot.
 	wideWriteWork = 100
 	wideRuleWork  = 10
@@ -207,8 +209,7 @@ func (p *pacer) admitWrite(ctx context.Context, caller *wire.Token, work int) er
 	return nil
 }
 
-// estimateWriteWork counts a charger like a rule operation. A new depot is free,
-// since a fleet is created only once.
+// estimateWriteWork counts nothing for a new depot, since a fleet is created only once.
 func estimateWriteWork(write *wire.Write, d *directory) int {
 	operations := write.GetRules().GetOperations()
 	work, wideCount := len(operations), 0
@@ -219,7 +220,7 @@ func estimateWriteWork(write *wire.Write, d *directory) int {
 	}
 	for _, depot := range write.GetTopology().GetPutDepots() {
 		if d.depots[depot.Id] != nil {
-			work += len(depot.Chargers) + len(depot.Circuits)
+			work += (len(depot.Chargers) + len(depot.Circuits)) * chargerWork
 		}
 	}
 	if work = max(work-freeWriteWork, 0); wideCount > 0 {

@@ -63,6 +63,7 @@ type Controller struct {
 	session   *session
 	// wakeTimers announces deadlines that have passed.
 	wakeTimers chan struct{}
+	health     health
 
 	mutex        sync.RWMutex
 	depots       map[string]*depot
@@ -106,6 +107,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func newController(config Config, store sessionOpener) *Controller {
 	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[uint64]*relay{}}
+	config.Node.SetHealthCheck(c.checkHealth)
 	c.wakeTimers = make(chan struct{}, 1)
 	c.session = newSession(c, store)
 	c.metrics = newMetrics(c)
@@ -121,6 +123,7 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	loopContext, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoops()
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { c.runHealthChecks(loopContext); return nil })
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { c.session.run(loopContext); return nil })
 	group.Go(func() error { c.runTimers(loopContext); return nil })
@@ -146,7 +149,7 @@ func (c *Controller) checkReadiness() error {
 	if age := c.session.getConfirmationAge(); age > readinessTimeout {
 		return fmt.Errorf("the store has confirmed nothing for %v", age.Round(time.Second))
 	}
-	return nil
+	return c.checkHealth()
 }
 
 // readClock returns monotonic time. It stands still while the machine is

@@ -84,8 +84,10 @@ func (c *Controller) stepDepotsSoon(depots []*depot) {
 	if len(depots) >= parallelStepCount {
 		governor.ExpectBurst()
 	}
+	now := int64(c.readClock())
 	for _, d := range depots {
-		d.deadline.Store(0)
+		// An earlier deadline stays, since the health check measures the delay from it.
+		d.deadline.Store(min(d.deadline.Load(), now))
 	}
 	wait.Notify(c.wakeTimers)
 }

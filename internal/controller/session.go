@@ -138,6 +138,7 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 		return nil
 	}
 	request := &wire.SessionRequest{Drain: s.isDraining || s.detectIsolationLocked(), Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
+	request.Drain = request.Drain || s.controller.checkHealth() != nil
 	for _, write := range s.writes {
 		request.Writes = append(request.Writes, write)
 	}
@@ -168,12 +169,14 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 		if err != nil {
 			return err
 		}
+		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 		s.controller.applyUpdate(update, &urgent, &routine)
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			watchdog.Reset(streamTimeout)
 			s.controller.applyConfirmation(startedAt)
 		}
+		s.controller.health.updateStartedAt.Store(0)
 	}
 }
 
