@@ -15,6 +15,7 @@ type gatewayOptions struct {
 	listenAddress  string
 	storeAddresses []string
 	maxConnections int
+	failureDomain  string
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -30,7 +31,8 @@ func newGatewayCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.node.AddFlags(flags)
-	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which chargers connect")
+	flags.StringVar(&options.listenAddress, "listen", "", "`address` to which chargers connect, over TCP and UDP")
+	flags.StringVar(&options.failureDomain, "failure-domain", "", "`name` shared by gateways that can fail together, such as a rack (default: this machine)")
 	addStoresFlag(command, &options.storeAddresses)
 	flags.IntVar(&options.maxConnections, "max-connections", 0, "most connections of chargers (default: just under the open-file limit)")
 	requireFlags(command, "listen")
@@ -52,5 +54,5 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections})
+	return gateway.Run(ctx, gateway.Config{Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections, FailureDomain: options.failureDomain})
 }

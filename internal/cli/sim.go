@@ -47,6 +47,7 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&options.network, "network", "none", "network `profile`: none, cellular or lossy")
 	flags.Uint64Var(&options.config.Seed, "seed", 1, "seed of delays, losses and churn")
 	flags.BoolVar(&options.config.Churn, "churn", false, "make vehicles arrive, charge and leave")
+	flags.BoolVar(&options.config.IsSinglePath, "single-path", false, "open no standby sessions, like firmware without a second path")
 	requireFlags(command, "topology", "gateways", "listen", "token-file", "data-dir")
 	return command
 }

@@ -56,19 +56,19 @@ type Config struct {
 type Controller struct {
 	rpc.UnimplementedControllerServer
 
-	config    Config
-	startTime time.Time
-	history   *history.Writer
-	metrics   *metrics
-	session   *session
+	config      Config
+	startTime   time.Time
+	history     *history.Writer
+	metrics     *metrics
+	pathMetrics pathMetrics
+	session     *session
 	// wakeTimers announces deadlines that have passed.
 	wakeTimers chan struct{}
 	health     health
 
-	mutex        sync.RWMutex
-	depots       map[string]*depot
-	relays       map[uint64]*relay
-	lastStreamID uint64
+	mutex  sync.RWMutex
+	depots map[string]*depot
+	relays map[*relay]struct{}
 }
 
 // Run serves until ctx ends, then hands its depots over and returns nil.
@@ -106,11 +106,11 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func newController(config Config, store sessionOpener) *Controller {
-	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[uint64]*relay{}}
+	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[*relay]struct{}{}}
 	config.Node.SetHealthCheck(c.checkHealth)
 	c.wakeTimers = make(chan struct{}, 1)
 	c.session = newSession(c, store)
-	c.metrics = newMetrics(c)
+	c.metrics, c.pathMetrics = newMetrics(c), newPathMetrics(c)
 	config.Node.SetReadinessCheck(c.checkReadiness)
 	return c
 }
@@ -127,6 +127,7 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { c.session.run(loopContext); return nil })
 	group.Go(func() error { c.runTimers(loopContext); return nil })
+	group.Go(func() error { c.runMonitor(loopContext); return nil })
 	c.config.Node.Logger.Info("controller started", "address", c.config.AdvertisedAddress)
 
 	<-ctx.Done()

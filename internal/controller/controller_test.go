@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -93,12 +94,12 @@ func newAssignment(depotID string, epoch uint64) *wire.DepotUpdate {
 	}}
 }
 
-// receiveBatch skips keepalives.
+// receiveBatch skips pings.
 func receiveBatch(t *testing.T, stream rpc.Controller_RelayClient) *wire.RelayDownlink {
 	for {
 		batch, err := stream.Recv()
 		require.NoError(t, err)
-		if batch.SizeVT() > 0 {
+		if len(batch.Claims)+len(batch.Deliveries) > 0 {
 			return batch
 		}
 	}
@@ -166,17 +167,22 @@ func TestOnlyTheBoundDevicesConnectionIsFenced(t *testing.T) {
 func TestAControllerDrainsWhileNoGatewayReachesIt(t *testing.T) {
 	t.Parallel()
 	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")}, nil)
-	requestsDrainAfter := func(elapsed time.Duration, isConfirmed bool) bool {
-		c.startTime = c.startTime.Add(-elapsed)
-		if isConfirmed {
-			c.session.confirmedAt = c.readClock()
+	monitor := isolationMonitor{detector: paths.NewSilenceDetector(paths.IsolationTimeout, 0)}
+	var now time.Duration
+	requestsDrainAfter := func(elapsed time.Duration, hasAnswered bool, streamNumber uint64) bool {
+		for end := now + elapsed; now < end; {
+			now += paths.CheckPeriod
+			c.session.setIsolated(monitor.check(now, hasAnswered, streamNumber))
 		}
 		return c.session.takeRequest(true).Drain
 	}
-	require.False(t, requestsDrainAfter(time.Minute, false), "the store has not listed the controller")
-	require.True(t, requestsDrainAfter(2*isolationTimeout, true))
-	c.addRelay().applyBatch(&wire.RelayUplink{})
-	require.False(t, requestsDrainAfter(0, true))
+	require.False(t, requestsDrainAfter(time.Minute, false, 0), "the store has not listed the controller")
+	require.False(t, requestsDrainAfter(firstContactTimeout/2, false, 1))
+	require.True(t, requestsDrainAfter(firstContactTimeout, false, 1))
+	require.False(t, requestsDrainAfter(paths.CheckPeriod, true, 1))
+	require.True(t, requestsDrainAfter(paths.IsolationTimeout, false, 1))
+	require.True(t, requestsDrainAfter(time.Second, false, 2), "a new store leader changes nothing")
+	require.False(t, requestsDrainAfter(time.Second, true, 2))
 }
 
 func TestEachMethodIsLimitedToItsRole(t *testing.T) {

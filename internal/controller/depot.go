@@ -32,6 +32,13 @@ type depot struct {
 	mutex      sync.Mutex
 	reconciler *reconciler.Reconciler // nil once the epoch has ended.
 	samples    []sample
+	paths      []chargerPaths // By charger index.
+}
+
+// getRouteLocked returns what the reconciler knows of a charger's paths. It changes when
+// the charger needs a Grant as on a new connection, and names the charger in a Delivery.
+func (d *depot) getRouteLocked(chargerIndex int) reconciler.Route {
+	return reconciler.Route{StreamID: d.paths[chargerIndex].GetGeneration(), ConnectionID: uint64(chargerIndex)}
 }
 
 // sample is the root circuit's load at one time.
@@ -121,7 +128,7 @@ func (c *Controller) stepDepots(depots []*depot) {
 func (c *Controller) flushOutboxes() {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for _, relay := range c.relays {
+	for relay := range c.relays {
 		relay.outbox.flushFrames()
 	}
 }
@@ -136,7 +143,7 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	now := c.readClock()
 	output := d.reconciler.Step(now)
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))
-	c.queueDeliveries(output.Deliveries)
+	c.queueDeliveriesLocked(d, output.Deliveries)
 	if output.Write != nil {
 		c.metrics.writes.Inc()
 		c.session.queueWrite(output.Write)
@@ -150,19 +157,13 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	d.takeSampleLocked(now)
 }
 
-func (c *Controller) queueDeliveries(deliveries []reconciler.Delivery) {
-	if len(deliveries) == 0 {
-		return
-	}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []reconciler.Delivery) {
 	for _, delivery := range deliveries {
 		if grant := delivery.Frame.Grant; grant != nil {
 			c.recordGrant(delivery.ChargerID, grant)
 		}
-		// A relay that has ended is about to detach its connections.
-		if relay := c.relays[delivery.Route.StreamID]; relay != nil {
-			relay.outbox.putFrame(delivery.Route.ConnectionID, delivery.Lane, delivery.Frame)
+		if path := d.paths[delivery.Route.ConnectionID].SendFrame(delivery.Lane, delivery.Frame).Path; path.Exists() {
+			path.Gateway.outbox.putFrame(path.ConnectionID, delivery.Lane, delivery.Frame)
 		}
 	}
 }

@@ -2,8 +2,9 @@ package controller
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -15,8 +16,7 @@ const (
 	// maxBatchSize bounds the deliveries that a new safety cut can find ahead of it.
 	maxBatchSize = 256
 	// earlyBatchSize frames are sent while further depots are being stepped.
-	earlyBatchSize  = 64
-	keepalivePeriod = 500 * time.Millisecond
+	earlyBatchSize = 64
 )
 
 // outbox holds what is to be sent to one gateway: the latest claim of each
@@ -26,13 +26,16 @@ type outbox struct {
 	metrics    *metrics
 	wakeSender chan struct{}
 
-	mutex  sync.Mutex
-	claims map[string]*wire.Claim
-	frames lanes.Queue[uint64, *chargerpb.Downlink]
+	mutex             sync.Mutex
+	claims            map[string]*wire.Claim
+	frames            lanes.Queue[uint64, *chargerpb.Downlink]
+	soleConnectionIDs map[uint64]struct{}
+	pingNumber        uint64
+	isPingDue         bool
 }
 
 func newOutbox(metrics *metrics) *outbox {
-	return &outbox{metrics: metrics, wakeSender: make(chan struct{}, 1), claims: map[string]*wire.Claim{}}
+	return &outbox{metrics: metrics, wakeSender: make(chan struct{}, 1), claims: map[string]*wire.Claim{}, soleConnectionIDs: map[uint64]struct{}{}}
 }
 
 func (o *outbox) putClaim(claim *wire.Claim) {
@@ -55,6 +58,20 @@ func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.
 	}
 }
 
+// putSolePath leaves the notice to the next message, at the latest a ping.
+func (o *outbox) putSolePath(connectionID uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.soleConnectionIDs[connectionID] = struct{}{}
+}
+
+func (o *outbox) requestPing() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isPingDue = true
+	wait.Notify(o.wakeSender)
+}
+
 func (o *outbox) flushFrames() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -71,8 +88,6 @@ func (o *outbox) removeFrame(connectionID uint64) {
 
 // runSender calls send for each batch until that fails or ctx ends.
 func (o *outbox) runSender(ctx context.Context, send func(*wire.RelayDownlink) error) error {
-	keepalive := time.NewTicker(keepalivePeriod)
-	defer keepalive.Stop()
 	for {
 		if err := send(o.takeBatch()); err != nil {
 			return err
@@ -81,7 +96,6 @@ func (o *outbox) runSender(ctx context.Context, send func(*wire.RelayDownlink) e
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-o.wakeSender:
-		case <-keepalive.C:
 		}
 	}
 }
@@ -95,6 +109,14 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 		batch.Claims = append(batch.Claims, claim)
 	}
 	clear(o.claims)
+	if len(o.soleConnectionIDs) > 0 {
+		batch.SoleConnectionIds = slices.Collect(maps.Keys(o.soleConnectionIDs))
+		o.soleConnectionIDs = map[uint64]struct{}{}
+	}
+	if o.isPingDue {
+		o.pingNumber++
+		o.isPingDue, batch.PingNumber = false, o.pingNumber
+	}
 	for index := range deliveries {
 		delivery := &deliveries[index]
 		delivery.ConnectionId, delivery.Lane, delivery.Frame, _ = o.frames.Pop()

@@ -72,6 +72,7 @@ func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
 func (c *Controller) startEpoch(change *wire.DepotUpdate) *depot {
 	r := reconciler.New(c.config.Reconciler, c.readClock(), change)
 	d := &depot{reconciler: r, claim: &wire.Claim{DepotId: change.DepotId, Epoch: change.Epoch, ChargerIds: r.ListChargerIDs()}}
+	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)
 	c.metrics.epochs.Inc()
 	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)
@@ -99,7 +100,7 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 		delete(c.depots, id)
 	}
 	if claim != nil {
-		for _, relay := range c.relays {
+		for relay := range c.relays {
 			relay.outbox.putClaim(claim)
 		}
 	}

@@ -3,12 +3,14 @@ package controller
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -16,20 +18,39 @@ import (
 // sweepPeriod is how often a relay forgets the attachments of ended epochs.
 const sweepPeriod = time.Minute
 
-// relay is the controller's end of one gateway's stream. Apart from outbox, only
-// the stream's handler goroutine uses it.
+// relay is the controller's end of one gateway's stream.
 type relay struct {
 	controller  *Controller
-	streamID    uint64
+	gatewayName string
 	outbox      *outbox
+	// hasAnswered is set by each new echo of a ping, and cleared by the monitor.
+	hasAnswered atomic.Bool
+	// applyingSince is when the handler began to apply its current message, or 0.
+	applyingSince atomic.Int64
+	isSilent      atomic.Bool
+	isClosed      atomic.Bool
+	// Only the monitor uses detector.
+	detector *paths.SilenceDetector
+
+	// Only the stream's handler uses the fields below.
 	attachments map[uint64]attachment // By connection id.
 	touched     depotBatch
 	sweptAt     time.Duration
+	pingNumber  uint64
 }
 
 type attachment struct {
 	depot        *depot
 	chargerIndex int
+	isStandby    bool
+	hasStatus    bool
+}
+
+type chargerPaths = paths.Charger[*relay]
+
+// IsSilent implements paths.Gateway.
+func (r *relay) IsSilent() bool {
+	return r.isSilent.Load() || r.isClosed.Load()
 }
 
 // Relay implements rpc.ControllerServer.
@@ -37,7 +58,11 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 	if err := node.RequireRole(stream.Context(), pki.RoleGateway); err != nil {
 		return err
 	}
-	r := c.addRelay()
+	gateway, err := node.GetPeer(stream.Context())
+	if err != nil {
+		return err
+	}
+	r := c.addRelay(gateway.Name)
 	defer r.close()
 
 	ctx, cancel := context.WithCancel(stream.Context())
@@ -56,22 +81,25 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 	}
 }
 
-func (c *Controller) addRelay() *relay {
+func (c *Controller) addRelay(gatewayName string) *relay {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.lastStreamID++
-	r := &relay{controller: c, streamID: c.lastStreamID, outbox: newOutbox(c.metrics), attachments: map[uint64]attachment{}}
+	r := &relay{
+		controller: c, gatewayName: gatewayName, outbox: newOutbox(c.metrics), attachments: map[uint64]attachment{},
+		detector: paths.NewSilenceDetector(paths.GatewayTimeout, c.readClock()),
+	}
 	for _, d := range c.depots {
 		r.outbox.putClaim(d.claim)
 	}
-	c.relays[r.streamID] = r
+	c.relays[r] = struct{}{}
 	return r
 }
 
 func (r *relay) close() {
 	c := r.controller
+	r.isClosed.Store(true)
 	c.mutex.Lock()
-	delete(c.relays, r.streamID)
+	delete(c.relays, r)
 	c.mutex.Unlock()
 	for connectionID := range r.attachments {
 		r.detach(connectionID)
@@ -82,7 +110,12 @@ func (r *relay) close() {
 func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	// S1: leases are counted from a reading taken after the anchors arrived.
 	now := r.controller.readClock()
-	r.controller.session.gatewayContactAt.Store(int64(now))
+	r.applyingSince.Store(int64(now))
+	defer r.applyingSince.Store(0)
+	if batch.PingNumber > r.pingNumber {
+		r.pingNumber = batch.PingNumber
+		r.hasAnswered.Store(true)
+	}
 	for _, request := range batch.Attachments {
 		r.attach(request)
 	}
@@ -90,7 +123,14 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
 			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
 				previousAmps := depot.GetExposure(target.chargerIndex)
-				depot.HandleStatus(now, target.chargerIndex, r.getRoute(relayed.ConnectionId), relayed.Status)
+				target.depot.paths[target.chargerIndex].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
+				if target.isStandby && !target.hasStatus && !relayed.Status.AwaitsEcho {
+					// The gateway may have kept it for minutes, so a lease from it would end early.
+					target.hasStatus = true
+					r.attachments[relayed.ConnectionId] = target
+					return
+				}
+				depot.HandleStatus(now, target.chargerIndex, target.depot.getRouteLocked(target.chargerIndex), relayed.Status)
 				if depot.GetExposure(target.chargerIndex) < previousAmps {
 					r.controller.recordReceipt(depot.GetChargerID(target.chargerIndex), relayed.Status)
 				}
@@ -127,7 +167,7 @@ func (r *relay) attach(request *wire.Attachment) {
 			r.outbox.flushFrames()
 			return
 		}
-		r.attachments[request.ConnectionId] = attachment{d, index}
+		r.attachments[request.ConnectionId] = attachment{depot: d, chargerIndex: index, isStandby: request.IsStandby}
 		r.touched.add(d)
 	})
 }
@@ -135,12 +175,21 @@ func (r *relay) attach(request *wire.Attachment) {
 func (r *relay) detach(connectionID uint64) {
 	if target, isAttached := r.attachments[connectionID]; isAttached {
 		delete(r.attachments, connectionID)
-		target.depot.useReconciler(func(depot *reconciler.Reconciler) { depot.HandleDetach(target.chargerIndex, r.getRoute(connectionID)) })
+		target.depot.useReconciler(func(depot *reconciler.Reconciler) {
+			switch charger := &target.depot.paths[target.chargerIndex]; {
+			case !charger.RemovePath(r.getPath(connectionID)):
+			case charger.IsConnected():
+				r.controller.rerouteFrame(charger)
+				r.controller.reportSolePath(charger)
+			default:
+				depot.HandleDetach(target.chargerIndex, target.depot.getRouteLocked(target.chargerIndex))
+			}
+		})
 		r.touched.add(target.depot)
 	}
 	r.outbox.removeFrame(connectionID)
 }
 
-func (r *relay) getRoute(connectionID uint64) reconciler.Route {
-	return reconciler.Route{StreamID: r.streamID, ConnectionID: connectionID}
+func (r *relay) getPath(connectionID uint64) paths.Path[*relay] {
+	return paths.Path[*relay]{Gateway: r, ConnectionID: connectionID}
 }

@@ -1,12 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,9 +24,6 @@ const (
 	// streamTimeout is the time without a confirmation after which a stream is replaced.
 	streamTimeout = 3 * time.Second
 	reopenDelay   = 20 * time.Millisecond
-	// isolationTimeout is the time without a message from any gateway after
-	// which the controller hands its depots over, until one arrives.
-	isolationTimeout = 3 * time.Second
 )
 
 var errStreamStalled = errors.New("the store confirmed nothing within the stream timeout")
@@ -43,8 +40,6 @@ type session struct {
 	wakeSender  chan struct{}
 	// revision is that of the last applied update. Only the receiver writes it.
 	revision uint64
-	// gatewayContactAt is the clock reading from which isolationTimeout runs.
-	gatewayContactAt atomic.Int64
 
 	mutex  sync.Mutex
 	writes map[string]*wire.DepotWrite // The latest unsent write of each depot.
@@ -55,6 +50,9 @@ type session struct {
 	needsConfirmation      bool
 	confirmedAt            time.Duration
 	isDraining             bool
+	isIsolated             bool
+	// streamNumber is that of the first confirmation on the current stream, or 0.
+	streamNumber uint64
 }
 
 type confirmation struct {
@@ -76,6 +74,9 @@ func newSession(controller *Controller, store sessionOpener) *session {
 func (s *session) run(ctx context.Context) {
 	for {
 		err := s.runStream(ctx)
+		s.mutex.Lock()
+		s.streamNumber = 0
+		s.mutex.Unlock()
 		if wait.Sleep(ctx, reopenDelay) != nil {
 			return
 		}
@@ -137,7 +138,7 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 	if !confirms && len(s.writes) == 0 {
 		return nil
 	}
-	request := &wire.SessionRequest{Drain: s.isDraining || s.detectIsolationLocked(), Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
+	request := &wire.SessionRequest{Drain: s.isDraining || s.isIsolated, Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
 	request.Drain = request.Drain || s.controller.checkHealth() != nil
 	for _, write := range s.writes {
 		request.Writes = append(request.Writes, write)
@@ -152,14 +153,22 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 	return request
 }
 
-// detectIsolationLocked restarts the timeout while the store confirms nothing,
-// because gateways disconnect from a controller that the store has expired.
-func (s *session) detectIsolationLocked() bool {
-	now := s.controller.readClock()
-	if now-s.confirmedAt > readinessTimeout {
-		s.gatewayContactAt.Store(int64(now))
+// setIsolated hands the depots over while the controller reaches no gateway.
+func (s *session) setIsolated(isIsolated bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isIsolated != isIsolated {
+		s.controller.config.Node.Logger.Warn("contact with gateways changed", "is_isolated", isIsolated)
+		s.isIsolated, s.needsConfirmation = isIsolated, true
+		wait.Notify(s.wakeSender)
 	}
-	return now-time.Duration(s.gatewayContactAt.Load()) > isolationTimeout
+}
+
+// getStreamNumber returns 0 until the store has confirmed a request on the current stream.
+func (s *session) getStreamNumber() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.streamNumber
 }
 
 func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *time.Timer) error {
@@ -191,6 +200,7 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 		return 0, false
 	}
 	s.confirmedAt = s.confirmations[position].startedAt
+	s.streamNumber = cmp.Or(s.streamNumber, number)
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
 	if s.needsConfirmation {
 		wait.Notify(s.wakeSender)

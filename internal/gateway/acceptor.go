@@ -110,7 +110,7 @@ func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
 	}
 	admitted := a.admission.admit(tcpConnection)
 	defer admitted.release()
-	c := &connection{socket: socket.Polled{Blocking: admitted}}
+	c := &tlsConnection{socket: socket.Polled{Blocking: admitted}}
 	c.tls = tls.Server(&c.socket, a.tlsConfig)
 	if err := c.tls.Handshake(); err != nil {
 		return err
@@ -131,6 +131,6 @@ func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
 	} else {
 		a.gateway.metrics.fullHandshakes.Inc()
 	}
-	a.gateway.addConnection(c, peer)
+	a.gateway.addTLSConnection(c, peer)
 	return nil
 }

@@ -1,7 +1,8 @@
 // Package gateway connects chargers to the controllers that own their depots.
 //
 // It is the I/O around a routing.Router, which takes every decision: TLS
-// connections on one side, one gRPC stream for each controller on the other.
+// connections and standby sessions on one side, one gRPC stream for each
+// controller on the other.
 // One reader serves all chargers' sockets from an event loop, and a few writers
 // share one queue; journal/gateway-io.md has the measurements behind this.
 // A gateway has no durable state, and never creates or extends a grant.
@@ -45,12 +46,15 @@ type Directory interface {
 // Config configures Run.
 type Config struct {
 	Node *node.Node
-	// Listener accepts chargers. Run closes it.
+	// Listener accepts chargers. Run closes it, and also uses its UDP port.
 	Listener  *net.TCPListener
 	Directory Directory
 	// MaxConnections bounds the chargers' sockets, handshakes included. If it is
 	// 0, the bound follows from the process's open-file limit.
 	MaxConnections int
+	// FailureDomain is equal for gateways that can fail together. By default,
+	// those are the gateways of one machine.
+	FailureDomain string
 }
 
 type gateway struct {
@@ -59,6 +63,7 @@ type gateway struct {
 	directory Directory
 	metrics   *metrics
 	poller    *socket.Poller
+	standby   *standbyServer
 	// socketPermits has one permit for each socket that may still be accepted.
 	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
@@ -70,10 +75,10 @@ type gateway struct {
 	isDraining bool
 	// isBusy is set if busyFrameCount frames arrived in the latest tick interval.
 	isBusy bool
-	// connectionsByID holds each authenticated socket until it is closed, and
+	// connectionsByID holds each connection until it is closed, and
 	// connectionsByDescriptor those of them that the poller watches.
 	connectionsByID         map[routing.ConnectionID]*connection
-	connectionsByDescriptor map[int]*connection
+	connectionsByDescriptor map[int]*tlsConnection
 	streams                 []*relayStream
 	// frameCount numbers the frames in the order in which the router returned them.
 	frameCount uint64
@@ -92,14 +97,21 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.poller.Close()
+	if g.standby, err = listenForStandby(g, config.Listener, config.FailureDomain); err != nil {
+		return err
+	}
 
 	ctx, stopAccepting := context.WithCancel(ctx)
 	relayCtx, stopRelaying := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	var readErr error
+	var readErr, standbyErr error
 	workers.Go(func() {
 		defer stopAccepting()
 		readErr = g.runReader(relayCtx)
+	})
+	workers.Go(func() {
+		defer stopAccepting()
+		standbyErr = g.standby.run(relayCtx)
 	})
 	workers.Go(func() { g.runTicker(relayCtx) })
 	workers.Go(func() { g.runLinks(relayCtx) })
@@ -114,10 +126,13 @@ func Run(ctx context.Context, config Config) error {
 	g.startDrain()
 	// Every permit is free once the last socket is closed.
 	err = g.socketPermits.Acquire(relayCtx, connectionLimit)
+	for err == nil && g.hasConnections() {
+		time.Sleep(tickInterval)
+	}
 	stopRelaying()
 	workers.Wait()
 	g.logger.Info("gateway drained")
-	return errors.Join(readErr, err)
+	return errors.Join(readErr, standbyErr, err)
 }
 
 func newGateway(config Config, connectionLimit int64) (*gateway, error) {
@@ -134,7 +149,7 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 		frameSignal:             make(chan struct{}, 1),
 		router:                  routing.New(),
 		connectionsByID:         make(map[routing.ConnectionID]*connection),
-		connectionsByDescriptor: make(map[int]*connection),
+		connectionsByDescriptor: make(map[int]*tlsConnection),
 	}
 	g.metrics = registerMetrics(config.Node.Registry, g)
 	return g, nil
@@ -187,6 +202,23 @@ func (g *gateway) startDrain() {
 	defer g.mutex.Unlock()
 	g.isDraining = true
 	g.router.Drain()
+}
+
+// hasConnections reports whether a charger has yet to get its Close.
+func (g *gateway) hasConnections() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.connectionsByID) > 0
+}
+
+// checkRelaying fails if a new standby session would be of no use.
+func (g *gateway) checkRelaying() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isDraining || g.router.GetStreamCount() == 0 {
+		return errors.New("the gateway is draining or reaches no controller")
+	}
+	return nil
 }
 
 // checkReadiness passes during a store outage as long as a controller is

@@ -19,8 +19,6 @@ import (
 
 const (
 	reopenDelay = 50 * time.Millisecond
-	// keepalivePeriod lets a controller tell an idle gateway from a lost one.
-	keepalivePeriod = time.Second
 	// burstFrameCount frames take one writer about 4 ms.
 	burstFrameCount = 200
 	// busyUplinkInterval lets statuses accumulate while the gateway is busy. Each
@@ -153,8 +151,6 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 // sendUplinks sends whatever has changed since the previous message, at once unless
 // the gateway is busy. While Send blocks, changes merge in the router.
 func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transport rpc.Controller_RelayClient) {
-	keepalive := time.NewTicker(keepalivePeriod)
-	defer keepalive.Stop()
 	for {
 		g.mutex.Lock()
 		message := g.router.PopUplink(stream.routed)
@@ -174,10 +170,6 @@ func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transpor
 		case <-ctx.Done():
 			return
 		case <-stream.uplinkSignal:
-		case <-keepalive.C:
-			if transport.Send(&wire.RelayUplink{}) != nil {
-				return
-			}
 		}
 	}
 }

@@ -15,6 +15,7 @@ type metrics struct {
 	rejectedConnections prometheus.Counter
 	brokenStreams       prometheus.Counter
 	uplinkBatches       prometheus.Counter
+	ignoredDatagrams    prometheus.Counter
 }
 
 func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
@@ -30,6 +31,7 @@ func registerMetrics(registry prometheus.Registerer, g *gateway) *metrics {
 		failedHandshakes:    handshakes.WithLabelValues("failed"),
 		rejectedConnections: newCounter("rejected_connections_total", "Connections closed before the handshake because of --max-connections."),
 		brokenStreams:       newCounter("broken_streams_total", "Streams to controllers that failed or timed out."),
+		ignoredDatagrams:    newCounter("ignored_datagrams_total", "Datagrams that were invalid, repeated, of no session, or requests that were not accepted."),
 		uplinkBatches:       newCounter("uplink_batches_total", "Messages sent to controllers."),
 	}
 }
@@ -43,6 +45,7 @@ func registerRouterMetrics(factory promauto.Factory, g *gateway) {
 		})
 	}
 	addGauge("connections", "Authenticated connections of chargers.", (*routing.Router).GetConnectionCount)
+	addGauge("standby_sessions", "Standby sessions of chargers.", (*routing.Router).GetStandbyCount)
 	addGauge("streams", "Open streams to controllers.", (*routing.Router).GetStreamCount)
 	addGauge("queued_frames", "Frames that wait to be written to chargers.", (*routing.Router).GetQueuedFrameCount)
 

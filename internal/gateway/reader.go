@@ -25,9 +25,10 @@ type reader struct {
 
 // input is what one read of a connection returned.
 type input struct {
-	connection *connection
-	data       []byte
-	isClosed   bool
+	connection   *tlsConnection
+	data         []byte
+	isClosed     bool
+	needsWelcome bool
 }
 
 // runReader reads from all chargers. It returns nil when ctx ends.
@@ -54,9 +55,9 @@ func (r *reader) readBatch() {
 		r.readSocket(&r.batch[index])
 	}
 	r.gateway.mutex.Lock()
-	for _, received := range r.batch {
-		c := received.connection
-		rest, err := r.handleFramesLocked(c.id, received.data)
+	for index := range r.batch {
+		c := r.batch[index].connection
+		rest, err := r.handleFramesLocked(&r.batch[index])
 		if err != nil {
 			r.gateway.router.Close(c.id, routing.ReasonMalformedFrame, err.Error())
 		}
@@ -65,7 +66,9 @@ func (r *reader) readBatch() {
 	r.gateway.unlockAndSignal()
 	for _, received := range r.batch {
 		if received.isClosed {
-			r.gateway.closeConnection(received.connection, routing.ReasonDisconnected)
+			r.gateway.closeConnection(&received.connection.connection, routing.ReasonDisconnected)
+		} else if received.needsWelcome {
+			r.gateway.sendWelcome(received.connection)
 		}
 	}
 	clear(r.batch)
@@ -83,10 +86,10 @@ func (r *reader) readSocket(received *input) {
 	received.data, received.isClosed = r.buffer[start:], err != nil
 }
 
-// handleFramesLocked returns the incomplete frame at the end of data. If the
+// handleFramesLocked returns the incomplete frame at the end of the input. If the
 // router ends the connection, a writer sends the Close frame and closes the socket.
-func (r *reader) handleFramesLocked(id routing.ConnectionID, data []byte) ([]byte, error) {
-	for {
+func (r *reader) handleFramesLocked(received *input) ([]byte, error) {
+	for data := received.data; ; {
 		payload, rest, err := frame.Split(data)
 		if err != nil {
 			return nil, err
@@ -94,8 +97,11 @@ func (r *reader) handleFramesLocked(id routing.ConnectionID, data []byte) ([]byt
 			return rest, nil
 		}
 		uplink, err := r.decoder.Decode(payload)
-		if err != nil || !r.gateway.router.HandleFrame(id, uplink) {
+		if err != nil || !r.gateway.router.HandleFrame(received.connection.id, uplink) {
 			return nil, err
+		}
+		if uplink.Hello.GetRequestsStandby() {
+			received.needsWelcome = true
 		}
 		data = rest
 	}

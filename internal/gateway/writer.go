@@ -79,10 +79,6 @@ func (w *writer) writeBatch() {
 
 // write skips the frame if another writer has meanwhile written a newer one.
 func (o outgoingFrame) write(buffer []byte) error {
-	encoded, err := frame.Append(buffer, o.frame)
-	if err != nil {
-		return err
-	}
 	c := o.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -92,6 +88,5 @@ func (o outgoingFrame) write(buffer []byte) error {
 	if o.frame.Heartbeat == nil {
 		c.lastFrameNumber = o.number
 	}
-	_, err = c.tls.Write(encoded)
-	return err
+	return c.transport.writeFrame(o.frame, buffer)
 }

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 

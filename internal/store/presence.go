@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/store/core/detector"
 )
 
 // nodeReportTimeout is the silence after which a node is shown as down.

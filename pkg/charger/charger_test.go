@@ -38,7 +38,7 @@ func TestBootStartsAtStoredFallback(t *testing.T) {
 	actions = charger.Boot(charger.Persistent{BootID: 4, FallbackAmps: 6}).HandleConnect(9)
 	require.Equal(t, &charger.Persistent{BootID: 5, FallbackAmps: 6}, actions.Persist)
 	require.EqualValues(t, 6, actions.CommandAmps)
-	require.True(t, actions.Status.EqualVT(&chargerpb.Status{BootId: 5, Clock: 9, LimitAmps: 6, FallbackAmps: 6, SupportsSteps: true}))
+	require.True(t, actions.Status.EqualVT(&chargerpb.Status{BootId: 5, Clock: 9, LimitAmps: 6, FallbackAmps: 6, AwaitsEcho: true, SupportsSteps: true}))
 }
 
 func TestFallbackIsPersistedOnlyWhenItChanges(t *testing.T) {

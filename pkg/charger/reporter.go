@@ -88,5 +88,6 @@ func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.
 	if r.unechoedClock == 0 {
 		r.unechoedClock = r.status.Clock
 	}
+	r.status.AwaitsEcho = r.resendInterval != 0
 	return &r.status
 }

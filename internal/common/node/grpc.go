@@ -111,3 +111,12 @@ func RequireRole(ctx context.Context, allowed ...pki.Role) error {
 	}
 	return nil
 }
+
+// ListenUDP opens a socket on a free port of Options.SourceAddress.
+func (n *Node) ListenUDP() (*net.UDPConn, error) {
+	var local net.UDPAddr
+	if source, isSet := n.dialer.LocalAddr.(*net.TCPAddr); isSet {
+		local.IP = source.IP
+	}
+	return net.ListenUDP("udp", &local)
+}

@@ -69,6 +69,8 @@ type Peer struct {
 	// CAKeyID and ExpiryTime are zero for a peer that has authenticated without a certificate.
 	CAKeyID    KeyID
 	ExpiryTime time.Time
+	// IsStandby is set for the standby session of a charger that is connected elsewhere.
+	IsStandby bool
 }
 
 // GetPeer returns the identity that a full or a resumed handshake has verified.

@@ -102,7 +102,7 @@ func (c *Credentials) ListPreviousCAChargers() []string {
 	current := c.current.Load()
 	var chargerIDs []string
 	for _, watch := range c.listWatches() {
-		if current.isPreviousCA[watch.peer.CAKeyID] {
+		if current.isPreviousCA[watch.peer.CAKeyID] && !watch.peer.IsStandby {
 			chargerIDs = append(chargerIDs, watch.peer.Name)
 		}
 	}

@@ -44,6 +44,9 @@ func (c *Cluster) getRoleArguments(node *Node) []string {
 		return []string{"--data-dir", node.DataDirectory, "--runtime-dir", node.RuntimeDirectory, "--peers", strings.Join(peers, ",")}
 	case RoleController:
 		return appendFlag(append(stores, "--advertise", node.Address), "--history-dir", c.config.HistoryDirectory)
+	case RoleGateway:
+		// Each node stands for a machine.
+		return append(stores, "--failure-domain", node.Name)
 	case RoleAPI:
 		return append(stores, c.getHTTPSArguments()...)
 	case RoleSimulator:

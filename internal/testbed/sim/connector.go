@@ -12,16 +12,11 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
-	"github.com/veltra-depots/ampgrant/pkg/charger"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
 const (
 	handshakeTimeout = 3 * time.Second
-	// maxHandshakesPerGateway keeps the handshakes of one process from queueing
-	// for its CPUs ahead of the grants of connected chargers.
-	maxHandshakesPerGateway = 32
 	// handshakeTrips is the number of one-way delays before Hello can be sent.
 	handshakeTrips = 4
 	// reconnectJitter precedes every attempt. After all gateways have failed, a
@@ -31,26 +26,26 @@ const (
 	maxBackoff      = 2 * time.Second
 	// stableDuration is how long a connection must last to reset the backoff.
 	stableDuration = 2 * time.Second
+	// A charger whose standby session works replaces a broken connection after a delay in
+	// this range. The handshakes of a failed gateway's chargers then delay no grant.
+	minDeferral, maxDeferral = time.Second, 5 * time.Second
+	// A charger at another gateway than its home tries to return at intervals in this range.
+	minReturnDelay, maxReturnDelay = 5 * time.Second, 25 * time.Second
 )
 
-// errRefused means that another gateway would refuse the charger too.
-var errRefused = errors.New("refused")
-
-// gateway is an address to connect to.
-type gateway struct {
-	address        string
-	handshakeSlots chan struct{}
-}
-
-func newGateway(address string) *gateway {
-	return &gateway{address: address, handshakeSlots: make(chan struct{}, maxHandshakesPerGateway)}
-}
+var (
+	// errRefused means that another gateway would refuse the charger too.
+	errRefused         = errors.New("refused")
+	errClosedByGateway = errors.New("closed by the gateway")
+)
 
 // connector keeps one device connected. Only its own goroutine uses it.
 type connector struct {
 	device *device
 	fleet  *fleet
 	random *rand.Rand
+	// home is the gateway of the first connection. Returning there keeps the load even.
+	home *gateway
 	// untried holds the gateways to try before the next backoff, in order.
 	untried []*gateway
 	backoff time.Duration
@@ -63,7 +58,7 @@ type connector struct {
 func newConnector(d *device, deviceIndex int) *connector {
 	gateways := d.fleet.gateways
 	first := deviceIndex % len(gateways)
-	c := &connector{device: d, fleet: d.fleet, random: newRandom(d.fleet.config.Seed, "connector/"+d.id)}
+	c := &connector{device: d, fleet: d.fleet, home: gateways[first], random: newRandom(d.fleet.config.Seed, "connector/"+d.id)}
 	c.shuffleGateways(gateways[first])
 	slices.Reverse(c.untried)
 	return c
@@ -81,10 +76,42 @@ func (c *connector) run() {
 		}
 		gateway := c.untried[0]
 		c.untried = c.untried[1:]
-		connectedDuration, err := c.useGateway(gateway, record)
+		gateway, connectedDuration, err := c.useGateway(gateway, record)
 		c.fleet.config.Node.Logger.Debug("connection ended", "charger_id", c.device.id, "gateway", gateway.address, "error", err)
+		// A gateway that sends a Close has chosen the time itself.
+		if connectedDuration >= stableDuration && !errors.Is(err, errClosedByGateway) {
+			c.deferAttempt()
+		}
 		delay = c.planNextAttempt(gateway, connectedDuration, err)
 	}
+}
+
+// deferAttempt waits while the standby session serves the device.
+func (c *connector) deferAttempt() {
+	deferral := time.After(drawDuration(c.random, minDeferral, maxDeferral))
+	for {
+		canDefer := false
+		c.device.update(func(time.Time) { canDefer = c.device.paths.CanDeferConnection() })
+		if !canDefer {
+			return
+		}
+		select {
+		case <-c.device.needsConnection:
+		case <-deferral:
+			return
+		case <-c.device.ctx.Done():
+		}
+	}
+}
+
+// getStandbyGateway returns nil if the device has no standby session.
+func (c *connector) getStandbyGateway() (standby *gateway) {
+	c.device.update(func(time.Time) {
+		if c.device.paths.HasStandby() {
+			standby = c.fleet.gateways[c.device.paths.GetStandbyGatewayIndex()]
+		}
+	})
+	return standby
 }
 
 // planNextAttempt refills untried if necessary and returns the time to wait.
@@ -107,28 +134,55 @@ func (c *connector) planNextAttempt(failed *gateway, connectedDuration time.Dura
 	return delay + drawDuration(c.random, c.backoff/2, c.backoff)
 }
 
-// shuffleGateways sets untried to all gateways in random order, ending in last.
+// shuffleGateways sets untried to all gateways in random order, ending in last. Before
+// that comes the standby session's, since a connection there would displace the session.
 func (c *connector) shuffleGateways(last *gateway) {
 	others := slices.DeleteFunc(slices.Clone(c.fleet.gateways), func(g *gateway) bool { return g == last })
 	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	if index := slices.Index(others, c.getStandbyGateway()); index >= 0 {
+		others[index], others[len(others)-1] = others[len(others)-1], others[index]
+	}
 	c.untried = others
 	c.untried = append(c.untried, last)
 }
 
-// useGateway returns how long a connection lasted and why it ended.
-func (c *connector) useGateway(gateway *gateway, record stateRecord) (time.Duration, error) {
-	connection, err := c.connect(gateway, record.generation)
+// useGateway connects to target, and from there to home. It returns the last gateway,
+// how long the device was connected and why that ended.
+func (c *connector) useGateway(target *gateway, record stateRecord) (*gateway, time.Duration, error) {
+	current, err := c.openConnection(target, record)
+	if err != nil {
+		return target, 0, err
+	}
+	for connectedAt := time.Now(); ; {
+		var returnTimer <-chan time.Time
+		if current.gateway != c.home && !c.fleet.config.IsSinglePath {
+			returnTimer = time.After(drawDuration(c.random, minReturnDelay, maxReturnDelay))
+		}
+		select {
+		case err := <-current.closeCause:
+			return current.gateway, time.Since(connectedAt), err
+		case <-returnTimer:
+		}
+		// The session covers the move, also if home accepts chargers and cannot serve them.
+		if c.getStandbyGateway() != nil {
+			if replacement, err := c.openConnection(c.home, record); err == nil {
+				current = replacement
+			}
+		}
+	}
+}
+
+func (c *connector) openConnection(target *gateway, record stateRecord) (*connection, error) {
+	opened, err := c.connect(target, record.generation)
 	if err != nil {
 		c.fleet.metrics.handshakes.WithLabelValues("failed").Inc()
-		return 0, err
+		return nil, err
 	}
-	if !c.device.attach(connection, gateway.address, record.BootID) {
-		connection.socket.Close()
-		return 0, errRebooted
+	if !c.device.attach(opened, record.BootID) {
+		opened.socket.Close()
+		return nil, errRebooted
 	}
-	connectedAt := time.Now()
-	err = <-connection.closeCause
-	return time.Since(connectedAt), err
+	return opened, nil
 }
 
 // connect returns a connection on which Hello has been sent.
@@ -156,7 +210,7 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*connection, e
 	if err != nil {
 		return nil, err
 	}
-	opened := &connection{socket: socket.Polled{Blocking: wrapped}, closeCause: make(chan error, 1)}
+	opened := &connection{gateway: gateway, socket: socket.Polled{Blocking: wrapped}, closeCause: make(chan error, 1)}
 	opened.tls = tls.Client(countedConnection{&opened.socket, &c.fleet.linkBytes}, c.tlsConfig)
 	if err := c.sendHello(ctx, opened.tls); err != nil {
 		return nil, err
@@ -189,8 +243,7 @@ func (c *connector) sendHello(ctx context.Context, connection *tls.Conn) error {
 	if err := connection.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	hello := &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: c.device.id}
-	encoded, err := frame.Append(nil, &chargerpb.Uplink{Hello: hello})
+	encoded, err := frame.Append(nil, c.device.newHello())
 	if err != nil {
 		return err
 	}

@@ -48,14 +48,19 @@ type device struct {
 	churn         *churn // nil if the demand changes through the control API only
 
 	// connection is nil while the charger is disconnected.
-	connection     *connection
-	gatewayAddress string
-	offlineUntil   time.Time
-	uplink         link
-	downlink       link
-	decoder        frame.DownlinkDecoder
-	uplinkMessage  chargerpb.Uplink
-	frameBuffer    []byte
+	connection *connection
+	paths      *charger.Paths
+	// pathsDeadline is the reading at which paths is to be advanced.
+	pathsDeadline int64
+	standby       standbyState
+	// needsConnection tells the connector that no standby session serves the device.
+	needsConnection chan struct{}
+	offlineUntil    time.Time
+	uplink          link
+	downlink        link
+	decoder         frame.DownlinkDecoder
+	uplinkMessage   chargerpb.Uplink
+	frameBuffer     []byte
 
 	timer *time.Timer
 	// timerDeadline is when timer fires. A running timer is never postponed,
@@ -70,14 +75,16 @@ type device struct {
 
 func newDevice(f *fleet, config topology.Charger, r *reader) *device {
 	d := &device{
-		reader:   r,
-		fleet:    f,
-		id:       config.ID,
-		random:   newRandom(f.config.Seed, "device/"+config.ID),
-		record:   f.stateFile.getRecord(config.ID),
-		uplink:   link{profile: f.config.Network},
-		downlink: link{profile: f.config.Network},
-		event:    historypb.Event{ChargerId: config.ID, ChargerState: &historypb.ChargerState{}},
+		standby:         standbyState{socket: r.datagrams},
+		needsConnection: make(chan struct{}, 1),
+		reader:          r,
+		fleet:           f,
+		id:              config.ID,
+		random:          newRandom(f.config.Seed, "device/"+config.ID),
+		record:          f.stateFile.getRecord(config.ID),
+		uplink:          link{profile: f.config.Network},
+		downlink:        link{profile: f.config.Network},
+		event:           historypb.Event{ChargerId: config.ID, ChargerState: &historypb.ChargerState{}},
 	}
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
 	if f.config.Churn {
@@ -134,52 +141,23 @@ func (d *device) processDueEventsLocked(now time.Time) {
 		return
 	}
 	reading := d.clock.getReading(now)
-	for payload := d.downlink.receive(now); payload != nil; payload = d.downlink.receive(now) {
-		message, err := d.decoder.Decode(payload)
-		if err != nil {
-			panic(fmt.Sprintf("charger %q: payload %x was valid when it was queued: %v", d.id, payload, err))
-		}
-		d.deliverLocked(now, message)
-	}
-	if d.connection != nil && !now.Before(d.connection.silenceDeadline) {
-		d.disconnectLocked(now, errSilence)
-	}
+	d.drainDownlinkLocked(now)
 	if d.churn != nil && !now.Before(d.churn.deadline) {
 		d.setDemandLocked(now, d.churn.step(now, d.logic.GetLimit().ActiveAmps, d.random))
 	}
 	if reading >= d.logicDeadline {
 		d.performActionsLocked(now, d.logic.Advance(reading))
 	}
-	for encoded := d.uplink.receive(now); encoded != nil; encoded = d.uplink.receive(now) {
-		d.writeFrameLocked(now, encoded)
-	}
+	d.drainUplinkLocked(now)
+	d.advancePathsLocked(now)
 	d.scheduleTimerLocked(now, reading)
 }
 
-// deliverLocked hands a Grant or a Fence to the logic.
-func (d *device) deliverLocked(now time.Time, message *chargerpb.Downlink) {
-	if reading := d.clock.getReading(now); message.Grant != nil {
-		d.fleet.metrics.grants.Inc()
-		d.performActionsLocked(now, d.logic.HandleGrant(reading, message.Grant))
-	} else {
-		d.performActionsLocked(now, d.logic.HandleFence(reading, message.Fence))
-	}
-}
-
-func (d *device) writeFrameLocked(now time.Time, encoded []byte) {
-	if _, err := d.connection.tls.Write(encoded); err != nil {
-		d.disconnectLocked(now, err)
-	}
-}
-
 func (d *device) scheduleTimerLocked(now time.Time, reading int64) {
-	deadline := d.clock.getTime(min(d.logicDeadline, reading+maxTimerDelay.Microseconds()))
+	deadline := d.clock.getTime(min(d.logicDeadline, d.pathsDeadline, reading+maxTimerDelay.Microseconds()))
 	deadline = d.uplink.limitDeadline(d.downlink.limitDeadline(deadline))
 	if d.churn != nil && d.churn.deadline.Before(deadline) {
 		deadline = d.churn.deadline
-	}
-	if d.connection != nil && d.connection.silenceDeadline.Before(deadline) {
-		deadline = d.connection.silenceDeadline
 	}
 	if deadline.Before(d.timerDeadline) || !d.timerDeadline.After(now) {
 		d.timerDeadline = deadline
@@ -199,14 +177,7 @@ func (d *device) performActionsLocked(now time.Time, actions charger.Actions) {
 	}
 	d.recordStateLocked(now)
 	if actions.Status != nil && !d.isStopped {
-		d.fleet.metrics.statuses.Inc()
-		d.uplinkMessage.Status, d.statusClock = actions.Status, actions.Status.Clock
-		d.frameBuffer, _ = frame.Append(d.frameBuffer[:0], &d.uplinkMessage) // A Status always fits.
-		if d.uplink.isImmediate() {
-			d.writeFrameLocked(now, d.frameBuffer)
-		} else {
-			d.uplink.send(now, d.frameBuffer, d.random)
-		}
+		d.sendStatusLocked(now, actions.Status)
 	}
 }
 
@@ -218,7 +189,9 @@ func (d *device) setDemandLocked(now time.Time, demand charger.Demand) {
 // bootLocked loses all volatile state. The vehicle stays plugged in.
 func (d *device) bootLocked(now time.Time) {
 	d.closeConnectionLocked(errRebooted)
-	d.downlink.inFlight = nil
+	d.forgetStandbyLocked()
+	d.paths = charger.NewPaths(len(d.fleet.gateways), d.random.IntN(len(d.fleet.gateways)))
+	d.uplink.inFlight, d.downlink.inFlight = nil, nil
 	d.clock.baseTime = now
 	d.clock.baseReading = drawDuration(d.random, time.Microsecond, maxBootReading).Microseconds()
 	d.logic, d.statusClock = charger.Boot(d.record.Persistent), 0
@@ -262,44 +235,5 @@ func (d *device) stopLocked() {
 	d.timer.Stop()
 	d.cancel()
 	d.closeConnectionLocked(context.Canceled)
-}
-
-// attach starts using a connection that was opened during boot bootID, and
-// reports whether that is still the current boot.
-func (d *device) attach(c *connection, gatewayAddress string, bootID uint64) (isAttached bool) {
-	d.update(func(now time.Time) {
-		if isAttached = bootID == d.record.BootID; !isAttached {
-			return
-		}
-		c.silenceDeadline = now.Add(charger.SilenceTimeout)
-		d.connection, d.gatewayAddress = c, gatewayAddress
-		d.fleet.metrics.connectedChargers.Inc()
-		d.performActionsLocked(now, d.logic.HandleConnect(d.clock.getReading(now)))
-		if d.connection == nil {
-			return // The first Status could not be written.
-		}
-		if err := d.reader.watchSocket(c.socket.GetDescriptor(), d); err != nil {
-			d.disconnectLocked(now, err)
-		}
-	})
-	// The handshake may have buffered frames, which the poller would not report.
-	d.readFrames(&readBuffers{})
-	return isAttached
-}
-
-// disconnectLocked loses the messages on the uplink. Those on the downlink have
-// left the gateway, and still arrive.
-func (d *device) disconnectLocked(now time.Time, cause error) {
-	d.closeConnectionLocked(cause)
-	d.performActionsLocked(now, d.logic.HandleDisconnect(d.clock.getReading(now)))
-}
-
-func (d *device) closeConnectionLocked(cause error) {
-	if c := d.connection; c != nil {
-		d.reader.forgetSocket(c.socket.GetDescriptor())
-		c.socket.Close()
-		c.closeCause <- cause
-		d.connection, d.gatewayAddress, d.uplink.inFlight = nil, "", nil
-		d.fleet.metrics.connectedChargers.Dec()
-	}
+	d.forgetStandbyLocked()
 }

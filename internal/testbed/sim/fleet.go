@@ -74,8 +74,8 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 		devices:   map[string]*device{},
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
-	for _, address := range config.GatewayAddresses {
-		f.gateways = append(f.gateways, newGateway(address))
+	for index, address := range config.GatewayAddresses {
+		f.gateways = append(f.gateways, newGateway(index, address))
 	}
 	return f
 }
@@ -83,16 +83,18 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 // startReaders starts an event loop for each processor. It precedes addDevice.
 func (f *fleet) startReaders() error {
 	for range min(runtime.GOMAXPROCS(0), maxReaderCount) {
-		r, err := newReader()
+		r, err := newReader(f)
 		if err != nil {
 			return err
 		}
 		f.readers = append(f.readers, r)
-		f.workers.Go(func() {
-			if err := r.run(f.ctx); err != nil {
-				f.reportFailure(err)
-			}
-		})
+		for _, run := range []func(context.Context) error{r.run, r.datagrams.run} {
+			f.workers.Go(func() {
+				if err := run(f.ctx); err != nil {
+					f.reportFailure(err)
+				}
+			})
+		}
 	}
 	return nil
 }

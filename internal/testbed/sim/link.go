@@ -64,8 +64,20 @@ type link struct {
 	freeBuffers [][]byte
 }
 
+// contentKind tells what a message holds. The first two equal the values of charger.Path.
+type contentKind uint8
+
+const (
+	// The payload of a frame.
+	contentConnection contentKind = iota
+	contentStandby
+	// The datagram that requests or accepts a standby session.
+	contentRequest
+)
+
 type message struct {
 	arrival time.Time
+	kind    contentKind
 	content []byte
 }
 
@@ -76,24 +88,43 @@ func (l *link) isImmediate() bool {
 }
 
 // send queues zero, one or two copies of content.
-func (l *link) send(now time.Time, content []byte, random *rand.Rand) {
-	if drawEvent(random, l.profile.LossProbability) || drawEvent(random, l.impairment.lossProbability) {
+func (l *link) send(now time.Time, kind contentKind, content []byte, random *rand.Rand) {
+	if drawEvent(random, l.impairment.lossProbability) || !l.applyProfile(now, random) {
 		return
+	}
+	l.enqueue(l.drawImpairedArrival(random), kind, content)
+	if drawEvent(random, l.impairment.duplicateProbability) {
+		l.enqueue(l.drawImpairedArrival(random), kind, content)
+	}
+}
+
+// sendUnimpaired is for the messages that keep a standby session alive. An impairment
+// affects what a charger and its owner exchange, and ends no path.
+func (l *link) sendUnimpaired(now time.Time, kind contentKind, content []byte, random *rand.Rand) {
+	if l.applyProfile(now, random) {
+		l.enqueue(l.profileArrival, kind, content)
+	}
+}
+
+// applyProfile sets profileArrival for the next message, unless that is lost.
+func (l *link) applyProfile(now time.Time, random *rand.Rand) (arrives bool) {
+	if drawEvent(random, l.profile.LossProbability) {
+		return false
 	}
 	if arrival := now.Add(l.profile.drawDelay(random)); arrival.After(l.profileArrival) {
 		l.profileArrival = arrival
 	}
-	l.enqueue(content, random)
-	if drawEvent(random, l.impairment.duplicateProbability) {
-		l.enqueue(content, random)
-	}
+	return true
 }
 
-func (l *link) enqueue(content []byte, random *rand.Rand) {
+func (l *link) drawImpairedArrival(random *rand.Rand) time.Time {
+	return l.profileArrival.Add(l.impairment.delay + drawDuration(random, 0, l.impairment.jitter))
+}
+
+func (l *link) enqueue(arrival time.Time, kind contentKind, content []byte) {
 	if len(l.inFlight) == maxMessagesInFlight {
 		return
 	}
-	arrival := l.profileArrival.Add(l.impairment.delay + drawDuration(random, 0, l.impairment.jitter))
 	var buffer []byte
 	if last := len(l.freeBuffers) - 1; last >= 0 {
 		buffer, l.freeBuffers = l.freeBuffers[last], l.freeBuffers[:last]
@@ -102,19 +133,24 @@ func (l *link) enqueue(content []byte, random *rand.Rand) {
 	for index > 0 && l.inFlight[index-1].arrival.After(arrival) {
 		index--
 	}
-	l.inFlight = slices.Insert(l.inFlight, index, message{arrival, append(buffer[:0], content...)})
+	l.inFlight = slices.Insert(l.inFlight, index, message{arrival, kind, append(buffer[:0], content...)})
 }
 
 // receive returns the first message that has arrived by now, or nil. The result
 // is valid until the next send.
-func (l *link) receive(now time.Time) []byte {
+func (l *link) receive(now time.Time) (contentKind, []byte) {
 	if len(l.inFlight) == 0 || l.inFlight[0].arrival.After(now) {
-		return nil
+		return 0, nil
 	}
-	content := l.inFlight[0].content
+	kind, content := l.inFlight[0].kind, l.inFlight[0].content
 	l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	l.freeBuffers = append(l.freeBuffers, content)
-	return content
+	return kind, content
+}
+
+// discard loses the messages of one kind.
+func (l *link) discard(kind contentKind) {
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(m message) bool { return m.kind == kind })
 }
 
 // limitDeadline returns the earlier of deadline and the next arrival.

@@ -45,7 +45,7 @@ func TestLossyProfileHasItsDelayAndLoss(t *testing.T) {
 	var delays []time.Duration
 	for range messageCount {
 		now = now.Add(time.Minute)
-		path.send(now, []byte{1}, random)
+		path.send(now, contentConnection, []byte{1}, random)
 		if len(path.inFlight) > 0 {
 			delays = append(delays, path.inFlight[0].arrival.Sub(now))
 			path.receive(now.Add(time.Minute))
@@ -63,12 +63,14 @@ func TestOnlyJitterReordersMessages(t *testing.T) {
 	for _, jitter := range []time.Duration{0, 50 * time.Millisecond} {
 		path, random, now := link{profile: profile, impairment: impairment{jitter: jitter}}, newRandom(1, ""), time.Now()
 		for number := range byte(100) {
-			path.send(now.Add(time.Duration(number)*time.Millisecond), []byte{number}, random)
+			path.send(now.Add(time.Duration(number)*time.Millisecond), contentConnection, []byte{number}, random)
 		}
-		require.Nil(t, path.receive(now))
+		_, early := path.receive(now)
+		require.Nil(t, early)
 		var numbers []byte
 		for range 100 {
-			numbers = append(numbers, path.receive(now.Add(time.Minute))[0])
+			_, content := path.receive(now.Add(time.Minute))
+			numbers = append(numbers, content[0])
 		}
 		require.Equal(t, jitter == 0, slices.IsSorted(numbers))
 	}

@@ -24,7 +24,7 @@ func (d *device) recordStateLocked(now time.Time) {
 		driftPPM:    d.clock.driftPPM,
 		limit:       d.logic.GetLimit(),
 		demand:      d.demand,
-		isConnected: d.connection != nil,
+		isConnected: d.isConnectedLocked(),
 		isImpaired:  d.applyDelay > 0 || d.uplink.impairment != impairment{} || d.downlink.impairment != impairment{},
 	}
 	if state == d.recorded {
@@ -66,6 +66,7 @@ type ChargerView struct {
 	RuleVersion     uint64 `json:"rule_version"`
 	Connected       bool   `json:"connected"`
 	Gateway         string `json:"gateway,omitempty"`
+	StandbyGateway  string `json:"standby_gateway,omitempty"`
 	BootID          uint64 `json:"boot_id"`
 	Epoch           uint64 `json:"epoch"`
 	Sequence        uint64 `json:"sequence"`
@@ -85,7 +86,6 @@ func (d *device) getView() ChargerView {
 			FallbackAmps:    state.limit.FallbackAmps,
 			RuleVersion:     state.limit.RuleVersion,
 			Connected:       state.isConnected,
-			Gateway:         d.gatewayAddress,
 			BootID:          state.bootID,
 			Epoch:           state.limit.Epoch,
 			Sequence:        state.limit.Sequence,
@@ -93,6 +93,12 @@ func (d *device) getView() ChargerView {
 			DemandMinAmps:   state.demand.MinAmps,
 			DemandMaxAmps:   state.demand.MaxAmps,
 			SessionEnergyWh: state.demand.SessionEnergyWh,
+		}
+		if d.connection != nil {
+			view.Gateway = d.connection.gateway.address
+		}
+		if d.paths.HasStandby() {
+			view.StandbyGateway = d.fleet.gateways[d.paths.GetStandbyGatewayIndex()].address
 		}
 	})
 	return view

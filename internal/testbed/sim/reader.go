@@ -14,16 +14,13 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/frame"
 )
 
-var errSilence = fmt.Errorf("no frame for %v", charger.SilenceTimeout)
-
 // connection is a device's TLS connection. Once it is attached, the device's mutex guards it.
 type connection struct {
 	tls    *tls.Conn
 	socket socket.Polled
 	// partialFrame is the start of a frame whose end has not arrived.
 	partialFrame []byte
-	// silenceDeadline is when the connection ends unless a frame arrives.
-	silenceDeadline time.Time
+	gateway      *gateway
 	// closeCause receives the reason for which the device closed the connection.
 	closeCause chan error
 }
@@ -31,6 +28,8 @@ type connection struct {
 // reader is an event loop that serves the connections of many devices.
 type reader struct {
 	poller *socket.Poller
+	// datagrams carries the standby sessions of the same devices.
+	datagrams *datagramSocket
 
 	// mutex is taken after a device's.
 	mutex               sync.Mutex
@@ -43,9 +42,13 @@ type readBuffers struct {
 	decoder frame.DownlinkDecoder
 }
 
-func newReader() (*reader, error) {
+func newReader(f *fleet) (*reader, error) {
+	datagrams, err := newDatagramSocket(f)
+	if err != nil {
+		return nil, err
+	}
 	poller, err := socket.NewPoller()
-	return &reader{poller: poller, devicesByDescriptor: map[int]*device{}}, err
+	return &reader{poller: poller, datagrams: datagrams, devicesByDescriptor: map[int]*device{}}, err
 }
 
 func (r *reader) watchSocket(descriptor int, d *device) error {
@@ -113,20 +116,19 @@ func (d *device) receiveFramesLocked(now time.Time, data []byte, decoder *frame.
 		if payload == nil || d.connection == nil {
 			return rest, err
 		}
-		d.connection.silenceDeadline = now.Add(charger.SilenceTimeout)
 		message, err := decoder.Decode(payload)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case message.Close.GetRefused():
+		}
+		if message.Grant != nil || message.Fence != nil {
+			d.receiveOwnerFrameLocked(now, charger.PathConnection, payload, message)
+		} else {
+			d.deliverLocked(now, charger.PathConnection, message)
+		}
+		if message.Close.GetRefused() {
 			return nil, fmt.Errorf("%w: %q", errRefused, message.Close.Reason)
-		case message.Close != nil:
-			return nil, fmt.Errorf("closed by the gateway: %q", message.Close.Reason)
-		case message.Heartbeat != nil:
-		case d.downlink.isImmediate():
-			d.deliverLocked(now, message)
-		default:
-			d.downlink.send(now, payload, d.random)
+		} else if message.Close != nil {
+			return nil, fmt.Errorf("%w: %q", errClosedByGateway, message.Close.Reason)
 		}
 		data = rest
 	}

@@ -40,6 +40,7 @@ func TestClockIsReadAfterTheSocket(t *testing.T) {
 		reader:     &reader{},
 		record:     &stateRecord{},
 		logic:      charger.Boot(charger.Persistent{}),
+		paths:      charger.NewPaths(1, 0),
 		connection: c,
 		timer:      time.AfterFunc(time.Hour, func() {}),
 	}

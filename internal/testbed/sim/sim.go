@@ -43,6 +43,8 @@ type Config struct {
 	Seed             uint64
 	// Churn makes vehicles arrive, charge and leave.
 	Churn bool
+	// IsSinglePath makes the chargers open no standby session.
+	IsSinglePath bool
 }
 
 // Run simulates the chargers until ctx ends or their state cannot be stored.
@@ -74,6 +76,7 @@ func serve(ctx context.Context, config Config, listener net.Listener) (err error
 
 	fleet := newFleet(config, stateFile, historyWriter)
 	defer fleet.stop()
+	fleet.workers.Go(fleet.resolveGateways)
 	if err := fleet.startReaders(); err != nil {
 		return err
 	}

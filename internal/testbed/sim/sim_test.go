@@ -233,7 +233,7 @@ func TestKeyAndFallbackSurviveRebootAndRestartButNotReplacement(t *testing.T) {
 	original.grantAndWait(anchor, time.Minute)
 	requireBoot := func(bootID uint64, amps int32, isSameDevice bool) {
 		connection, status := bed.acceptCharger("c1")
-		expected := &chargerpb.Status{BootId: bootID, Clock: status.Clock, LimitAmps: amps, FallbackAmps: amps}
+		expected := &chargerpb.Status{BootId: bootID, Clock: status.Clock, LimitAmps: amps, FallbackAmps: amps, AwaitsEcho: true, SupportsSteps: true}
 		require.True(t, expected.EqualVT(status), "expected %v, actual %v", expected, status)
 		require.Equal(t, isSameDevice, string(original.getDeviceID()) == string(connection.getDeviceID()))
 	}

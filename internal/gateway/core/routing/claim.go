@@ -69,7 +69,7 @@ func (r *Router) attach(c *connection) {
 	c.detach()
 	if c.owner = r.claimsByCharger[c.chargerID]; c.owner != nil && c.owner.stream != nil {
 		c.stream = c.owner.stream
-		c.stream.markChanged(c, true)
+		c.stream.markRouteChanged(c)
 		c.reachability = ownerReachable
 	}
 }

@@ -28,6 +28,13 @@ type connection struct {
 	chargerID string
 	deviceID  []byte
 	hasHello  bool
+	isStandby bool
+	// sendsProbes is set if the charger asks for its heartbeats.
+	sendsProbes bool
+	// isSolePath is set from the owner's notice that the charger has lost its other path.
+	// For a standby session it lasts until the charger answers, else until it has been told.
+	isSolePath    bool
+	solePathSince time.Duration
 	// owner is the claim that lists the charger, or nil. It is nil until Hello.
 	owner *claim
 	// stream is the stream that the connection is attached to, or nil.
@@ -36,6 +43,8 @@ type connection struct {
 	// lastCutSequence is that of the latest grant above the routine lane, or 0
 	// after a fence.
 	lastCutSequence uint64
+	// lastSafetySequence is that of the latest grant in the safety lane.
+	lastSafetySequence uint64
 
 	lastSentAt     time.Duration
 	lastReceivedAt time.Duration
@@ -50,6 +59,28 @@ type connection struct {
 // Connect adds a connection whose certificate names chargerID and deviceID.
 // It is attached once it has sent a Hello and a claim lists chargerID.
 func (r *Router) Connect(chargerID string, deviceID []byte) ConnectionID {
+	added := r.addConnection(chargerID, deviceID)
+	r.limitDuplicates(added)
+	return added.id
+}
+
+// ConnectStandby adds a standby session, which needs no Hello. It replaces the device's
+// previous one, since a charger does not report that it has given a session up.
+func (r *Router) ConnectStandby(chargerID string, deviceID []byte) ConnectionID {
+	for _, c := range slices.Clone(r.connectionsByCharger[chargerID]) {
+		if c.isStandby && bytes.Equal(c.deviceID, deviceID) {
+			r.Close(c.id, ReasonDuplicate, "the device has opened another standby session")
+		}
+	}
+	added := r.addConnection(chargerID, deviceID)
+	added.hasHello, added.isStandby, added.sendsProbes = true, true, true
+	r.standbyCount++
+	r.attach(added)
+	r.limitDuplicates(added)
+	return added.id
+}
+
+func (r *Router) addConnection(chargerID string, deviceID []byte) *connection {
 	r.lastConnectionID++
 	added := &connection{
 		id:             r.lastConnectionID,
@@ -62,8 +93,7 @@ func (r *Router) Connect(chargerID string, deviceID []byte) ConnectionID {
 	r.connections = append(r.connections, added)
 	r.connectionsByID[added.id] = added
 	r.connectionsByCharger[chargerID] = append(r.connectionsByCharger[chargerID], added)
-	r.limitDuplicates(added)
-	return added.id
+	return added
 }
 
 // limitDuplicates closes the oldest connection of the added device, so that
@@ -87,15 +117,20 @@ func (r *Router) HandleFrame(id ConnectionID, frame *chargerpb.Uplink) (isOpen b
 	}
 	r.counters.ReceivedFrames++
 	c.lastReceivedAt = r.now
+	if c.isStandby {
+		c.isSolePath = false
+	}
 	switch {
 	case !c.takeCredit(r.now):
 		r.Close(id, ReasonRateLimit, fmt.Sprintf("more than %d unsolicited frames in a second", MaxFramesPerSecond))
-	case (frame.Hello == nil) == (frame.Status == nil):
-		r.Close(id, ReasonMalformedFrame, "exactly one of hello and status must be set")
+	case frame.Probe == nil && (frame.Hello == nil) == (frame.Status == nil):
+		r.Close(id, ReasonMalformedFrame, "exactly one of hello, status and probe must be set")
 	case frame.Hello != nil:
 		r.handleHello(c, frame.Hello)
 	case !c.hasHello:
 		r.Close(id, ReasonMalformedFrame, "the first frame must be a hello")
+	case frame.Probe != nil:
+		r.queueHeartbeat(c, heartbeat)
 	default:
 		r.handleStatus(c, frame.Status)
 	}
@@ -119,7 +154,7 @@ func (r *Router) handleHello(c *connection, hello *chargerpb.Hello) {
 	case hello.ChargerId != c.chargerID:
 		r.Close(c.id, ReasonHelloMismatch, fmt.Sprintf("charger_id must be %q, as in the certificate", c.chargerID))
 	case !c.hasHello:
-		c.hasHello = true
+		c.hasHello, c.sendsProbes = true, hello.RequestsStandby
 		r.attach(c)
 	}
 }
@@ -129,10 +164,22 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 		r.counters.SupersededStatuses++
 		return
 	}
-	isUrgent := c.isAwaited(status)
+	lane := c.selectUplinkLane(status)
 	c.status = status.CloneVT()
-	if c.stream != nil && c.stream.markChanged(c, isUrgent) {
+	if c.stream != nil && c.stream.markChanged(c, lane) {
 		r.counters.SupersededStatuses++
+	}
+}
+
+// selectUplinkLane lets the answer to a safety cut overtake the attachments of a storm.
+func (c *connection) selectUplinkLane(status *chargerpb.Status) wire.Lane {
+	switch {
+	case c.status != nil && c.status.Sequence < c.lastSafetySequence && c.lastSafetySequence <= status.Sequence:
+		return wire.Lane_LANE_SAFETY
+	case c.isAwaited(status):
+		return wire.Lane_LANE_CUT
+	default:
+		return wire.Lane_LANE_ROUTINE
 	}
 }
 
@@ -141,7 +188,7 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 // increase, which frees nothing.
 func (c *connection) isAwaited(status *chargerpb.Status) bool {
 	previous := c.status
-	return previous == nil || status.BootId != previous.BootId || status.Epoch != previous.Epoch ||
+	return previous == nil || status.AwaitsEcho || status.BootId != previous.BootId || status.Epoch != previous.Epoch ||
 		status.Sequence != previous.Sequence && previous.Sequence < c.lastCutSequence ||
 		status.LimitAmps < previous.LimitAmps ||
 		status.DemandMinAmps != previous.DemandMinAmps || status.DemandMaxAmps != previous.DemandMaxAmps ||
@@ -163,6 +210,9 @@ func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found b
 		return 0, nil, false
 	}
 	r.counters.SentFrames++
+	if queued.frame == probeRequest && !queued.connection.isStandby {
+		queued.connection.isSolePath = false
+	}
 	queued.connection.credit = min(queued.connection.credit+creditPerFrame, maxCredit)
 	return id, queued.frame, true
 }
@@ -172,7 +222,17 @@ func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Down
 	if lane != wire.Lane_LANE_ROUTINE {
 		c.lastCutSequence = frame.Grant.GetSequence()
 	}
+	if lane == wire.Lane_LANE_SAFETY || frame.Fence != nil {
+		c.lastSafetySequence = frame.Grant.GetSequence()
+	}
 	return r.frames.Put(c.id, lane, queuedFrame{c, frame})
+}
+
+// queueHeartbeat replaces no frame, since any frame shows that the gateway is alive.
+func (r *Router) queueHeartbeat(c *connection, frame *chargerpb.Downlink) {
+	if !r.frames.Contains(c.id) {
+		r.queueFrame(c, wire.Lane_LANE_ROUTINE, frame)
+	}
 }
 
 // Close ends a connection and queues a Close frame that gives reason and
@@ -203,6 +263,9 @@ func (r *Router) Disconnect(id ConnectionID, reason CloseReason) {
 func (r *Router) removeConnection(c *connection, reason CloseReason) {
 	r.counters.Closes[reason]++
 	c.detach()
+	if c.isStandby {
+		r.standbyCount--
+	}
 	delete(r.connectionsByID, c.id)
 
 	duplicates := slices.DeleteFunc(r.connectionsByCharger[c.chargerID], func(other *connection) bool { return other == c })

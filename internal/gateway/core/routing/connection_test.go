@@ -13,10 +13,10 @@ import (
 
 func TestInvalidFirstFrameClosesTheConnection(t *testing.T) {
 	for expected, frame := range map[string]*chargerpb.Uplink{
-		`1: refuse hello_mismatch: charger_id must be "a", as in the certificate`: newHello("b"),
-		"1: refuse unsupported_version: protocol_version is 7, expected 1":        {Hello: &chargerpb.Hello{ProtocolVersion: 7, ChargerId: "a"}},
-		"1: close malformed_frame: the first frame must be a hello":               newStatus(1, 1),
-		"1: close malformed_frame: exactly one of hello and status must be set":   {},
+		`1: refuse hello_mismatch: charger_id must be "a", as in the certificate`:      newHello("b"),
+		"1: refuse unsupported_version: protocol_version is 7, expected 1":             {Hello: &chargerpb.Hello{ProtocolVersion: 7, ChargerId: "a"}},
+		"1: close malformed_frame: the first frame must be a hello":                    newStatus(1, 1),
+		"1: close malformed_frame: exactly one of hello, status and probe must be set": {},
 	} {
 		h := newHarness(t)
 		stream := h.openStream()

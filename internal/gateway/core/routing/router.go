@@ -31,6 +31,9 @@ const (
 	ShedTimeout = 2 * time.Second
 	// UnclaimedTimeout is how long a charger that is in no depot stays connected.
 	UnclaimedTimeout = 10 * time.Second
+	// SolePathTimeout is how long a standby session may stay silent once it is its charger's
+	// only path. No close of a socket shows that such a charger has lost power.
+	SolePathTimeout = 1500 * time.Millisecond
 	// DrainDuration is the time over which Drain spreads the closes.
 	DrainDuration = 1500 * time.Millisecond
 	// SweepInterval is the time in which Tick checks every connection once.
@@ -69,7 +72,9 @@ type Router struct {
 	connections          []*connection
 	connectionsByID      map[ConnectionID]*connection
 	connectionsByCharger map[string][]*connection
-	frames               lanes.Queue[ConnectionID, queuedFrame]
+	// standbyCount of the connections are standby sessions.
+	standbyCount int
+	frames       lanes.Queue[ConnectionID, queuedFrame]
 
 	// sweepIndex is the number of connections that the current sweep has yet to check.
 	sweepIndex    int
@@ -116,9 +121,14 @@ func (r *Router) GetCounters() Counters {
 	return r.counters
 }
 
-// GetConnectionCount returns the number of open connections.
+// GetConnectionCount returns the number of open connections, without standby sessions.
 func (r *Router) GetConnectionCount() int {
-	return len(r.connections)
+	return len(r.connections) - r.standbyCount
+}
+
+// GetStandbyCount returns the number of standby sessions.
+func (r *Router) GetStandbyCount() int {
+	return r.standbyCount
 }
 
 // GetQueuedFrameCount returns the number of frames that PopFrame would return.

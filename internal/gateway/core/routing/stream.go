@@ -18,6 +18,8 @@ type Stream struct {
 	lastReceivedAt time.Duration
 	changed        lanes.Queue[ConnectionID, *connection]
 	isUplinkDue    bool
+	// pingNumber is the latest from the controller, and echoedPingNumber the latest sent back.
+	pingNumber, echoedPingNumber uint64
 	// sentClaims has the claim of each Attachment that was sent and not yet
 	// followed by a detachment.
 	sentClaims map[ConnectionID]*claim
@@ -32,19 +34,28 @@ func (s *Stream) IsClosed() bool {
 // waits for goes with the next message or the next Tick, which spares both ends
 // a wakeup.
 func (s *Stream) HasUplink() bool {
-	return s.isUplinkDue && s.changed.Len() > 0
+	return s.isUplinkDue && (s.changed.Len() > 0 || s.pingNumber != s.echoedPingNumber)
 }
 
-func (s *Stream) markChanged(c *connection, isUrgent bool) (wasQueued bool) {
-	s.isUplinkDue = isUrgent || s.HasUplink()
-	return s.changed.Put(c.id, wire.Lane_LANE_ROUTINE, c)
+func (s *Stream) markChanged(c *connection, lane wire.Lane) (wasQueued bool) {
+	s.isUplinkDue = lane != wire.Lane_LANE_ROUTINE || s.HasUplink()
+	return s.changed.Put(c.id, lane, c)
+}
+
+// markRouteChanged lets a new owner hear of connections before standby sessions.
+func (s *Stream) markRouteChanged(c *connection) {
+	if c.isStandby {
+		s.markChanged(c, wire.Lane_LANE_ROUTINE)
+	} else {
+		s.markChanged(c, wire.Lane_LANE_CUT)
+	}
 }
 
 func (s *Stream) markDetached(c *connection) {
 	if s.sentClaims[c.id] == nil {
 		s.changed.Remove(c.id)
 	} else {
-		s.markChanged(c, true)
+		s.markRouteChanged(c)
 	}
 }
 
@@ -81,6 +92,14 @@ func (r *Router) HandleDownlink(stream *Stream, message *wire.RelayDownlink) {
 		return
 	}
 	stream.lastReceivedAt = r.now
+	if message.PingNumber != 0 {
+		stream.isUplinkDue, stream.pingNumber = stream.HasUplink(), message.PingNumber
+	}
+	for _, id := range message.SoleConnectionIds {
+		if c := r.connectionsByID[id]; c != nil && c.stream == stream && c.sendsProbes && !c.isSolePath {
+			c.isSolePath, c.solePathSince = true, r.now
+		}
+	}
 	for _, depotClaim := range message.Claims {
 		r.handleClaim(stream, depotClaim)
 	}
@@ -106,10 +125,11 @@ func (r *Router) handleDelivery(stream *Stream, delivery *wire.Delivery) {
 // there is none. The caller must not modify the statuses in it.
 func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
 	connectionCount := min(stream.changed.Len(), MaxBatchSize)
-	if connectionCount == 0 {
+	if connectionCount == 0 && stream.pingNumber == stream.echoedPingNumber {
 		return nil
 	}
-	message := &wire.RelayUplink{Statuses: make([]*wire.RelayedStatus, 0, connectionCount)}
+	stream.echoedPingNumber = stream.pingNumber
+	message := &wire.RelayUplink{PingNumber: stream.pingNumber, Statuses: make([]*wire.RelayedStatus, 0, connectionCount)}
 	statuses := make([]wire.RelayedStatus, connectionCount)
 	for index := range statuses {
 		_, _, c, _ := stream.changed.Pop()
@@ -134,6 +154,7 @@ func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, rel
 			Epoch:        owner.epoch,
 			ChargerId:    c.chargerID,
 			DeviceId:     c.deviceID,
+			IsStandby:    c.isStandby,
 		})
 	}
 	if c.status != nil {

@@ -6,14 +6,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const noIsolation = time.Duration(math.MaxInt64)
 
-var heartbeat = &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{}}
+var (
+	heartbeat    = &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{}}
+	probeRequest = &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{RequestsProbes: true}}
+)
 
 // Tick advances the monotonic time to now and acts on expired timeouts.
 // isDirectoryFresh tells whether the gateway currently reaches a store leader.
@@ -93,7 +95,11 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonOwnerUnreachable, "this gateway cannot reach the depot's controller")
 	case current == ownerUndefined && r.now-c.reachabilitySince >= UnclaimedTimeout:
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
-	case r.now-c.lastSentAt >= charger.HeartbeatPeriod && !r.frames.Contains(c.id):
-		r.queueFrame(c, wire.Lane_LANE_ROUTINE, heartbeat)
+	case c.isSolePath && c.isStandby && r.now-c.solePathSince >= SolePathTimeout:
+		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v since the charger lost its connection", SolePathTimeout))
+	case c.isSolePath:
+		r.queueHeartbeat(c, probeRequest)
+	case !c.sendsProbes && r.now-c.lastSentAt >= charger.HeartbeatPeriod:
+		r.queueHeartbeat(c, heartbeat)
 	}
 }

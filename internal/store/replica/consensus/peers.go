@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/veltra-depots/ampgrant/internal/store/core/detector"
+	"github.com/veltra-depots/ampgrant/internal/common/core/detector"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 

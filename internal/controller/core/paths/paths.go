@@ -1,0 +1,175 @@
+// Package paths selects the gateway through which each frame reaches a charger.
+//
+// A charger has a connection and may have a standby session at another gateway. A
+// frame takes the connection unless its gateway is silent, and every other resend
+// takes the standby session, which covers failures that only the charger's side
+// would show. No safety rule depends on the choice: a charger discards a repeated or
+// overtaken Grant (S2), and the reconciler an overtaken Status.
+package paths
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// Gateway is one gateway's stream. Its zero value is no gateway.
+type Gateway interface {
+	comparable
+	IsSilent() bool
+}
+
+// Path is a connection or a standby session.
+type Path[G Gateway] struct {
+	Gateway      G
+	ConnectionID uint64
+}
+
+// Exists is false for the zero Path.
+func (p Path[G]) Exists() bool {
+	return p != Path[G]{}
+}
+
+func (p Path[G]) isUsable() bool {
+	return p.Exists() && !p.Gateway.IsSilent()
+}
+
+// Transmission is a frame on its way.
+type Transmission[G Gateway] struct {
+	Path  Path[G]
+	Lane  wire.Lane
+	Frame *chargerpb.Downlink
+}
+
+// stamp orders the Status messages of one charger.
+type stamp struct {
+	bootID uint64
+	clock  int64
+}
+
+func (s stamp) isBefore(other stamp) bool {
+	return s.bootID < other.bootID || s.bootID == other.bootID && s.clock < other.clock
+}
+
+// slot holds, of a charger's paths of one kind, the one with the newest Status.
+// The charger has given the others up.
+type slot[G Gateway] struct {
+	path   Path[G]
+	newest stamp
+}
+
+// Charger is the paths of one charger. The zero value has none.
+type Charger[G Gateway] struct {
+	connection, standby slot[G]
+	// generation changes whenever the reconciler is to treat the charger as newly
+	// connected, and so send it a Grant.
+	generation uint64
+	// unanswered is the latest frame, until a Status answers it.
+	unanswered Transmission[G]
+}
+
+// GetGeneration returns the value that stands for the charger's connection in the reconciler.
+func (c *Charger[G]) GetGeneration() uint64 {
+	return c.generation
+}
+
+// IsConnected reports whether the charger has any path.
+func (c *Charger[G]) IsConnected() bool {
+	return c.connection.path.Exists() || c.standby.path.Exists()
+}
+
+// HasTwoPaths reports whether the charger can be reached through two gateways.
+func (c *Charger[G]) HasTwoPaths() bool {
+	return c.connection.path.isUsable() && c.standby.path.isUsable() && c.connection.path.Gateway != c.standby.path.Gateway
+}
+
+// HandleStatus records a Status that has arrived on path.
+func (c *Charger[G]) HandleStatus(path Path[G], isStandby bool, status *chargerpb.Status) {
+	received := stamp{status.BootId, status.Clock}
+	own, other := &c.connection, &c.standby
+	if isStandby {
+		own, other = other, own
+	}
+	if received.isBefore(own.newest) {
+		return
+	}
+	// A second path changes nothing for the reconciler, or a new owner would send two fences.
+	isOnlyPathNew := own.path != path && !other.path.Exists()
+	// Such a Status arrives on both paths, and one Grant answers both.
+	isNewest := own.newest.isBefore(received) && other.newest.isBefore(received)
+	if isOnlyPathNew || status.AwaitsEcho && isNewest {
+		c.generation++
+	}
+	*own = slot[G]{path, received}
+	if isAnswer(status, c.unanswered.Frame) {
+		c.unanswered = Transmission[G]{}
+	}
+}
+
+func isAnswer(status *chargerpb.Status, frame *chargerpb.Downlink) bool {
+	if grant := frame.GetGrant(); grant != nil {
+		return status.Epoch == grant.Epoch && status.Sequence >= grant.Sequence
+	}
+	return status.Epoch == frame.GetFence().GetEpoch()
+}
+
+// RemovePath forgets a path that has ended, and reports whether it was one of the charger's two.
+func (c *Charger[G]) RemovePath(path Path[G]) (wasInUse bool) {
+	for _, s := range []*slot[G]{&c.connection, &c.standby} {
+		if s.path == path {
+			*s, wasInUse = slot[G]{}, true
+		}
+	}
+	return wasInUse
+}
+
+// SendFrame returns the transmission of a frame from the reconciler. Its Path does not
+// exist if the charger has none.
+func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink) Transmission[G] {
+	path := c.selectPath()
+	if path == c.unanswered.Path && c.standby.path.isUsable() && isResend(frame, c.unanswered.Frame) {
+		path = c.standby.path
+	}
+	c.unanswered = Transmission[G]{path, lane, frame}
+	return c.unanswered
+}
+
+// isResend is true for two fences too.
+func isResend(frame, previous *chargerpb.Downlink) bool {
+	return (frame.Grant == nil) == (previous.Grant == nil) && frame.Grant.GetLimitAmps() == previous.Grant.GetLimitAmps()
+}
+
+func (c *Charger[G]) selectPath() Path[G] {
+	switch {
+	case c.connection.path.isUsable():
+		return c.connection.path
+	case c.standby.path.isUsable() || !c.connection.path.Exists():
+		return c.standby.path
+	default:
+		return c.connection.path
+	}
+}
+
+// RerouteFrame returns the unanswered frame on another path, if the one that it took has
+// ended or gone silent. That is sooner than the reconciler's next resend.
+func (c *Charger[G]) RerouteFrame() (transmission Transmission[G], isRerouted bool) {
+	taken, path := c.unanswered.Path, c.selectPath()
+	isStillOpen := taken == c.connection.path || taken == c.standby.path
+	if c.unanswered.Frame == nil || isStillOpen && taken.isUsable() || !path.isUsable() {
+		return Transmission[G]{}, false
+	}
+	c.unanswered.Path = path
+	return c.unanswered, true
+}
+
+// GetSolePath returns the charger's one usable path, if it has exactly one.
+func (c *Charger[G]) GetSolePath() Path[G] {
+	if c.connection.path.isUsable() == c.standby.path.isUsable() {
+		return Path[G]{}
+	}
+	return c.selectPath()
+}
+
+// UsesGateway reports whether one of the charger's paths goes through gateway.
+func (c *Charger[G]) UsesGateway(gateway G) bool {
+	return c.connection.path.Gateway == gateway || c.standby.path.Gateway == gateway
+}
