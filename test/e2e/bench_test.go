@@ -98,6 +98,7 @@ func TestChaosVerifiesAPartition(t *testing.T) {
 	result := runForJSON[chaos.Result](t, "chaos", "--scenario=partition", "--scale=0.002", "--duration=1s")
 	assert.Equal(t, 1, result.FaultCount)
 	assert.Equal(t, 1, result.Expectations["no_lease_expiry"].CheckedCount)
+	assert.Equal(t, 1, result.Expectations["converges_within_1s"].CheckedCount)
 	assert.Positive(t, result.Promises["P1"].CheckedCount)
 }
 

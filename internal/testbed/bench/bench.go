@@ -31,6 +31,8 @@ type Config struct {
 	Progress         *log.Logger
 	// ShardIndex, ShardCount and ConnectionCount are as in load.Config.
 	ShardIndex, ShardCount, ConnectionCount int
+	// FailsOverQuickly is as in load.Config. The Outage workload implies it.
+	FailsOverQuickly bool
 	// StartTime, unless it is zero, is when the measured interval starts.
 	StartTime time.Time
 }
@@ -137,7 +139,7 @@ func WithGenerator(ctx context.Context, config Config, target load.Target, run f
 	generator, err := load.NewGenerator(load.Config{
 		Target: target, Workload: config.Workload, History: writer, Progress: config.Progress,
 		ShardIndex: config.ShardIndex, ShardCount: max(config.ShardCount, 1), ConnectionCount: config.ConnectionCount,
-		ChecksHealth: config.Workload.Name == workload.Outage,
+		FailsOverQuickly: config.FailsOverQuickly || config.Workload.Name == workload.Outage,
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ type faultKind struct {
 
 	// isOutage allows failed writes and expired leases.
 	isOutage bool
+	// isSingleFailure requires P7: at most one server is down or cut off at a time.
+	isSingleFailure bool
 	// keepsLimits requires that no limit of the idle depots changes.
 	keepsLimits bool
 	needsRoot   bool
@@ -31,20 +33,20 @@ type faultKind struct {
 // The faults that outlast a lease have low weights, because each takes as long
 // as ten others.
 var catalog = []faultKind{
-	{name: "kill", summary: "kill a server and start it again", weight: 14, inject: (*injection).killServer},
-	{name: "pause", summary: "pause a server", weight: 12, inject: (*injection).pauseServer},
-	{name: "long-pause", summary: "pause a server for longer than a lease", weight: 2, inject: (*injection).pauseServerPastLease},
-	{name: "restart", summary: "restart a server with SIGTERM", weight: 5, inject: (*injection).restartServer, keepsLimits: true},
-	{name: "takeover", summary: "kill or pause a controller or the store leader", weight: 10, inject: (*injection).forceTakeover, keepsLimits: true},
-	{name: "rolling-restart", summary: "restart all servers, one at a time", weight: 2, inject: (*injection).restartServersInTurn, keepsLimits: true},
+	{name: "kill", summary: "kill a server and start it again", weight: 14, inject: (*injection).killServer, isSingleFailure: true},
+	{name: "pause", summary: "pause a server", weight: 12, inject: (*injection).pauseServer, isSingleFailure: true},
+	{name: "long-pause", summary: "pause a server for longer than a lease", weight: 2, inject: (*injection).pauseServerPastLease, isSingleFailure: true},
+	{name: "restart", summary: "restart a server with SIGTERM", weight: 5, inject: (*injection).restartServer, keepsLimits: true, isSingleFailure: true},
+	{name: "takeover", summary: "kill or pause a controller or the store leader", weight: 10, inject: (*injection).forceTakeover, keepsLimits: true, isSingleFailure: true},
+	{name: "rolling-restart", summary: "restart all servers, one at a time", weight: 2, inject: (*injection).restartServersInTurn, keepsLimits: true, isSingleFailure: true},
 	{name: "overlap", summary: "fail a store, a controller and a gateway together", weight: 6, inject: (*injection).failSeveralRoles},
 
-	{name: "partition", summary: "cut a server off from the other servers", weight: 10, inject: (*injection).isolateServer},
-	{name: "long-partition", summary: "the same, for longer than a lease", weight: 2, inject: (*injection).isolateServerPastLease},
-	{name: "one-way-partition", summary: "block what a server sends, or what it receives", weight: 8, inject: (*injection).blockOneDirection},
-	{name: "partial-partition", summary: "cut the link between two servers", weight: 6, inject: (*injection).cutOneLink},
-	{name: "controller-partition", summary: "cut a controller off from the stores, but not from the gateways", weight: 5, inject: (*injection).cutControllerFromStores},
-	{name: "relay-partition", summary: "cut a controller off from the gateways for longer than a lease", weight: 1, inject: (*injection).cutControllerFromGateways},
+	{name: "partition", summary: "cut a server off from the other servers", weight: 10, inject: (*injection).isolateServer, isSingleFailure: true},
+	{name: "long-partition", summary: "the same, for longer than a lease", weight: 2, inject: (*injection).isolateServerPastLease, isSingleFailure: true},
+	{name: "one-way-partition", summary: "block what a server sends, or what it receives", weight: 8, inject: (*injection).blockOneDirection, isSingleFailure: true},
+	{name: "partial-partition", summary: "cut the link between two servers", weight: 6, inject: (*injection).cutOneLink, isSingleFailure: true},
+	{name: "controller-partition", summary: "cut a controller off from the stores, but not from the gateways", weight: 5, inject: (*injection).cutControllerFromStores, isSingleFailure: true},
+	{name: "relay-partition", summary: "cut a controller off from the gateways for longer than a lease", weight: 1, inject: (*injection).cutControllerFromGateways, isSingleFailure: true},
 
 	{name: "wipe-disk", summary: "restart a store with an empty disk", weight: 4, inject: (*injection).wipeDisk},
 	{name: "roll-back-disk", summary: "restart a store on an older copy of its disk", weight: 4, inject: (*injection).rollBackDisk},

@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	r := &run{
-		config:       bench.Config{HistoryDirectory: config.Cluster.HistoryDirectory, Progress: config.Progress},
+		config:       bench.Config{HistoryDirectory: config.Cluster.HistoryDirectory, Progress: config.Progress, FailsOverQuickly: true},
 		faultPeriod:  config.Workload.Duration,
 		kinds:        kinds,
 		expectations: expectationLog{counts: make(map[string]verify.Counts), failures: []string{}},
@@ -191,13 +191,14 @@ func (r *run) evaluateHistory() (*Result, error) {
 	if err := checkChargerHistory(r.config.HistoryDirectory, idleDepots, r.faults, &r.expectations); err != nil {
 		return nil, err
 	}
-	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{RecoveryTime: settleTime})
+	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{ListOutages: true, RecoveryTime: settleTime})
 	if err != nil {
 		return nil, err
 	}
 	if report.SkippedEventCount > 0 {
 		return nil, fmt.Errorf("%d events were not verified, because a process still has its event file open", report.SkippedEventCount)
 	}
+	checkSingleFailures(r.faults, report.Outages, &r.expectations)
 	report.ViolationCount += len(r.expectations.failures)
 	return &Result{
 		Seed: r.config.Workload.Seed, Report: *report, Load: r.generator.GetStatistics(),

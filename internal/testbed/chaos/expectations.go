@@ -22,6 +22,7 @@ const (
 	expectNoLeaseExpiry = "no_lease_expiry"
 	expectNoLimitChange = "no_limit_change"
 	expectRefusal       = "writes_refused_within_5s"
+	expectConvergence   = "converges_within_1s"
 	expectFallback      = "fallbacks_within_30s"
 )
 
@@ -42,6 +43,23 @@ func (l *expectationLog) countCheck(expectation string, fault *FaultRecord, err 
 		l.failures = append(l.failures, fmt.Sprintf("fault %d, %s: %s: %v", fault.Number, fault.Kind, expectation, err))
 	}
 	l.counts[expectation] = counts
+}
+
+// maxConvergenceMs is the p99 that P7 promises.
+const maxConvergenceMs = 1000
+
+// checkSingleFailures checks P7. outages has one entry for each fault.
+func checkSingleFailures(faults []*FaultRecord, outages []verify.Outage, log *expectationLog) {
+	for index, fault := range faults {
+		if !fault.kind.isSingleFailure {
+			continue
+		}
+		var err error
+		if worst := outages[index].ConvergenceMs; worst.P99 > maxConvergenceMs {
+			err = fmt.Errorf("the p99 of the %d changes in the worst second is %.0f ms, above %d ms", worst.Count, worst.P99, maxConvergenceMs)
+		}
+		log.countCheck(expectConvergence, fault, err)
+	}
 }
 
 // chargerChanges counts the unexpected events at chargers during one fault.

@@ -154,8 +154,10 @@ func (b *figureBuilder) computeFigures(log *ruleLog, results *checkResults) {
 	cuts, arrivals := selectSamples(mergeByWrite(b.cuts), nil), selectSamples(b.arrivals, nil)
 	report.ConvergenceMs, report.SafetyCutMs, report.PlugToLimitMs = summarizeSamples(convergence), summarizeSamples(cuts), summarizeSamples(arrivals)
 	report.HottestDepotConvergenceMs = summarizeSamples(selectSamples(b.hottestWrites, b.isInConvergenceFigure))
-	if b.options.MeasureOutages {
-		b.computeOutages(convergence, cuts, arrivals)
+	if b.options.ListOutages || b.options.MeasureOutages {
+		// A client that waits for enforcement cannot tell a slow answer from a failed api node.
+		isPrompt := func(r result) bool { return !r.write.waitsForEnforcement }
+		b.computeOutages(selectSamples(changes, isPrompt), selectSamples(mergeByWrite(b.cuts), isPrompt), arrivals)
 	}
 	if b.options.MeasureSchedule {
 		report.ConvergenceMs = summarizeSamples(selectSamples(b.scheduled, nil))

@@ -28,8 +28,10 @@ type Options struct {
 	PlugDepotID string
 	// MeasureRecovery computes Figures.RecoveryMs for the first fault (storm).
 	MeasureRecovery bool
-	// MeasureOutages fills Figures.Outages, and limits Figures.ConvergenceMs,
-	// SafetyCutMs and PlugToLimitMs to their worst second of any fault (outage).
+	// ListOutages fills Figures.Outages (chaos).
+	ListOutages bool
+	// MeasureOutages does so too, and limits Figures.ConvergenceMs, SafetyCutMs
+	// and PlugToLimitMs to their worst second of any fault (outage).
 	MeasureOutages bool
 	// MeasureSchedule computes Figures.LateMs, and limits Figures.ConvergenceMs to the
 	// instants at which saved rules start or end, with a sample for each depot (schedule).

@@ -35,7 +35,9 @@ func (b *figureBuilder) computeOutages(convergence, cuts, arrivals []sample) {
 		worst.SafetyCutMs = selectWorse(worst.SafetyCutMs, outage.SafetyCutMs)
 		worst.PlugToLimitMs = selectWorse(worst.PlugToLimitMs, outage.PlugToLimitMs)
 	}
-	b.report.ConvergenceMs, b.report.SafetyCutMs, b.report.PlugToLimitMs = worst.ConvergenceMs, worst.SafetyCutMs, worst.PlugToLimitMs
+	if b.options.MeasureOutages {
+		b.report.ConvergenceMs, b.report.SafetyCutMs, b.report.PlugToLimitMs = worst.ConvergenceMs, worst.SafetyCutMs, worst.PlugToLimitMs
+	}
 }
 
 func (f fault) findWorstWindow(samples []sample) Distribution {

@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -47,6 +48,8 @@ type Request struct {
 	// For a rule write: its tier, and the number of rules that it changes.
 	tier        rules.Tier
 	changeCount int
+	// firstAttemptTimeout, if not 0, doubles with each attempt up to attemptTimeout.
+	firstAttemptTimeout time.Duration
 }
 
 // Reply is the outcome of all attempts of a Request.
@@ -160,12 +163,16 @@ func (c *connection) close() {
 func (c *connection) send(ctx context.Context, request *Request) Reply {
 	reply := Reply{Sent: time.Now()}
 	mayHaveApplied := false
+	timeout := cmp.Or(request.firstAttemptTimeout, attemptTimeout)
 	for delay := time.Duration(0); ; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		reply.AttemptCount++
 		reply.StatusCode, reply.Body = 0, nil
 		if reply.Err = c.open(ctx); reply.Err == nil {
 			start := time.Now()
-			reply.StatusCode, reply.Body, reply.Err = c.exchange(request, start.Add(attemptTimeout))
+			reply.StatusCode, reply.Body, reply.Err = c.exchange(request, start.Add(timeout))
+			if reply.Err != nil && time.Since(start) >= timeout {
+				timeout = min(2*timeout, attemptTimeout)
+			}
 			reply.SlowestAnswer = max(reply.SlowestAnswer, time.Since(start))
 			mayHaveApplied = mayHaveApplied || reply.Err != nil || reply.StatusCode == http.StatusGatewayTimeout
 		}

@@ -58,8 +58,9 @@ type Config struct {
 	// writes have a quarter as many of their own. 0 selects a number that
 	// grows with the fleet and the rate.
 	ConnectionCount int
-	// ChecksHealth moves the writes away from an api node that stops answering.
-	ChecksHealth bool
+	// FailsOverQuickly moves the workload's writes away from an api node that stops
+	// answering, or that is slow with them because it cannot reach the store.
+	FailsOverQuickly bool
 }
 
 // Generator drives one run: Prepare, then Run, then ReadBackRules.

@@ -12,11 +12,17 @@ import (
 const (
 	healthCheckPeriod  = 25 * time.Millisecond
 	healthCheckTimeout = 200 * time.Millisecond
+	// failoverTimeout is the first timeout of a write. It outlasts a store election.
+	failoverTimeout = 450 * time.Millisecond
 )
 
+func (g *Generator) canFailOver() bool {
+	return g.config.FailsOverQuickly && len(g.apiEndpoints) > 1
+}
+
 // health tells whether an api node answers, as the health check of a load balancer
-// would. A timeout on each write could not tell a frozen node from a store election,
-// and would replace all connections during one.
+// would. So short a timeout on each write could not tell a frozen node from a
+// store election, and would replace all connections during one.
 type health struct {
 	// uptime ends when a check fails. The next success replaces it.
 	uptime atomic.Pointer[context.Context]

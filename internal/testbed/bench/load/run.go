@@ -62,7 +62,7 @@ func (g *Generator) Connect(ctx context.Context) *Sender {
 
 func (s *Sender) startHealthChecks(ctx context.Context) {
 	ctx, s.stopHealthChecks = context.WithCancel(ctx)
-	if !s.generator.config.ChecksHealth || len(s.generator.apiEndpoints) < 2 {
+	if !s.generator.canFailOver() {
 		return
 	}
 	for _, api := range s.generator.apiEndpoints {
@@ -174,6 +174,9 @@ func (s *Sender) newAction(event *workload.Event) (action, bool) {
 	default:
 		s.shiftDailyWindows(event)
 		next.pool, next.request = s.routinePool, generator.newRuleRequest(event, next.scheduled)
+		if generator.canFailOver() {
+			next.request.firstAttemptTimeout = failoverTimeout
+		}
 		if next.request.tier == rules.TierSafety {
 			next.pool = s.safetyPool
 		}
