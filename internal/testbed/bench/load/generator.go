@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"log"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -154,10 +155,10 @@ func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *
 	var request *Request
 	switch {
 	case event.Put != nil:
-		request = g.newRequest(http.MethodPut, "/v1/rules/"+event.Put.ID, &event.Put.Rule, scheduled)
+		request = g.newRequest(http.MethodPut, "/v1/rules/"+url.PathEscape(event.Put.ID), &event.Put.Rule, scheduled)
 		request.tier, request.changeCount = event.Put.Tier, 1
 	case event.Delete != nil:
-		request = g.newRequest(http.MethodDelete, "/v1/rules/"+event.Delete.ID, nil, scheduled)
+		request = g.newRequest(http.MethodDelete, "/v1/rules/"+url.PathEscape(event.Delete.ID), nil, scheduled)
 		request.tier, request.changeCount = event.Delete.Tier, 1
 	default:
 		request = g.newRequest(http.MethodPost, "/v1/rules:batch", event.Batch, scheduled)
@@ -205,7 +206,7 @@ func (g *Generator) query(ctx context.Context, path string, result any) error {
 
 // ReadRule reads a rule, which need not exist, and records the request.
 func (g *Generator) ReadRule(ctx context.Context, id string) {
-	request := g.newRequest(http.MethodGet, "/v1/rules/"+id, nil, time.Now())
+	request := g.newRequest(http.MethodGet, "/v1/rules/"+url.PathEscape(id), nil, time.Now())
 	g.recordRequest(request, sendOnce(ctx, g.apiEndpoints, request))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -158,7 +159,7 @@ func (g *Generator) PatchChargers(ctx context.Context, patches []sim.BatchItem) 
 // RebootCharger restarts a charger of one of the generator's simulators.
 func (g *Generator) RebootCharger(ctx context.Context, id string, downtime time.Duration) error {
 	body := map[string]int64{"downtime_ms": downtime.Milliseconds()}
-	return g.callSimulator(ctx, g.simulatorIndexes[id], g.newRequest(http.MethodPost, "/v1/chargers/"+id+"/reboot", body, time.Now()), nil)
+	return g.callSimulator(ctx, g.simulatorIndexes[id], g.newRequest(http.MethodPost, "/v1/chargers/"+url.PathEscape(id)+"/reboot", body, time.Now()), nil)
 }
 
 // WaitForConvergence returns once each charger of the generator's shard has been
@@ -195,7 +196,7 @@ func (g *Generator) waitForDepot(ctx context.Context, depotID string, deadline t
 // names one that is still missing.
 func (g *Generator) checkDepotConvergence(ctx context.Context, depotID string, hasConverged map[string]bool) error {
 	var status client.DepotStatus
-	err := g.query(ctx, "/v1/depots/"+depotID+"/status", &status)
+	err := g.query(ctx, "/v1/depots/"+url.PathEscape(depotID)+"/status", &status)
 	if status.Condition == client.ConditionUnconfirmed {
 		return fmt.Errorf("the owner of depot %s has no confirmation from the store", depotID)
 	}
