@@ -113,6 +113,7 @@ func (c *call) sendHedged(ctx context.Context) (*http.Response, error) {
 		for offset := range nodeCount {
 			nodeIndex, failed := (firstIndex+offset)%nodeCount, make(chan struct{})
 			senders.Go(func() {
+				//nolint:bodyclose // The body is in memory, and the caller closes the one that wins.
 				response, err := c.sendToNode(ctx, nodeIndex, sync.OnceFunc(func() { close(failed) }))
 				results <- nodeResult{nodeIndex, response, err}
 			})

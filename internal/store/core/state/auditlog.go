@@ -57,8 +57,9 @@ func (l *auditLog) appendEntry(number uint64, encode func([]byte) []byte) {
 
 func (l *auditLog) closeChunk() {
 	closed := l.openChunk
-	chunks := append(slices.Clip(l.fullChunks), auditChunk{slices.Clone(closed.data), closed.slots})
-	l.openChunk = auditChunk{make([]byte, 0, len(closed.data)), make([]auditSlot, 0, logChunkLength)}
+	chunks := slices.Concat(l.fullChunks, []auditChunk{closed})
+	// The next chunk is likely of about the same size.
+	l.openChunk = auditChunk{make([]byte, 0, len(closed.data)+len(closed.data)/16), make([]auditSlot, 0, logChunkLength)}
 
 	firstKept, keptCount, keptBytes := len(chunks), 0, 0
 	for firstKept > 0 && keptCount < l.retainedCount && keptBytes < l.retainedBytes {
@@ -70,7 +71,8 @@ func (l *auditLog) closeChunk() {
 		newest := decodeMessage(dropped.getEntry(len(dropped.slots)-1), &wire.AuditEntry{})
 		l.droppedNumber, l.droppedUnixMicros = newest.Number, newest.UnixMicros
 	}
-	l.fullChunks = slices.Clone(chunks[firstKept:])
+	clear(chunks[:firstKept])
+	l.fullChunks = chunks[firstKept:]
 }
 
 // auditCursor is a position in a log. It may be before the first or after the last entry.
