@@ -105,3 +105,29 @@ func TestEndedRulesAreBounded(t *testing.T) {
 	assert.Equal(t, []string{"z-live"}, h.readRuleIDs("viewer", &wire.RuleFilter{IdPrefix: "z"}))
 	assert.Equal(t, state.MaxEndedRuleCount+1, h.state.GetCounts().RuleCount)
 }
+
+func TestWeekdaysWithinARangeStartWhenFindNextStartSays(t *testing.T) {
+	h := newDailyHarness(t, "22:00", "06:00")
+	berlin, err := time.LoadLocation("Europe/Berlin")
+	require.NoError(t, err)
+	// The range starts in one Saturday's window and ends in the next, after the clocks change.
+	rule := newRule("utility", northScope)
+	rule.Daily = &wire.DailyWindow{Start: "22:00", End: "06:00", Weekdays: []string{"sat"}}
+	rule.StartUnixMicros = new(time.Date(2027, 3, 21, 1, 0, 0, 0, berlin).UnixMicro())
+	rule.EndUnixMicros = new(time.Date(2027, 3, 28, 4, 0, 0, 0, berlin).UnixMicro())
+	h.requireSaved(newRuleWrite("utility", "tariff", rule))
+
+	var changes []string
+	wasActive := false
+	for now := time.Date(2027, 3, 19, 0, 0, 0, 0, berlin); now.Month() == time.March; now = now.Add(time.Hour) {
+		h.setTime(now.Format(time.RFC3339))
+		isActive := h.listDepotsWithRules() == "n"
+		start, _ := wire.FindNextStart(rule, now.Add(-time.Hour), berlin)
+		assert.Equal(t, isActive && !wasActive, start.Equal(now), now)
+		if isActive != wasActive {
+			changes = append(changes, now.Format("Jan 2 15:04"))
+		}
+		wasActive = isActive
+	}
+	assert.Equal(t, []string{"Mar 21 01:00", "Mar 21 06:00", "Mar 27 22:00", "Mar 28 04:00"}, changes)
+}
