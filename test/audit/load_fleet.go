@@ -28,7 +28,7 @@ func (r *recorder) changeTopology(ctx context.Context, random *rand.Rand) {
 }
 
 func (r *recorder) putTopology(ctx context.Context, next *fleet) bool {
-	result := r.client.write(ctx, &request{Kind: kindTopologyWrite, Role: "admin", Method: http.MethodPut, Path: "/v1/topology", Topology: next})
+	result := r.client.write(ctx, &request{Kind: kindTopologyWrite, Role: "admin", Method: http.MethodPut, Path: "/v1/topology?allow_loosening=true", Topology: next})
 	if result.isSuccess() {
 		r.currentFleet = next
 	}
