@@ -21,7 +21,7 @@ func newControllerCommand() *cobra.Command {
 		Example: "  ampgrant controller --credentials cluster/controller-1 --listen 10.0.0.4:7420 --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if timeout := config.Reconciler.AcknowledgementTimeout; timeout <= 0 {
+			if timeout := config.Reconciler.Delivery.AcknowledgementTimeout; timeout <= 0 {
 				return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
 			}
 			if config.Node, err = node.StartServer(options); err != nil {
@@ -37,7 +37,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`address` at which other nodes reach --listen (default: the same)")
 	addStoresFlag(command, &config.StoreAddresses)
 	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
-	flags.DurationVar(&config.Reconciler.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.AcknowledgementTimeout,
+	flags.DurationVar(&config.Reconciler.Delivery.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.Delivery.AcknowledgementTimeout,
 		"time after which a charger that has not answered counts as a fixed load")
 	requireFlags(command, "listen")
 	return command

@@ -25,6 +25,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 )
@@ -157,6 +158,11 @@ func (c *Controller) checkReadiness() error {
 // suspended, which only makes the reconcilers hold reservations longer.
 func (c *Controller) readClock() time.Duration {
 	return time.Since(c.startTime)
+}
+
+// readInstant is readClock for the core.
+func (c *Controller) readInstant() unit.Instant {
+	return unit.Instant(c.readClock())
 }
 
 func (c *Controller) runTimers(ctx context.Context) {

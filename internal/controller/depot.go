@@ -9,7 +9,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 const (
@@ -25,6 +27,9 @@ const (
 
 // depot is one epoch of one depot. A new epoch is a new depot value.
 type depot struct {
+	id    string
+	epoch uint64
+	// claim is replaced under Controller.mutex when an edit changes the chargers.
 	claim *wire.Claim
 	// deadline is the reconciler's, as a time.Duration.
 	deadline atomic.Int64
@@ -32,13 +37,17 @@ type depot struct {
 	mutex      sync.Mutex
 	reconciler *reconciler.Reconciler // nil once the epoch has ended.
 	samples    []sample
-	paths      []chargerPaths // By charger index.
+	paths      []chargerPaths // By reconciler.Handle.
 }
 
 // getRouteLocked returns what the reconciler knows of a charger's paths. It changes when
 // the charger needs a Grant as on a new connection, and names the charger in a Delivery.
-func (d *depot) getRouteLocked(chargerIndex int) reconciler.Route {
-	return reconciler.Route{StreamID: d.paths[chargerIndex].GetGeneration(), ConnectionID: uint64(chargerIndex)}
+func (d *depot) getRouteLocked(charger reconciler.Handle) delivery.Route {
+	route := delivery.Route{StreamID: d.paths[charger].GetGeneration(), ConnectionID: uint64(charger)}
+	if gateway := d.paths[charger].SelectPath().Gateway; gateway != nil {
+		route.GatewayID = gateway.id
+	}
+	return route
 }
 
 // sample is the root circuit's load at one time.
@@ -141,7 +150,11 @@ func (c *Controller) stepDepot(d *depot) {
 // grant or write cannot supersede a newer one.
 func (c *Controller) stepDepotLocked(d *depot) {
 	now := c.readClock()
-	output := d.reconciler.Step(now)
+	output := d.reconciler.Step(unit.Instant(now))
+	if failure := output.Failure; failure != nil {
+		c.config.Node.Logger.Error("assertion failed; the depot gets no grants until its next edit or takeover",
+			"depot", d.id, "assertion", failure.Message, "stack", string(failure.Stack))
+	}
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))
 	c.queueDeliveriesLocked(d, output.Deliveries)
 	if output.Write != nil {
@@ -157,13 +170,13 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	d.takeSampleLocked(now)
 }
 
-func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []reconciler.Delivery) {
-	for _, delivery := range deliveries {
-		if grant := delivery.Frame.Grant; grant != nil {
-			c.recordGrant(delivery.ChargerID, grant)
+func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []delivery.Delivery) {
+	for _, sent := range deliveries {
+		if grant := sent.Frame.Grant; grant != nil && !sent.IsRepetition {
+			c.recordGrant(sent.ChargerID, grant)
 		}
-		if path := d.paths[delivery.Route.ConnectionID].SendFrame(delivery.Lane, delivery.Frame).Path; path.Exists() {
-			path.Gateway.outbox.putFrame(path.ConnectionID, delivery.Lane, delivery.Frame)
+		if path := d.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame).Path; path.Exists() {
+			path.Gateway.outbox.putFrame(path.ConnectionID, sent.Lane, sent.Frame)
 		}
 	}
 }
@@ -173,5 +186,5 @@ func (d *depot) takeSampleLocked(now time.Duration) {
 		return
 	}
 	capAmps, exposureAmps := d.reconciler.GetRootLoad()
-	d.samples = append(d.samples[max(len(d.samples)+1-maxSampleCount, 0):], sample{now, capAmps, exposureAmps})
+	d.samples = append(d.samples[max(len(d.samples)+1-maxSampleCount, 0):], sample{now, int32(capAmps), int32(exposureAmps)})
 }

@@ -23,7 +23,7 @@ func (c *Controller) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) 
 func (c *Controller) summarizeDepots() []*wire.DepotSummary {
 	var summaries []*wire.DepotSummary
 	for _, d := range c.listDepots() {
-		d.useReconciler(func(r *reconciler.Reconciler) { summaries = append(summaries, r.Summarize(c.readClock())) })
+		d.useReconciler(func(r *reconciler.Reconciler) { summaries = append(summaries, r.Summarize(c.readInstant())) })
 	}
 	return summaries
 }
@@ -36,7 +36,7 @@ func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest
 	var report *wire.DepotReport
 	err := c.inspectDepot(request.DepotId, func(d *depot) {
 		now := c.readClock()
-		report = d.reconciler.Report(now, request.ChargerId)
+		report = d.reconciler.Snapshot(c.readInstant()).Report(request.ChargerId)
 		if request.ChargerId == "" {
 			for _, s := range d.samples {
 				report.Samples = append(report.Samples,
@@ -56,7 +56,7 @@ func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforc
 	for _, id := range request.DepotIds {
 		// The response leaves out a depot that this controller does not own.
 		_ = c.inspectDepot(id, func(d *depot) {
-			response.Depots = append(response.Depots, d.reconciler.GetEnforcement(c.readClock(), request.Rule))
+			response.Depots = append(response.Depots, d.reconciler.Snapshot(c.readInstant()).GetEnforcement(request.Rule))
 		})
 	}
 	return response, nil
@@ -70,7 +70,7 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 	response := &wire.PreviewResponse{}
 	for _, change := range request.Depots {
 		err := c.inspectDepot(change.DepotId, func(d *depot) {
-			response.Changes = append(response.Changes, d.reconciler.Preview(change)...)
+			response.Changes = append(response.Changes, d.reconciler.Snapshot(c.readInstant()).Preview(change)...)
 		})
 		if err != nil {
 			return nil, err

@@ -2,10 +2,10 @@ package controller
 
 import (
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // applyUpdate applies the depots' part of an update from the store. Depots with
@@ -15,21 +15,20 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 		c.releaseUnlisted(update.Depots)
 	}
 	for _, change := range update.Depots {
-		// A rule that becomes scheduled is no longer active. Deletions apply first.
-		for _, rule := range change.ScheduledRules {
-			change.DeletedRuleIds = append(change.DeletedRuleIds, rule.Id)
-		}
 		d := c.getDepot(change.DepotId)
 		switch {
 		case change.Revoked:
 			c.replaceDepot(change.DepotId, nil)
 			continue
-		case d != nil && d.claim.Epoch == change.Epoch:
+		case d != nil && d.epoch == change.Epoch:
 			d.useReconciler(func(r *reconciler.Reconciler) {
 				if update.Complete {
 					r.HandleStreamReset()
 				}
-				r.HandleUpdate(change)
+				r.HandleUpdate(c.readInstant(), change)
+				if change.Assignment != nil {
+					c.replaceClaim(d, r.GetClaim())
+				}
 			})
 		default:
 			// The store sends an assignment only for an epoch above the revision
@@ -49,10 +48,10 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 }
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6).
-func (c *Controller) applyConfirmation(startedAt time.Duration) {
+func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
 	c.stepDepots(slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
 		needsStep := false
-		d.useReconciler(func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt) })
+		d.useReconciler(func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt, storeTime) })
 		return !needsStep
 	}))
 }
@@ -63,20 +62,33 @@ func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
 		isOwned[change.DepotId] = true
 	}
 	for _, d := range c.listDepots() {
-		if !isOwned[d.claim.DepotId] {
-			c.replaceDepot(d.claim.DepotId, nil)
+		if !isOwned[d.id] {
+			c.replaceDepot(d.id, nil)
 		}
 	}
 }
 
 func (c *Controller) startEpoch(change *wire.DepotUpdate) *depot {
-	r := reconciler.New(c.config.Reconciler, c.readClock(), change)
-	d := &depot{reconciler: r, claim: &wire.Claim{DepotId: change.DepotId, Epoch: change.Epoch, ChargerIds: r.ListChargerIDs()}}
+	r := reconciler.New(c.config.Reconciler, c.readInstant(), change)
+	d := &depot{id: change.DepotId, epoch: change.Epoch, reconciler: r, claim: r.GetClaim()}
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)
 	c.metrics.epochs.Inc()
 	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)
 	return d
+}
+
+// replaceClaim tells the gateways if an edit has changed the depot's chargers.
+func (c *Controller) replaceClaim(d *depot, claim *wire.Claim) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if claim == d.claim {
+		return
+	}
+	d.claim = claim
+	for relay := range c.relays {
+		relay.outbox.putClaim(claim)
+	}
 }
 
 // replaceDepot ends the depot's current epoch, if any, installs next, which may

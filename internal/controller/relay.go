@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -21,6 +23,7 @@ const sweepPeriod = time.Minute
 // relay is the controller's end of one gateway's stream.
 type relay struct {
 	controller  *Controller
+	id          uint64
 	gatewayName string
 	outbox      *outbox
 	// hasAnswered is set by each new echo of a ping, and cleared by the monitor.
@@ -40,10 +43,10 @@ type relay struct {
 }
 
 type attachment struct {
-	depot        *depot
-	chargerIndex int
-	isStandby    bool
-	hasStatus    bool
+	depot     *depot
+	charger   reconciler.Handle
+	isStandby bool
+	hasStatus bool
 }
 
 type chargerPaths = paths.Charger[*relay]
@@ -85,7 +88,7 @@ func (c *Controller) addRelay(gatewayName string) *relay {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &relay{
-		controller: c, gatewayName: gatewayName, outbox: newOutbox(c.metrics), attachments: map[uint64]attachment{},
+		controller: c, id: rand.Uint64(), gatewayName: gatewayName, outbox: newOutbox(c.metrics), attachments: map[uint64]attachment{},
 		detector: paths.NewSilenceDetector(paths.GatewayTimeout, c.readClock()),
 	}
 	for _, d := range c.depots {
@@ -122,17 +125,15 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 	for _, relayed := range batch.Statuses {
 		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
 			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
-				previousAmps := depot.GetExposure(target.chargerIndex)
-				target.depot.paths[target.chargerIndex].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
+				target.depot.paths[target.charger].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
 				if target.isStandby && !target.hasStatus && !relayed.Status.AwaitsEcho {
 					// The gateway may have kept it for minutes, so a lease from it would end early.
 					target.hasStatus = true
 					r.attachments[relayed.ConnectionId] = target
 					return
 				}
-				depot.HandleStatus(now, target.chargerIndex, target.depot.getRouteLocked(target.chargerIndex), relayed.Status)
-				if depot.GetExposure(target.chargerIndex) < previousAmps {
-					r.controller.recordReceipt(depot.GetChargerID(target.chargerIndex), relayed.Status)
+				if depot.HandleStatus(unit.Instant(now), target.charger, target.depot.getRouteLocked(target.charger), relayed.Status) {
+					r.controller.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
 				}
 			})
 			r.touched.add(target.depot)
@@ -154,11 +155,11 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 func (r *relay) attach(request *wire.Attachment) {
 	delete(r.attachments, request.ConnectionId)
 	d := r.controller.getDepot(request.DepotId)
-	if d == nil || d.claim.Epoch != request.Epoch {
+	if d == nil || request.Epoch < d.epoch {
 		return // The claim that supersedes this one is on its way to the gateway.
 	}
 	d.useReconciler(func(depot *reconciler.Reconciler) {
-		index, err := depot.Attach(request.ChargerId, request.DeviceId)
+		charger, err := depot.Attach(request.ChargerId, request.DeviceId)
 		if err != nil {
 			r.controller.metrics.refusals.Inc()
 			r.controller.config.Node.Logger.Warn("charger refused", "charger", request.ChargerId, "error", err)
@@ -167,7 +168,10 @@ func (r *relay) attach(request *wire.Attachment) {
 			r.outbox.flushFrames()
 			return
 		}
-		r.attachments[request.ConnectionId] = attachment{depot: d, chargerIndex: index, isStandby: request.IsStandby}
+		for len(d.paths) <= int(charger) {
+			d.paths = append(d.paths, chargerPaths{})
+		}
+		r.attachments[request.ConnectionId] = attachment{depot: d, charger: charger, isStandby: request.IsStandby}
 		r.touched.add(d)
 	})
 }
@@ -176,13 +180,13 @@ func (r *relay) detach(connectionID uint64) {
 	if target, isAttached := r.attachments[connectionID]; isAttached {
 		delete(r.attachments, connectionID)
 		target.depot.useReconciler(func(depot *reconciler.Reconciler) {
-			switch charger := &target.depot.paths[target.chargerIndex]; {
+			switch charger := &target.depot.paths[target.charger]; {
 			case !charger.RemovePath(r.getPath(connectionID)):
 			case charger.IsConnected():
 				r.controller.rerouteFrame(charger)
 				r.controller.reportSolePath(charger)
 			default:
-				depot.HandleDetach(target.chargerIndex, target.depot.getRouteLocked(target.chargerIndex))
+				depot.HandleDetach(target.charger, target.depot.getRouteLocked(target.charger))
 			}
 		})
 		r.touched.add(target.depot)

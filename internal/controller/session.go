@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
@@ -183,7 +184,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			watchdog.Reset(streamTimeout)
-			s.controller.applyConfirmation(startedAt)
+			s.controller.applyConfirmation(unit.Instant(startedAt), unit.StoreTime(update.UnixMicros))
 		}
 		s.controller.health.updateStartedAt.Store(0)
 	}

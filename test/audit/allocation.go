@@ -105,7 +105,7 @@ func (a *allocation) admitVehicles() {
 	})
 	for _, c := range order {
 		lower := max(minAmps, c.demand.minAmps)
-		if amps := min(max(lower, c.floorAmps), c.capAmps, c.demand.maxAmps, a.getHeadroom(c)); amps >= lower {
+		if amps := min(max(lower, c.floorAmps), c.capAmps, max(c.demand.maxAmps, minAmps), a.getHeadroom(c)); amps >= lower {
 			a.addAmps(c, amps)
 		}
 	}

@@ -105,7 +105,7 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 		if c.slot != nil {
 			depotID = c.slot.depotID
 		}
-		if c.enforcedAmps == c.savedAmps || depot.claim.Epoch < c.minEpoch || depot.claim.DepotId != depotID {
+		if c.enforcedAmps == c.savedAmps || depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID {
 			continue
 		}
 		if c.isEnforcedBy(owner, depot) {
@@ -118,10 +118,10 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 
 func (c *capacity) isEnforcedBy(owner *controller, depot *ownedDepot) bool {
 	if c.rule != nil {
-		return depot.reconciler.GetEnforcement(owner.readClock(), c.rule).Enforced
+		return depot.reconciler.Snapshot(owner.readClock()).GetEnforcement(c.rule).Enforced
 	}
 	const noChargerID = "-"
-	circuits := depot.reconciler.Report(owner.readClock(), noChargerID).Circuits
+	circuits := depot.reconciler.Snapshot(owner.readClock()).Report(noChargerID).Circuits
 	return slices.ContainsFunc(circuits, func(circuit *wire.CircuitReport) bool {
 		return circuit.Id == c.circuitID && circuit.ExposureAmps <= c.savedAmps
 	})

@@ -3,10 +3,11 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -29,26 +30,28 @@ type controller struct {
 	// revision is that of the last applied update.
 	revision uint64
 	// confirmationStarts is indexed by confirmation number - 1.
-	confirmationStarts []time.Duration
+	confirmationStarts []unit.Instant
 	confirmedCount     int
 	needsConfirmation  bool
-	lastProgressAt     time.Duration
+	lastProgressAt     unit.Instant
 }
 
 // ownedDepot is one epoch of a depot.
 type ownedDepot struct {
 	claim      *wire.Claim
 	reconciler *reconciler.Reconciler
-	hasEnded   bool
-	needsStep  bool
+	// layoutRevision is that of the epoch or of its latest edit.
+	layoutRevision uint64
+	hasEnded       bool
+	needsStep      bool
 	// rootExposureAmps is the ledger's sum after the latest step.
-	rootExposureAmps int32
+	rootExposureAmps unit.Amps
 }
 
 type attachment struct {
 	connectionID routing.ConnectionID
 	depot        *ownedDepot
-	chargerIndex int
+	charger      reconciler.Handle
 }
 
 func (w *world) startController(index int) {
@@ -68,8 +71,8 @@ func (c *controller) String() string {
 	return c.name
 }
 
-func (c *controller) readClock() time.Duration {
-	return c.clock.getReading(c.now)
+func (c *controller) readClock() unit.Instant {
+	return unit.Instant(c.clock.getReading(c.now))
 }
 
 func (c *controller) stop() {
@@ -82,7 +85,7 @@ func (c *controller) stop() {
 // handleTick serves all timers. Serving them late is never unsafe, and it makes
 // a schedule cheap.
 func (c *controller) handleTick() {
-	if c.session != nil && c.readClock()-c.lastProgressAt > c.streamTimeout {
+	if c.session != nil && c.readClock().Sub(c.lastProgressAt) > c.streamTimeout {
 		c.logf(c, "abandons its session")
 		c.session = nil
 	}
@@ -145,7 +148,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		for _, depot := range c.owned {
-			depot.needsStep = depot.reconciler.HandleConfirmation(c.confirmationStarts[number-1]) || depot.needsStep
+			depot.needsStep = depot.reconciler.HandleConfirmation(c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
 		}
 	}
 	c.stepDepots()
@@ -156,11 +159,19 @@ func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
 		c.logf(c, "applies %s", formatChange(change))
 	}
 	depot := c.findDepot(change.DepotId)
-	if depot != nil && !change.Revoked && depot.claim.Epoch == change.Epoch {
+	if depot != nil && !change.Revoked && depot.reconciler.GetEpoch() == unit.Epoch(change.Epoch) {
 		if isNewStream {
 			depot.reconciler.HandleStreamReset()
 		}
-		depot.reconciler.HandleUpdate(change)
+		depot.reconciler.HandleUpdate(c.readClock(), change)
+		if change.Assignment != nil {
+			depot.layoutRevision = change.Assignment.EditRevision
+			_, depot.rootExposureAmps = depot.reconciler.GetRootLoad()
+		}
+		if claim := depot.reconciler.GetClaim(); claim != depot.claim {
+			depot.claim = claim
+			c.broadcastClaim(claim)
+		}
 		depot.needsStep = true
 		return
 	}
@@ -174,9 +185,9 @@ func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
 		c.removeDepot(depot)
 	}
 	started := reconciler.New(c.reconcilerConfig, c.readClock(), change)
-	claim := &wire.Claim{DepotId: change.DepotId, Epoch: change.Epoch, ChargerIds: started.ListChargerIDs()}
+	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
-	c.owned = append(c.owned, &ownedDepot{claim: claim, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps})
+	c.owned = append(c.owned, &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps})
 	c.broadcastClaim(claim)
 }
 
@@ -207,8 +218,11 @@ func (c *controller) stepDepots() {
 		}
 		depot.needsStep = false
 		output := depot.reconciler.Step(c.readClock())
-		for _, delivery := range output.Deliveries {
-			c.deliver(c.allRelays[delivery.Route.StreamID], delivery.Route.ConnectionID, delivery.Lane, delivery.Frame)
+		if failure := output.Failure; failure != nil {
+			c.oracle.reportViolation(PropertyNoPanic, "%s\n%s", failure.Message, failure.Stack)
+		}
+		for _, sent := range output.Deliveries {
+			c.deliver(c.allRelays[sent.Route.StreamID], sent.Route.ConnectionID, sent.Lane, sent.Frame)
 		}
 		if output.Write != nil {
 			if c.isTracing() {
@@ -297,7 +311,7 @@ func (c *controller) handleUplink(r *relay, message *wire.RelayUplink) {
 			if c.isTracing() {
 				c.logf(c, "receives %s from %v", formatStatus(relayed.Status), r.gateway.connections[relayed.ConnectionId-1].device)
 			}
-			target.depot.reconciler.HandleStatus(c.readClock(), target.chargerIndex, r.getRoute(relayed.ConnectionId), relayed.Status)
+			target.depot.reconciler.HandleStatus(c.readClock(), target.charger, r.getRoute(relayed.ConnectionId), relayed.Status)
 			target.depot.needsStep = true
 		}
 	}
@@ -310,21 +324,21 @@ func (c *controller) handleUplink(r *relay, message *wire.RelayUplink) {
 func (c *controller) attach(r *relay, request *wire.Attachment) {
 	r.removeAttachment(request.ConnectionId)
 	depot := c.findDepot(request.DepotId)
-	if depot == nil || depot.claim.Epoch != request.Epoch {
+	if depot == nil || request.Epoch < uint64(depot.reconciler.GetEpoch()) {
 		return
 	}
-	index, err := depot.reconciler.Attach(request.ChargerId, request.DeviceId)
+	handle, err := depot.reconciler.Attach(request.ChargerId, request.DeviceId)
 	if err != nil {
 		c.deliver(r, request.ConnectionId, wire.Lane_LANE_ROUTINE, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
 		return
 	}
-	r.attachments = append(r.attachments, attachment{request.ConnectionId, depot, index})
+	r.attachments = append(r.attachments, attachment{request.ConnectionId, depot, handle})
 	depot.needsStep = true
 }
 
 func (c *controller) detach(r *relay, connectionID routing.ConnectionID) {
 	if target, isAttached := r.findAttachment(connectionID); isAttached {
-		target.depot.reconciler.HandleDetach(target.chargerIndex, r.getRoute(connectionID))
+		target.depot.reconciler.HandleDetach(target.charger, r.getRoute(connectionID))
 		target.depot.needsStep = true
 	}
 	r.removeAttachment(connectionID)
@@ -343,6 +357,6 @@ func (r *relay) removeAttachment(connectionID routing.ConnectionID) {
 	r.attachments = slices.DeleteFunc(r.attachments, func(a attachment) bool { return a.connectionID == connectionID })
 }
 
-func (r *relay) getRoute(connectionID routing.ConnectionID) reconciler.Route {
-	return reconciler.Route{StreamID: r.id, ConnectionID: connectionID}
+func (r *relay) getRoute(connectionID routing.ConnectionID) delivery.Route {
+	return delivery.Route{StreamID: r.id, ConnectionID: connectionID, GatewayID: r.id}
 }

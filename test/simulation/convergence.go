@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 const (
@@ -82,12 +83,15 @@ func (w *world) computeReference() (targets, fallbacks map[*device]int32) {
 		for _, config := range compiled.Chargers {
 			d := w.devices[slices.IndexFunc(w.devices, func(d *device) bool { return d.slot.id == config.ID && d.slot.boundKey == d.key })]
 			devices = append(devices, d)
-			demands = append(demands, allocator.Demand{MinAmps: d.demand.MinAmps, MaxAmps: d.demand.MaxAmps, EnergyWh: d.demand.SessionEnergyWh})
+			demands = append(demands, allocator.Demand{MinAmps: unit.Amps(d.demand.MinAmps), MaxAmps: unit.Amps(d.demand.MaxAmps), EnergyWh: d.demand.SessionEnergyWh})
 		}
-		amps := make([]int32, len(devices))
+		amps := make([]unit.Amps, len(devices))
 		allocator.New(compiled).Allocate(policy.New(compiled, rules), demands, nil, amps)
 		for index, d := range devices {
-			targets[d], fallbacks[d] = amps[index], min(amps[index], compiled.Chargers[index].FallbackAmps)
+			targets[d], fallbacks[d] = int32(amps[index]), int32(min(amps[index], compiled.Chargers[index].FallbackAmps))
+			if d.demand.MaxAmps > 0 && fallbacks[d] < d.demand.MinAmps {
+				fallbacks[d] = 0
+			}
 		}
 	}
 	return targets, fallbacks

@@ -4,12 +4,17 @@ const (
 	chargerFile      = "pkg/charger/charger.go"
 	protocolFile     = "pkg/charger/protocol.go"
 	ledgerFile       = "internal/controller/core/ledger/ledger.go"
-	chargersFile     = "internal/controller/core/reconciler/chargers.go"
-	grantsFile       = "internal/controller/core/reconciler/grants.go"
-	outboundFile     = "internal/controller/core/reconciler/outbound.go"
-	recordsFile      = "internal/controller/core/reconciler/records.go"
-	timersFile       = "internal/controller/core/reconciler/timers.go"
-	reconcilerFile   = "internal/controller/core/reconciler/reconciler.go"
+	reservationFile  = "internal/controller/core/ledger/reservation.go"
+	authorityFile    = "internal/controller/core/authority/authority.go"
+	bindingFile      = "internal/controller/core/authority/binding.go"
+	clockFile        = "internal/controller/core/authority/clock.go"
+	grantFile        = "internal/controller/core/authority/grant.go"
+	writerFile       = "internal/controller/core/authority/writer.go"
+	anchorsFile      = "internal/controller/core/delivery/anchors.go"
+	nativeFile       = "internal/controller/core/delivery/native.go"
+	nativeGrantsFile = "internal/controller/core/delivery/native_grants.go"
+	progressFile     = "internal/controller/core/delivery/progress.go"
+	serveFile        = "internal/controller/core/reconciler/grants.go"
 	controllersFile  = "internal/store/core/state/controllers.go"
 	depotFile        = "internal/store/core/state/depot.go"
 	drainFile        = "internal/store/core/state/drain.go"
@@ -19,6 +24,9 @@ const (
 	recoveryFile     = "internal/store/core/state/recovery.go"
 	generationFile   = "internal/store/core/state/generation.go"
 )
+
+// removeAssertions lets a mutation reach the chargers, which the authority would otherwise prevent.
+var removeAssertions = edit{authorityFile, "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("}
 
 // mutations are named after the rule that they remove and what happens instead.
 var mutations = []mutation{
@@ -33,7 +41,7 @@ var mutations = []mutation{
 		{protocolFile, "LeaseDuration - DriftMargin", "LeaseDuration"},
 	}},
 	{"S1 no margin for the owner's drift", []edit{
-		{chargersFile, "charger.LeaseDuration + charger.DriftMargin", "charger.LeaseDuration"},
+		{nativeGrantsFile, "charger.LeaseDuration + charger.DriftMargin", "charger.LeaseDuration"},
 	}},
 	{"S2 late grant is applied", []edit{
 		{chargerFile, "isNewer := ", "isNewer := true || "},
@@ -42,41 +50,47 @@ var mutations = []mutation{
 		{chargerFile, "c.persistent.BootID, c.inForce.Limit)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros).Limit)"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
-		{grantsFile, "FallbackAmps, next.limitAmps, r.writer.usable[index].fallbackAmps)", "FallbackAmps)"},
+		{grantFile, "FallbackAmps, limitAmps, usable.fallbackAmps)", "FallbackAmps)"},
 		{chargerFile, " && grant.FallbackAmps <= grant.LimitAmps", ""},
+		removeAssertions,
 	}},
 	{"S3 lowered fallback is not persisted", []edit{
 		{chargerFile, "c.persistent.FallbackAmps != bootAmps", "c.persistent.FallbackAmps < bootAmps"},
 	}},
 	{"S4 cut is counted when it is sent", []edit{
-		{outboundFile, "r.ledger.Reserve(", "r.ledger.Reset("},
+		{grantFile, "a.ledger.Reserve(index, grant)", "a.ledger.Supersede(index, c.sequence, unit.DistantPast); a.ledger.Reserve(index, grant)"},
 	}},
 	{"S4 disconnect releases the reservations", []edit{
-		{chargersFile, "c.isConnected = false", "c.isConnected = false; r.ledger.Reset(index, ledger.Reservation{})"},
+		{progressFile, "p.IsConnected = false", "p.IsConnected = false; p.depot.Authority.AcceptReboot(p.heardAt, p.Index, authority.Report{})"},
 	}},
 	{"S4 expiry releases the fallback", []edit{
-		{ledgerFile, "reservation.LimitAmps = reservation.FallbackAmps", "*reservation = Reservation{}"},
+		{reservationFile, "r.LimitAmps = r.FallbackAmps\n", "*r = Reservation{}\n"},
 	}},
 	{"S5 increase needs no headroom", []edit{
-		{grantsFile, ", exposureAmps+headroomAmps)", ")"},
+		{serveFile, "min(targetAmps, r.authority.GetExposure(index)+headroomAmps)", "targetAmps"},
+		{grantFile, "range a.layout.Chargers[index].Counters {\n\t\theadroomAmps", "range []int32{} {\n\t\theadroomAmps"},
+		removeAssertions,
 	}},
 	{"S5 only the innermost circuit is checked", []edit{
-		{grantsFile, "headroomAmps = min(headroomAmps, freeAmps)", "headroomAmps = freeAmps; break"},
+		{serveFile, "headroomAmps = min(headroomAmps, freeAmps)", "headroomAmps = freeAmps; break"},
+		{grantFile, "-a.ledger.Sums[counter])", "-a.ledger.Sums[counter]); break"},
+		removeAssertions,
 	}},
 	{"S6 unconfirmed anchor is used", []edit{
-		{chargersFile, "case c.newest.receivedAt < r.confirmedAt:", "case true:"},
+		{anchorsFile, "case s.newest.receivedAt < confirmedAt:", "case true:"},
+		removeAssertions,
 	}},
 	{"S6 expiry is judged by the current time", []edit{
-		{timersFile, "r.ledger.Expire(r.confirmedAt)", "r.ledger.Expire(now)"},
-		{timersFile, "expireLeases()", "expireLeases(now time.Duration)"},
-		{reconcilerFile, "r.expireLeases()", "r.expireLeases(now)"},
+		{clockFile, "ExpireLeases() (lowered", "ExpireLeases(now unit.Instant) (lowered"},
+		{clockFile, "a.ledger.Expire(a.clock.ConfirmedAt)", "a.ledger.Expire(now)"},
+		{"internal/controller/core/reconciler/reconciler.go", "ExpireLeases()", "ExpireLeases(now)"},
 	}},
 	{"S7 grant exceeds the stored ceiling", []edit{
-		{grantsFile, "min(targetAmps, r.writer.usable[index].limitAmps, ", "min(targetAmps, "},
-		{grantsFile, "min(r.targets[index], r.writer.usable[index].limitAmps)", "r.targets[index]"},
+		{grantFile, "return a.writer.records[index].usable.limitAmps", "return unit.Unlimited"},
+		removeAssertions,
 	}},
 	{"S7 write with an unknown outcome is disregarded", []edit{
-		{recordsFile, "w.usable[index] = w.usable[index].intersect(current.ceilings)", ""},
+		{writerFile, "r.usable = r.usable.intersect(written)", ""},
 	}},
 	{"S7 store accepts a lower write number", []edit{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
@@ -85,10 +99,10 @@ var mutations = []mutation{
 		{recoveryFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
 	}},
 	{"S8 ceilings are not inherited", []edit{
-		{chargersFile, "LimitAmps: record.LimitCeilingAmps, FallbackAmps: record.FallbackCeilingAmps, ", ""},
+		{authorityFile, "LimitAmps: inherited.limitAmps, FallbackAmps: inherited.fallbackAmps, ", ""},
 	}},
 	{"S8 report from before the fence is accepted", []edit{
-		{chargersFile, "case !c.isFenced && status.Epoch == r.epoch:", "case !c.isFenced:"},
+		{nativeFile, "case !isFenced && hasOwnEpoch:", "case !isFenced && status != nil:"},
 	}},
 	{"S9 new owner starts from an older revision", []edit{
 		{depotFile, "owner, s.revision, s.revision, 0", "owner, s.revision, max(depot.epoch, 1), 0"},
@@ -116,7 +130,7 @@ var mutations = []mutation{
 			if len(c.pending) == 0 { actions.CommandAmps = c.inForce.ActiveAmps }`},
 	}},
 	{"S12 any device may use a charger id", []edit{
-		{chargersFile, "case !isSameDevice(binding.deviceID):", "case false:"},
+		{bindingFile, "case len(b.deviceID) > 0 && !isSameDevice(b.deviceID):", "case false:"},
 	}},
 	{"S13 charger moves without a drain", []edit{
 		{drainFile, "if !record.isDrained() {", "if false {"},

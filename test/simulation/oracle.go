@@ -187,7 +187,7 @@ func (o *oracle) checkCeilings(d *device) {
 func (o *oracle) checkAdmission(owner *controller, depot *ownedDepot) {
 	capAmps, exposureAmps := depot.reconciler.GetRootLoad()
 	isCurrent := slices.ContainsFunc(o.store.directory.Depots, func(entry *wire.DepotEntry) bool {
-		return entry.Id == depot.claim.DepotId && entry.Epoch == depot.claim.Epoch
+		return entry.Id == depot.claim.DepotId && entry.Epoch == uint64(depot.reconciler.GetEpoch())
 	})
 	if !o.options.SkipsInvariants && isCurrent && exposureAmps > max(capAmps, depot.rootExposureAmps) {
 		o.reportViolation(PropertyAdmission, "%v raised the exposure of %s from %d A to %d A, above the cap of %d A",

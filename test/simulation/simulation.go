@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // Options select a schedule.
@@ -111,8 +112,8 @@ func newWorld(options Options) *world {
 		},
 	}
 	if s.drawBool(0.5) {
-		w.reconcilerConfig.CeilingSlackAmps = drawOne[int32](s, 0, 4, 32)
-		w.reconcilerConfig.WriteBehindDelay = drawOne(s, 0, 100*time.Millisecond, 2*time.Second)
+		w.reconcilerConfig.Authority.CeilingSlackAmps = drawOne[unit.Amps](s, 0, 4, 32)
+		w.reconcilerConfig.Authority.WriteBehindDelay = drawOne(s, 0, 100*time.Millisecond, 2*time.Second)
 	}
 	w.oracle = &oracle{world: w}
 	w.logf(label("schedule"), "seed %d, latencies up to %v and %v, %+v", options.Seed, w.maxNodeLatency, w.maxChargerLatency, w.settings)

@@ -279,8 +279,11 @@ type StoredDepot struct {
 	Records []*ChargerRecord `protobuf:"bytes,10,rep,name=records,proto3" json:"records,omitempty"`
 	// The chargers that edits have taken out of config while others drain.
 	DepartedChargerIds []string `protobuf:"bytes,30,rep,name=departed_charger_ids,json=departedChargerIds,proto3" json:"departed_charger_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// These two are as in an Assignment.
+	EditRevision     uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
+	EnforcedRevision uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredDepot) Reset() {
@@ -388,6 +391,20 @@ func (x *StoredDepot) GetDepartedChargerIds() []string {
 		return x.DepartedChargerIds
 	}
 	return nil
+}
+
+func (x *StoredDepot) GetEditRevision() uint64 {
+	if x != nil {
+		return x.EditRevision
+	}
+	return 0
+}
+
+func (x *StoredDepot) GetEnforcedRevision() uint64 {
+	if x != nil {
+		return x.EnforcedRevision
+	}
+	return 0
 }
 
 type StoredClient struct {
@@ -537,7 +554,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\tfragments\x18* \x03(\v2\x1a.ampgrant.wire.v1.FragmentR\tfragments\x12&\n" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
 	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12J\n" +
-	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\"\xbe\x03\n" +
+	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\"\x90\x04\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -550,7 +567,9 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x14retiring_charger_ids\x18\t \x03(\tR\x12retiringChargerIds\x129\n" +
 	"\arecords\x18\n" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
-	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\"\x90\x01\n" +
+	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x12#\n" +
+	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12+\n" +
+	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x128\n" +

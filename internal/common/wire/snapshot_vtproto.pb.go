@@ -168,6 +168,8 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.Epoch = m.Epoch
 	r.Revision = m.Revision
 	r.WriteNumber = m.WriteNumber
+	r.EditRevision = m.EditRevision
+	r.EnforcedRevision = m.EnforcedRevision
 	if rhs := m.ActiveIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -603,6 +605,12 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 			}
 		}
 	}
+	if this.EditRevision != that.EditRevision {
+		return false
+	}
+	if this.EnforcedRevision != that.EnforcedRevision {
+		return false
+	}
 	if len(this.DepartedChargerIds) != len(that.DepartedChargerIds) {
 		return false
 	}
@@ -1006,6 +1014,16 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.EnforcedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.EditRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditRevision))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1384,6 +1402,12 @@ func (m *StoredDepot) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.EditRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditRevision))
+	}
+	if m.EnforcedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
 	}
 	if len(m.DepartedChargerIds) > 0 {
 		for _, s := range m.DepartedChargerIds {
@@ -2590,6 +2614,44 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditRevision", wireType)
+			}
+			m.EditRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EditRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedRevision", wireType)
+			}
+			m.EnforcedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DepartedChargerIds", wireType)

@@ -155,7 +155,7 @@ func (a *allocator) admitVehicles() {
 			continue
 		}
 		lower := max(c.minAmps, input.minAmps)
-		if amps := min(max(lower, a.rules.floorAmps[c.index]), input.maxAmps, a.getHeadroom(c)); amps >= lower {
+		if amps := min(max(lower, a.rules.floorAmps[c.index]), max(input.maxAmps, c.minAmps), a.getHeadroom(c)); amps >= lower {
 			a.assignAmps(c, amps)
 			a.admitted = append(a.admitted, c)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
@@ -20,8 +21,8 @@ const NotFixed = -1
 
 // Demand is what a vehicle asks for. MaxAmps is 0 for an idle charger.
 type Demand struct {
-	MinAmps  int32
-	MaxAmps  int32
+	MinAmps  unit.Amps
+	MaxAmps  unit.Amps
 	EnergyWh int64
 }
 
@@ -29,6 +30,20 @@ type Demand struct {
 func (d Demand) IsEquivalent(other Demand) bool {
 	return d.MinAmps == other.MinAmps && d.MaxAmps == other.MaxAmps &&
 		d.EnergyWh/EnergyStepWh == other.EnergyWh/EnergyStepWh
+}
+
+// GetLowerAmps returns the least current at which the vehicle charges on a charger with this minimum.
+func (d Demand) GetLowerAmps(chargerMinAmps unit.Amps) unit.Amps {
+	if d.MaxAmps == 0 {
+		return chargerMinAmps
+	}
+	return max(chargerMinAmps, d.MinAmps)
+}
+
+// GetUpperAmps returns the most that a plugged vehicle is offered. One that draws less
+// than the charger can signal still needs that minimum to charge.
+func (d Demand) GetUpperAmps(chargerMinAmps unit.Amps) unit.Amps {
+	return max(d.MaxAmps, chargerMinAmps)
 }
 
 // Allocator holds the scratch space for one depot. Results do not depend on
@@ -52,7 +67,7 @@ type Allocator struct {
 // compactCharger is the part of layout.Charger that allocation reads. A depot is rarely
 // in the CPU's cache, so this is compact and has no pointers.
 type compactCharger struct {
-	minAmps, fallbackAmps    int32
+	minAmps, fallbackAmps    unit.Amps
 	counterStart, counterEnd uint32
 }
 
@@ -64,7 +79,7 @@ func New(depot *layout.Layout) *Allocator {
 		order:           make([]admissionKey, len(depot.Chargers)),
 		headroom:        depot.NewCounters(),
 		bitset:          make([]uint64, len(depot.Chargers)/64+1),
-		candidateCounts: depot.NewCounters(),
+		candidateCounts: make([]int32, len(depot.NewCounters())),
 	}
 	counterStart := 0
 	for index, config := range depot.Chargers {
@@ -83,7 +98,7 @@ func New(depot *layout.Layout) *Allocator {
 // Allocate sets targets. All slices are indexed by charger. fixedAmps may be
 // nil; a charger whose entry is not NotFixed is a fixed load of that size, and
 // that is also its target. A draining charger's target is otherwise 0.
-func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
+func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps, targets []unit.Amps) {
 	copy(a.headroom, limits.Caps)
 	clear(targets)
 	a.idle = a.idle[:0]
@@ -106,11 +121,11 @@ func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps,
 	}
 }
 
-func isFixed(fixedAmps []int32, index int) bool {
+func isFixed(fixedAmps []unit.Amps, index int) bool {
 	return fixedAmps != nil && fixedAmps[index] != NotFixed
 }
 
-func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, targets []int32) {
+func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, targets []unit.Amps) {
 	admitted := a.admitted[:0]
 	for _, key := range a.order {
 		index := key.getIndex()
@@ -119,7 +134,8 @@ func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, ta
 			continue
 		}
 		counters := a.getCounters(index)
-		lowerAmps, upperAmps := max(a.chargers[index].minAmps, demand.MinAmps), min(limit.CapAmps, demand.MaxAmps)
+		minAmps := a.chargers[index].minAmps
+		lowerAmps, upperAmps := demand.GetLowerAmps(minAmps), min(limit.CapAmps, demand.GetUpperAmps(minAmps))
 		amps := min(max(lowerAmps, limit.FloorAmps), upperAmps, a.getHeadroom(counters))
 		if amps < lowerAmps {
 			continue
@@ -133,7 +149,7 @@ func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, ta
 	a.admitted = admitted
 }
 
-func (a *Allocator) allocateStandby(limits *policy.Policy, targets []int32) {
+func (a *Allocator) allocateStandby(limits *policy.Policy, targets []unit.Amps) {
 	for _, index := range a.idle {
 		counters, amps := a.getCounters(int(index)), a.chargers[index].fallbackAmps
 		if amps <= min(limits.Chargers[index].CapAmps, a.getHeadroom(counters)) {
@@ -148,15 +164,15 @@ func (a *Allocator) getCounters(index int) []int32 {
 	return a.counters[c.counterStart:c.counterEnd]
 }
 
-func (a *Allocator) getHeadroom(counters []int32) int32 {
-	amps, headroom := int32(math.MaxInt32), a.headroom
+func (a *Allocator) getHeadroom(counters []int32) unit.Amps {
+	amps, headroom := unit.Unlimited, a.headroom
 	for _, counter := range counters {
 		amps = min(amps, headroom[counter])
 	}
 	return amps
 }
 
-func (a *Allocator) takeHeadroom(counters []int32, amps int32) {
+func (a *Allocator) takeHeadroom(counters []int32, amps unit.Amps) {
 	headroom := a.headroom
 	for _, counter := range counters {
 		headroom[counter] -= amps

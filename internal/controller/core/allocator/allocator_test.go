@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 func TestWorkedCases(t *testing.T) {
@@ -27,11 +28,11 @@ func TestWorkedCases(t *testing.T) {
 		Depot   topology.Depot
 		Rules   []rules.Rule
 		Demands map[string]struct {
-			MinAmps  int32 `json:"demand_min_amps"`
-			MaxAmps  int32 `json:"demand_max_amps"`
-			EnergyWh int64 `json:"session_energy_wh"`
+			MinAmps  unit.Amps `json:"demand_min_amps"`
+			MaxAmps  unit.Amps `json:"demand_max_amps"`
+			EnergyWh int64     `json:"session_energy_wh"`
 		}
-		ExpectedTargets map[string]int32 `json:"expected_targets"`
+		ExpectedTargets map[string]unit.Amps `json:"expected_targets"`
 	}
 	require.NoError(t, json.Unmarshal(data, &cases))
 	require.NotEmpty(t, cases)
@@ -46,9 +47,9 @@ func TestWorkedCases(t *testing.T) {
 			for _, charger := range depot.Chargers {
 				demands = append(demands, allocator.Demand(testCase.Demands[charger.ID]))
 			}
-			targets := make([]int32, len(demands))
+			targets := make([]unit.Amps, len(demands))
 			allocator.New(depot).Allocate(limits, demands, nil, targets)
-			actual := map[string]int32{}
+			actual := map[string]unit.Amps{}
 			for index, charger := range depot.Chargers {
 				actual[charger.ID] = targets[index]
 			}
@@ -73,7 +74,7 @@ func TestAllocateEqualsTheStepsAmpereByAmpere(t *testing.T) {
 				}
 			}
 			demands, fixedAmps := drawInputs(t, len(depot.Chargers))
-			actual := make([]int32, len(demands))
+			actual := make([]unit.Amps, len(demands))
 			subject.Allocate(limits, demands, fixedAmps, actual)
 			require.Equal(t, allocateByTheSteps(depot, policy.New(depot, limits.ListRules()), demands, fixedAmps), actual)
 		}
@@ -86,21 +87,21 @@ func TestAllocateEqualsTheStepsAfterEachSmallChange(t *testing.T) {
 		depot := drawDepot(t)
 		limits, subject := policy.New(depot, nil), allocator.New(depot)
 		demands, _ := drawInputs(t, len(depot.Chargers))
-		noneFixed := slices.Repeat([]int32{allocator.NotFixed}, len(demands))
+		noneFixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(demands))
 		for range 20 {
 			index := rapid.IntRange(0, len(demands)-1).Draw(t, "charger")
 			switch rapid.IntRange(0, 3).Draw(t, "input") {
 			case 0:
 				limits.Chargers[index].Priority = rapid.Int32Range(0, 3).Draw(t, "priority")
 			case 1:
-				limits.Chargers[index].CapAmps = rapid.Int32Range(4, 16).Draw(t, "charger_cap")
+				limits.Chargers[index].CapAmps = unit.Amps(rapid.Int32Range(4, 16).Draw(t, "charger_cap"))
 			case 2:
 				counter := index % len(limits.Caps)
-				limits.Caps[counter] = max(0, limits.Caps[counter]+rapid.Int32Range(-12, 12).Draw(t, "cap_change"))
+				limits.Caps[counter] = max(0, limits.Caps[counter]+unit.Amps(rapid.Int32Range(-12, 12).Draw(t, "cap_change")))
 			case 3:
 				demands[index].EnergyWh = rapid.Int64Range(0, 7000).Draw(t, "energy")
 			}
-			actual := make([]int32, len(demands))
+			actual := make([]unit.Amps, len(demands))
 			subject.Allocate(limits, demands, nil, actual)
 			require.Equal(t, allocateByTheSteps(depot, limits, demands, noneFixed), actual)
 		}
@@ -114,7 +115,7 @@ func TestFixedLoadsAtTheirTargetsChangeNothing(t *testing.T) {
 		depot := drawDepot(t)
 		limits := policy.New(depot, []*wire.Rule{drawRule(t, "a", depot), drawRule(t, "b", depot)})
 		demands, fixedAmps := drawInputs(t, len(depot.Chargers))
-		expected, actual := make([]int32, len(demands)), make([]int32, len(demands))
+		expected, actual := make([]unit.Amps, len(demands)), make([]unit.Amps, len(demands))
 		allocator.New(depot).Allocate(limits, demands, nil, expected)
 		for index := range fixedAmps {
 			if fixedAmps[index] != allocator.NotFixed {
@@ -176,34 +177,34 @@ func drawRule(t *rapid.T, id string, depot *layout.Layout) *wire.Rule {
 	}
 }
 
-func drawInputs(t *rapid.T, chargerCount int) (demands []allocator.Demand, fixedAmps []int32) {
+func drawInputs(t *rapid.T, chargerCount int) (demands []allocator.Demand, fixedAmps []unit.Amps) {
 	for range chargerCount {
 		demands = append(demands, allocator.Demand{
-			MinAmps:  rapid.SampledFrom([]int32{0, 0, 10}).Draw(t, "demand_min"),
-			MaxAmps:  rapid.SampledFrom([]int32{32, 0, 8, 100}).Draw(t, "demand_max"),
+			MinAmps:  rapid.SampledFrom([]unit.Amps{0, 0, 10}).Draw(t, "demand_min"),
+			MaxAmps:  rapid.SampledFrom([]unit.Amps{32, 0, 5, 8, 100}).Draw(t, "demand_max"),
 			EnergyWh: rapid.Int64Range(0, 7000).Draw(t, "energy"),
 		})
-		fixedAmps = append(fixedAmps, rapid.SampledFrom([]int32{allocator.NotFixed, allocator.NotFixed, allocator.NotFixed, 0, 20}).Draw(t, "fixed"))
+		fixedAmps = append(fixedAmps, rapid.SampledFrom([]unit.Amps{allocator.NotFixed, allocator.NotFixed, allocator.NotFixed, 0, 20}).Draw(t, "fixed"))
 	}
 	return demands, fixedAmps
 }
 
 // allocateByTheSteps follows docs/rules.md literally.
-func allocateByTheSteps(depot *layout.Layout, limits *policy.Policy, demands []allocator.Demand, fixedAmps []int32) []int32 {
-	targets, used := make([]int32, len(demands)), depot.NewCounters()
-	give := func(index int, amps int32) {
+func allocateByTheSteps(depot *layout.Layout, limits *policy.Policy, demands []allocator.Demand, fixedAmps []unit.Amps) []unit.Amps {
+	targets, used := make([]unit.Amps, len(demands)), depot.NewCounters()
+	give := func(index int, amps unit.Amps) {
 		targets[index] += amps
 		used.Add(&depot.Chargers[index], amps)
 	}
-	getRoom := func(index int, upperAmps int32) int32 {
+	getRoom := func(index int, upperAmps unit.Amps) unit.Amps {
 		amps := upperAmps - targets[index]
 		for _, counter := range depot.Chargers[index].Counters {
 			amps = min(amps, limits.Caps[counter]-used[counter])
 		}
 		return amps
 	}
-	getVehicleRoom := func(index int) int32 {
-		return getRoom(index, min(limits.Chargers[index].CapAmps, demands[index].MaxAmps))
+	getVehicleRoom := func(index int) unit.Amps {
+		return getRoom(index, min(limits.Chargers[index].CapAmps, max(demands[index].MaxAmps, depot.Chargers[index].MinAmps)))
 	}
 	var plugged, idle, admitted []int
 	for index := range demands {

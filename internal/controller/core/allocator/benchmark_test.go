@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
@@ -75,7 +76,7 @@ type replayDepot struct {
 	limits    *policy.Policy
 	allocator *allocator.Allocator
 	demands   []allocator.Demand
-	targets   []int32
+	targets   []unit.Amps
 }
 
 func (d *replayDepot) allocate() {
@@ -93,7 +94,7 @@ func newReplayFleet(load *workload.Workload) *replayFleet {
 	fleet := &replayFleet{depotsByID: map[string]*replayDepot{}, depotsByRuleID: map[string][]*replayDepot{}}
 	for _, config := range load.Fleet.Depots {
 		compiled, count := layout.New(wire.EncodeDepot(&config), nil), len(config.Chargers)
-		depot := &replayDepot{compiled, policy.New(compiled, nil), allocator.New(compiled), make([]allocator.Demand, count), make([]int32, count)}
+		depot := &replayDepot{compiled, policy.New(compiled, nil), allocator.New(compiled), make([]allocator.Demand, count), make([]unit.Amps, count)}
 		fleet.depots, fleet.depotsByID[config.ID] = append(fleet.depots, depot), depot
 		for _, charger := range config.Chargers {
 			fleet.depotsByID[charger.ID] = depot
@@ -120,7 +121,7 @@ func (f *replayFleet) applyEvent(event workload.Event) []*replayDepot {
 	}
 	depot := f.depotsByID[event.Depot]
 	index, _ := depot.layout.FindCharger(event.Charger.ID)
-	depot.demands[index] = allocator.Demand{MaxAmps: *event.Charger.DemandMaxAmps, EnergyWh: *event.Charger.SessionEnergyWh}
+	depot.demands[index] = allocator.Demand{MaxAmps: unit.Amps(*event.Charger.DemandMaxAmps), EnergyWh: *event.Charger.SessionEnergyWh}
 	return []*replayDepot{depot}
 }
 

@@ -6,16 +6,17 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // candidate is an admitted charger that is below its upper bound.
 type candidate struct {
 	index     int32
-	upperAmps int32
+	upperAmps unit.Amps
 }
 
 // fill divides the headroom among the admitted chargers, one priority at a time.
-func (a *Allocator) fill(limits *policy.Policy, demands []Demand, targets []int32) {
+func (a *Allocator) fill(limits *policy.Policy, demands []Demand, targets []unit.Amps) {
 	for remaining := a.admitted; len(remaining) > 0 && a.hasRootHeadroom(); {
 		count := 1
 		for count < len(remaining) && remaining[count].hasSamePriority(remaining[0]) {
@@ -51,8 +52,8 @@ func (a *Allocator) listCandidates(keys []admissionKey, limits *policy.Policy, d
 // A pass that may exhaust a counter adds 1 A in id order, as the specification
 // does. Any other pass adds several amperes, and its order has no effect.
 // Headroom never grows, so a charger that has none is dropped for good.
-func (a *Allocator) fillPriority(candidates []candidate, targets []int32) {
-	level := int32(math.MaxInt32) // No candidate's target is below it.
+func (a *Allocator) fillPriority(candidates []candidate, targets []unit.Amps) {
+	level := unit.Unlimited // No candidate's target is below it.
 	for _, c := range candidates {
 		level = min(level, targets[c.index])
 		a.countCandidate(a.getCounters(int(c.index)), 1)
@@ -84,12 +85,12 @@ func (a *Allocator) countCandidate(counters []int32, delta int32) {
 
 // getLevelStep returns the most amperes that every candidate can get at once,
 // or 1 if not all can get even that.
-func (a *Allocator) getLevelStep() int32 {
+func (a *Allocator) getLevelStep() unit.Amps {
 	amps := int64(math.MaxInt32)
 	for counter, count := range a.candidateCounts {
 		if headroomAmps := int64(a.headroom[counter]); count > 0 && headroomAmps < amps*int64(count) {
 			amps = headroomAmps / int64(count)
 		}
 	}
-	return int32(max(amps, 1))
+	return unit.Amps(max(amps, 1))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // NoCircuit is the Root of a removed depot, which has no circuits.
@@ -35,9 +36,9 @@ type Layout struct {
 type Circuit struct {
 	ID         string
 	ParentID   string
-	RatingAmps int32
+	RatingAmps unit.Amps
 	// MaxBaseLoadAmps is the most that loads other than chargers draw on each phase.
-	MaxBaseLoadAmps int32
+	MaxBaseLoadAmps unit.Amps
 	// Chargers lists every charger that counts on the circuit, at any depth.
 	Chargers []int
 }
@@ -46,16 +47,17 @@ type Circuit struct {
 type Charger struct {
 	ID           string
 	CircuitID    string
-	MaxAmps      int32
-	MinAmps      int32
-	FallbackAmps int32
+	MaxAmps      unit.Amps
+	MinAmps      unit.Amps
+	FallbackAmps unit.Amps
 	Protocol     topology.Protocol
+	PhaseMask    uint32
 	// Settle is the time from an accepted decrease until the vehicle has followed it.
 	Settle time.Duration
 	// MinPause is the least time for which a paused vehicle stays paused.
 	MinPause time.Duration
 	// HardwareMaxAmps and OCPP are set for ProtocolOCPP, with every default filled in.
-	HardwareMaxAmps int32
+	HardwareMaxAmps unit.Amps
 	OCPP            *topology.OCPPModel
 	// Draining chargers get a target of 0 and count where they were (S13).
 	Draining bool
@@ -80,7 +82,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	}
 	for index, circuit := range depot.Circuits {
 		l.Circuits = append(l.Circuits, Circuit{
-			ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps,
+			ID: circuit.Id, ParentID: circuit.Parent, RatingAmps: unit.Amps(circuit.RatingAmps), MaxBaseLoadAmps: unit.Amps(circuit.MaxBaseLoadAmps),
 		})
 		l.circuitIndexes[circuit.Id] = index
 		if circuit.Parent == "" {
@@ -154,15 +156,16 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 	l.Chargers = append(l.Chargers, Charger{
 		ID:              config.Id,
 		CircuitID:       config.Circuit,
-		MaxAmps:         config.MaxAmps,
-		MinAmps:         config.MinAmps,
-		FallbackAmps:    config.FallbackAmps,
+		MaxAmps:         unit.Amps(config.MaxAmps),
+		MinAmps:         unit.Amps(config.MinAmps),
+		FallbackAmps:    unit.Amps(config.FallbackAmps),
 		Protocol:        config.ResolveProtocol(),
 		Settle:          time.Duration(config.SettleSeconds) * time.Second,
 		MinPause:        time.Duration(config.MinPauseSeconds) * time.Second,
-		HardwareMaxAmps: config.HardwareMaxAmps,
+		HardwareMaxAmps: unit.Amps(config.HardwareMaxAmps),
 		OCPP:            config.Ocpp.Decode(),
 		Draining:        draining,
+		PhaseMask:       config.PhaseMask,
 		RecordIndex:     len(l.Chargers),
 		Path:            path,
 		Counters:        counters,
@@ -187,7 +190,7 @@ func (l *Layout) GetCircuit(counter int32) int {
 }
 
 // Counters holds one current for each circuit and phase of a Layout.
-type Counters []int32
+type Counters []unit.Amps
 
 // NewCounters returns counters at 0 A.
 func (l *Layout) NewCounters() Counters {
@@ -195,12 +198,20 @@ func (l *Layout) NewCounters() Counters {
 }
 
 // GetPhases returns the part of counters that belongs to a circuit.
-func (l *Layout) GetPhases(counters Counters, circuit int) []int32 {
+func (l *Layout) GetPhases(counters Counters, circuit int) []unit.Amps {
 	return counters[circuit*l.countersPerCircuit : (circuit+1)*l.countersPerCircuit]
 }
 
+// SetPhases sets the part of counters that belongs to a circuit.
+func (l *Layout) SetPhases(counters Counters, circuit int, amps unit.Amps) {
+	phases := l.GetPhases(counters, circuit)
+	for phase := range phases {
+		phases[phase] = amps
+	}
+}
+
 // Add adds amps to each counter that the charger counts on.
-func (c Counters) Add(charger *Charger, amps int32) {
+func (c Counters) Add(charger *Charger, amps unit.Amps) {
 	for _, counter := range charger.Counters {
 		c[counter] += amps
 	}

@@ -2,27 +2,16 @@
 // or later, under what has been sent to them.
 //
 // A charger's exposure is the highest of its reservations. A grant is reserved
-// before it is sent, released when a later one is acknowledged, and shrinks to
-// its fallback when it expires. A disconnect releases nothing (S4).
+// before it is sent, released when a later one is in force, and shrinks at its
+// steps and when it expires. A disconnect releases nothing (S4).
 package ledger
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
-
-// Reservation is a limit that a charger may have in force.
-type Reservation struct {
-	// Sequence is 0 for a reservation that comes from a ceiling or a report.
-	Sequence     uint64
-	LimitAmps    int32
-	FallbackAmps int32
-	// ExpiresAt, on the owner's clock, is no earlier than the end of the lease.
-	ExpiresAt time.Duration
-}
 
 // Ledger holds the reservations and their sums. Chargers are layout indexes.
 type Ledger struct {
@@ -31,14 +20,25 @@ type Ledger struct {
 
 	layout   *layout.Layout
 	accounts []account
-	// nextExpiry is at most the ExpiresAt of each reservation that has not shrunk.
-	nextExpiry time.Duration
+	// nextExpiry is no later than the next instant at which a reservation shrinks.
+	nextExpiry unit.Instant
 }
 
 type account struct {
-	exposureAmps int32
-	fallbackAmps int32
-	reservations []Reservation // In sequence order.
+	exposureAmps unit.Amps
+	fallbackAmps unit.Amps
+	entries      []entry // In the order of their reservation.
+}
+
+type entry struct {
+	Reservation
+	// settledAt is set once a later limit is in force at the charger. Until then
+	// the vehicle may still be following this one.
+	settledAt unit.Instant
+}
+
+func (e *entry) isSuperseded() bool {
+	return e.settledAt != unit.DistantFuture
 }
 
 // New returns a ledger without reservations.
@@ -46,102 +46,155 @@ func New(depot *layout.Layout) *Ledger {
 	return &Ledger{Sums: depot.NewCounters(), layout: depot, accounts: make([]account, len(depot.Chargers))}
 }
 
+// CopyAccount gives a charger the reservations that it has in the ledger of an earlier layout.
+func (l *Ledger) CopyAccount(charger int, source *Ledger, sourceCharger int) {
+	l.accounts[charger].entries = source.accounts[sourceCharger].entries
+	l.nextExpiry = unit.DistantPast
+	l.updateExposure(charger)
+}
+
 // GetExposure returns the highest current that the charger may draw.
-func (l *Ledger) GetExposure(charger int) int32 {
+func (l *Ledger) GetExposure(charger int) unit.Amps {
 	return l.accounts[charger].exposureAmps
 }
 
 // GetFallbackExposure returns the charger's exposure after all its leases end.
-func (l *Ledger) GetFallbackExposure(charger int) int32 {
+func (l *Ledger) GetFallbackExposure(charger int) unit.Amps {
 	return l.accounts[charger].fallbackAmps
 }
 
-// GetCircuitExposure returns the exposure on the circuit's most loaded phase.
-func (l *Ledger) GetCircuitExposure(circuit int) int32 {
-	return slices.Max(l.layout.GetPhases(l.Sums, circuit))
+// GetStandingLimit returns the highest limit that the charger may have in force at
+// storeTime. It is below the exposure while a vehicle settles, and between a step and its release.
+func (l *Ledger) GetStandingLimit(charger int, storeTime unit.StoreTime) (amps unit.Amps) {
+	for index := range l.accounts[charger].entries {
+		if e := &l.accounts[charger].entries[index]; !e.isSuperseded() {
+			amps = max(amps, e.GetExposureAt(storeTime, unit.DistantPast))
+		}
+	}
+	return amps
 }
 
-// GetLastExpiry returns when the charger's exposure is its fallback exposure at
-// the latest, or 0 if it is already.
-func (l *Ledger) GetLastExpiry(charger int) time.Duration {
-	account := &l.accounts[charger]
-	var last time.Duration
-	for _, reservation := range account.reservations {
-		if reservation.LimitAmps > account.fallbackAmps {
-			last = max(last, reservation.ExpiresAt)
+// GetExposureAt returns the charger's exposure from startsAt on, if it gets no
+// further grant. earliest is a lower bound of that time on the owner's clock.
+func (l *Ledger) GetExposureAt(charger int, startsAt unit.StoreTime, earliest unit.Instant) (amps unit.Amps) {
+	for index := range l.accounts[charger].entries {
+		if e := &l.accounts[charger].entries[index]; e.settledAt > earliest {
+			amps = max(amps, e.GetExposureAt(startsAt, earliest))
+		}
+	}
+	return amps
+}
+
+// GetHoldEnd returns when the charger's exposure is at most amps at the latest, or
+// unit.DistantPast if it is already. amps is at least its fallback exposure.
+func (l *Ledger) GetHoldEnd(charger int, amps unit.Amps) unit.Instant {
+	last := unit.DistantPast
+	for _, e := range l.accounts[charger].entries {
+		if e.LimitAmps > amps {
+			last = max(last, min(e.HeldUntil, e.settledAt))
 		}
 	}
 	return last
 }
 
-// Reserve adds a grant whose sequence exceeds all earlier ones. It drops the
-// reservations that the grant covers, which bounds the list for a charger that
-// acknowledges nothing.
-func (l *Ledger) Reserve(charger int, grant Reservation) {
+// GetLatestSteps returns the steps of the charger's latest reservation.
+func (l *Ledger) GetLatestSteps(charger int) []HeldStep {
+	entries := l.accounts[charger].entries
+	return entries[len(entries)-1].Steps
+}
+
+// Reserve adds the charger's latest reservation. It drops those that it covers,
+// which bounds the list for a charger that acknowledges nothing.
+func (l *Ledger) Reserve(charger int, added Reservation) {
 	account := &l.accounts[charger]
-	account.reservations = slices.DeleteFunc(account.reservations, func(r Reservation) bool {
-		return r.LimitAmps <= grant.LimitAmps && r.FallbackAmps <= grant.FallbackAmps && r.ExpiresAt <= grant.ExpiresAt
-	})
-	account.reservations = append(account.reservations, grant)
-	l.nextExpiry = min(l.nextExpiry, grant.ExpiresAt)
+	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool { return added.covers(&e.Reservation) })
+	account.entries = append(account.entries, entry{added, unit.DistantFuture})
+	l.nextExpiry = min(l.nextExpiry, added.getNextExpiry())
 	l.updateExposure(charger)
 }
 
-// Reset makes reservation the charger's only one. The caller must know that the
-// charger will accept no earlier grant.
-func (l *Ledger) Reset(charger int, reservation Reservation) {
-	l.accounts[charger].reservations = l.accounts[charger].reservations[:0]
-	l.Reserve(charger, reservation)
+// Supersede records that the charger will never again apply a reservation below
+// sequence. They are released at settledAt, or at once for unit.DistantPast.
+func (l *Ledger) Supersede(charger int, sequence unit.Sequence, settledAt unit.Instant) {
+	account := &l.accounts[charger]
+	for index := range account.entries {
+		if e := &account.entries[index]; e.Sequence < sequence {
+			e.settledAt = min(e.settledAt, settledAt)
+		}
+	}
+	if settledAt == unit.DistantPast {
+		account.releaseSettled(settledAt)
+		l.updateExposure(charger)
+	} else {
+		l.nextExpiry = min(l.nextExpiry, settledAt)
+	}
 }
 
-// Acknowledge releases the reservations below sequence.
-func (l *Ledger) Acknowledge(charger int, sequence uint64) {
-	account := &l.accounts[charger]
-	account.reservations = slices.DeleteFunc(account.reservations, func(r Reservation) bool { return r.Sequence < sequence })
-	l.updateExposure(charger)
+func (a *account) releaseSettled(now unit.Instant) {
+	a.entries = slices.DeleteFunc(a.entries, func(e entry) bool { return e.settledAt <= now })
 }
 
 // RecordLimit shrinks the reservation with this sequence to its fallback if the
 // charger reports that as its limit, which means that the lease has ended there.
-func (l *Ledger) RecordLimit(charger int, sequence uint64, limitAmps int32) {
-	reservations := l.accounts[charger].reservations
-	for index := range reservations {
-		if r := &reservations[index]; r.Sequence == sequence && limitAmps <= r.FallbackAmps && r.LimitAmps > r.FallbackAmps {
-			r.LimitAmps = r.FallbackAmps
-			l.updateExposure(charger)
-		}
+// settledAt is as for Supersede.
+func (l *Ledger) RecordLimit(charger int, sequence unit.Sequence, limitAmps unit.Amps, settledAt unit.Instant) {
+	account := &l.accounts[charger]
+	index := slices.IndexFunc(account.entries, func(e entry) bool { return e.Sequence == sequence && !e.isSuperseded() })
+	if index < 0 {
+		return
 	}
+	e := &account.entries[index]
+	if limitAmps > e.FallbackAmps || e.LimitAmps <= e.FallbackAmps {
+		return
+	}
+	settling := entry{e.Reservation, settledAt}
+	e.LimitAmps = e.FallbackAmps
+	if settledAt != unit.DistantPast {
+		account.entries = slices.Insert(account.entries, index, settling)
+		l.nextExpiry = min(l.nextExpiry, settledAt)
+	}
+	l.updateExposure(charger)
 }
 
-// Expire shrinks the reservations that had expired at confirmedAt to their
-// fallbacks, and returns the chargers whose exposure that lowered.
-func (l *Ledger) Expire(confirmedAt time.Duration) (lowered []int) {
+// GetNextExpiry returns an instant before which Expire does nothing.
+func (l *Ledger) GetNextExpiry() unit.Instant {
+	return l.nextExpiry
+}
+
+// Expire shrinks or releases the reservations whose time had come at confirmedAt.
+// It returns the chargers whose exposure that lowered, and how many of them lost a lease.
+func (l *Ledger) Expire(confirmedAt unit.Instant) (lowered []int, expiryCount int) {
 	if confirmedAt < l.nextExpiry {
-		return nil
+		return nil, 0
 	}
-	l.nextExpiry = math.MaxInt64
+	l.nextExpiry = unit.DistantFuture
 	for charger := range l.accounts {
 		account := &l.accounts[charger]
-		for index := range account.reservations {
-			if reservation := &account.reservations[index]; reservation.ExpiresAt <= confirmedAt {
-				reservation.LimitAmps = reservation.FallbackAmps
-			} else {
-				l.nextExpiry = min(l.nextExpiry, reservation.ExpiresAt)
+		account.releaseSettled(confirmedAt)
+		hasLostLease := false
+		for index := range account.entries {
+			e := &account.entries[index]
+			hasLostLease = e.advance(confirmedAt) || hasLostLease
+			l.nextExpiry = min(l.nextExpiry, e.getNextExpiry(), e.settledAt)
+		}
+		previousAmps, previousFallbackAmps := account.exposureAmps, account.fallbackAmps
+		l.updateExposure(charger)
+		if account.exposureAmps < previousAmps || account.fallbackAmps < previousFallbackAmps {
+			lowered = append(lowered, charger)
+			if hasLostLease {
+				expiryCount++
 			}
 		}
-		previousAmps := account.exposureAmps
-		if l.updateExposure(charger); account.exposureAmps < previousAmps {
-			lowered = append(lowered, charger)
-		}
 	}
-	return lowered
+	return lowered, expiryCount
 }
 
 func (l *Ledger) updateExposure(charger int) {
 	account := &l.accounts[charger]
-	var limitAmps, fallbackAmps int32
-	for _, reservation := range account.reservations {
-		limitAmps, fallbackAmps = max(limitAmps, reservation.LimitAmps), max(fallbackAmps, reservation.FallbackAmps)
+	var limitAmps, fallbackAmps unit.Amps
+	for index := range account.entries {
+		e := &account.entries[index]
+		limitAmps, fallbackAmps = max(limitAmps, e.LimitAmps), max(fallbackAmps, e.FallbackAmps)
 	}
 	exposureAmps := max(limitAmps, fallbackAmps)
 	if exposureAmps != account.exposureAmps {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 func newTestLedger() *Ledger {
@@ -18,42 +19,46 @@ func newTestLedger() *Ledger {
 	}, nil))
 }
 
+func drawAmps(t *rapid.T, maxAmps unit.Amps, label string) unit.Amps {
+	return unit.Amps(rapid.Int32Range(0, int32(maxAmps)).Draw(t, label))
+}
+
 // The model keeps every grant, where the ledger drops the covered ones.
 func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		subject := newTestLedger()
 		var grants []Reservation
-		var acknowledged uint64
-		var confirmedAt, lastExpiry time.Duration
+		var acknowledged unit.Sequence
+		var confirmedAt, lastExpiry unit.Instant
 		t.Repeat(map[string]func(*rapid.T){
 			"reserve": func(t *rapid.T) {
-				lastExpiry = max(lastExpiry, confirmedAt+1) + time.Duration(rapid.IntRange(0, 3).Draw(t, "extension"))
-				grant := Reservation{Sequence: uint64(len(grants) + 1), LimitAmps: rapid.Int32Range(0, 9).Draw(t, "limit"), ExpiresAt: lastExpiry}
-				grant.FallbackAmps = rapid.Int32Range(0, grant.LimitAmps).Draw(t, "fallback")
+				lastExpiry = max(lastExpiry, confirmedAt+1) + unit.Instant(rapid.IntRange(0, 3).Draw(t, "extension"))
+				grant := Reservation{Sequence: unit.Sequence(len(grants) + 1), LimitAmps: drawAmps(t, 9, "limit"), HeldUntil: lastExpiry}
+				grant.FallbackAmps = drawAmps(t, grant.LimitAmps, "fallback")
 				grants = append(grants, grant)
 				subject.Reserve(0, grant)
 			},
 			"acknowledge": func(t *rapid.T) {
-				acknowledged = rapid.Uint64Range(acknowledged, uint64(len(grants))).Draw(t, "sequence")
-				subject.Acknowledge(0, acknowledged)
+				acknowledged = unit.Sequence(rapid.Uint64Range(uint64(acknowledged), uint64(len(grants))).Draw(t, "sequence"))
+				subject.Supersede(0, acknowledged, unit.DistantPast)
 			},
 			"report": func(t *rapid.T) {
-				limitAmps := rapid.Int32Range(0, 9).Draw(t, "limit")
+				limitAmps := drawAmps(t, 9, "limit")
 				if acknowledged > 0 {
-					subject.RecordLimit(0, acknowledged, limitAmps)
+					subject.RecordLimit(0, acknowledged, limitAmps, unit.DistantPast)
 					if grant := &grants[acknowledged-1]; limitAmps <= grant.FallbackAmps {
 						grant.LimitAmps = grant.FallbackAmps
 					}
 				}
 			},
 			"expire": func(t *rapid.T) {
-				confirmedAt += time.Duration(rapid.IntRange(0, 3).Draw(t, "elapsed"))
+				confirmedAt += unit.Instant(rapid.IntRange(0, 3).Draw(t, "elapsed"))
 				subject.Expire(confirmedAt)
 			},
 			"": func(t *rapid.T) {
-				var expected int32
+				var expected unit.Amps
 				for _, grant := range grants[max(acknowledged, 1)-1:] {
-					if expected = max(expected, grant.FallbackAmps); grant.ExpiresAt > confirmedAt {
+					if expected = max(expected, grant.FallbackAmps); grant.HeldUntil > confirmedAt {
 						expected = max(expected, grant.LimitAmps)
 					}
 				}
@@ -66,8 +71,8 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 
 func TestUnacknowledgedResendsDoNotAccumulate(t *testing.T) {
 	subject := newTestLedger()
-	for sequence := range uint64(1000) {
-		subject.Reserve(0, Reservation{Sequence: sequence + 1, LimitAmps: int32(10 + sequence%3), ExpiresAt: time.Minute})
+	for sequence := range unit.Sequence(1000) {
+		subject.Reserve(0, Reservation{Sequence: sequence + 1, LimitAmps: unit.Amps(10 + sequence%3), HeldUntil: unit.Instant(time.Minute)})
 	}
-	require.LessOrEqual(t, len(subject.accounts[0].reservations), 3)
+	require.LessOrEqual(t, len(subject.accounts[0].entries), 3)
 }

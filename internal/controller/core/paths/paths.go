@@ -125,7 +125,7 @@ func (c *Charger[G]) RemovePath(path Path[G]) (wasInUse bool) {
 // SendFrame returns the transmission of a frame from the reconciler. Its Path does not
 // exist if the charger has none.
 func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink) Transmission[G] {
-	path := c.selectPath()
+	path := c.SelectPath()
 	if path == c.unanswered.Path && c.standby.path.isUsable() && isResend(frame, c.unanswered.Frame) {
 		path = c.standby.path
 	}
@@ -138,7 +138,8 @@ func isResend(frame, previous *chargerpb.Downlink) bool {
 	return (frame.Grant == nil) == (previous.Grant == nil) && frame.Grant.GetLimitAmps() == previous.Grant.GetLimitAmps()
 }
 
-func (c *Charger[G]) selectPath() Path[G] {
+// SelectPath returns the path that a new frame takes.
+func (c *Charger[G]) SelectPath() Path[G] {
 	switch {
 	case c.connection.path.isUsable():
 		return c.connection.path
@@ -152,7 +153,7 @@ func (c *Charger[G]) selectPath() Path[G] {
 // RerouteFrame returns the unanswered frame on another path, if the one that it took has
 // ended or gone silent. That is sooner than the reconciler's next resend.
 func (c *Charger[G]) RerouteFrame() (transmission Transmission[G], isRerouted bool) {
-	taken, path := c.unanswered.Path, c.selectPath()
+	taken, path := c.unanswered.Path, c.SelectPath()
 	isStillOpen := taken == c.connection.path || taken == c.standby.path
 	if c.unanswered.Frame == nil || isStillOpen && taken.isUsable() || !path.isUsable() {
 		return Transmission[G]{}, false
@@ -166,7 +167,7 @@ func (c *Charger[G]) GetSolePath() Path[G] {
 	if c.connection.path.isUsable() == c.standby.path.isUsable() {
 		return Path[G]{}
 	}
-	return c.selectPath()
+	return c.SelectPath()
 }
 
 // UsesGateway reports whether one of the charger's paths goes through gateway.

@@ -3,55 +3,83 @@ package reconciler
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// GetEnforcement reports whether this version of the rule is applied and the
-// exposure is within its caps. From then on no grant raises it above them.
-func (r *Reconciler) GetEnforcement(now time.Duration, rule *wire.Rule) *wire.Enforcement {
-	result := &wire.Enforcement{DepotId: r.depotID}
-	active := r.policy.GetRule(rule.GetId())
+// GetEnforcement reports whether this version of the rule is applied and the chargers
+// are within its caps, or whether it is scheduled and secured. Both then stay so.
+func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
+	result := &wire.Enforcement{DepotId: s.summary.DepotId}
+	if scheduled := s.scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version {
+		result.Scheduled = true
+		result.Secured, result.UnconfirmedChargerIds = s.checkScheduledCaps(scheduled)
+	}
+	active := s.policy.GetRule(rule.GetId())
 	if active == nil || active.Version != rule.Version {
 		return result
 	}
-	result.Applied = true
-	coverage := r.policy.GetCoverage(active)
-	var overCap []int
+	excessAmps, overCap := s.findExcess(active, s.counterBounds, s.chargerBounds)
+	result.Applied, result.Enforced, result.ExcessAmps = true, excessAmps == 0, int32(excessAmps)
+	result.Blockers = s.findBlockers(overCap, func(index int) unit.Amps { return min(s.chargers[index].shareAmps, s.chargers[index].targetAmps) })
+	return result
+}
+
+// findExcess returns by how much the given currents exceed the rule's caps, and the chargers under those caps.
+func (s *Snapshot) findExcess(rule *wire.Rule, counters layout.Counters, chargers []unit.Amps) (excessAmps unit.Amps, overCap []int) {
+	coverage := s.policy.GetCoverage(rule)
 	for _, index := range coverage.Chargers {
-		if excessAmps := r.ledger.GetExposure(index) - policy.GetChargerCap(active, r.layout.Chargers[index].MaxAmps); excessAmps > 0 {
-			result.ExcessAmps += excessAmps
+		if amps := chargers[index] - policy.GetChargerCap(rule, s.layout.Chargers[index].MaxAmps); amps > 0 {
+			excessAmps += amps
 			overCap = append(overCap, index)
 		}
 	}
 	if circuit := coverage.Circuit; circuit != layout.NoCircuit {
-		capAmps := policy.GetSumCap(active, r.layout.Circuits[circuit].RatingAmps)
-		if excessAmps := r.ledger.GetCircuitExposure(circuit) - capAmps; excessAmps > 0 {
-			result.ExcessAmps = max(result.ExcessAmps, excessAmps)
-			overCap = coverage.Chargers
+		if amps := s.getCircuitAmps(counters, circuit) - policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps); amps > 0 {
+			excessAmps, overCap = max(excessAmps, amps), coverage.Chargers
 		}
 	}
-	result.Enforced = result.ExcessAmps == 0
-	result.Blockers = r.findBlockers(now, overCap, func(index int) int32 { return min(r.shares[index], r.targets[index]) })
-	return result
+	return excessAmps, overCap
+}
+
+func (s *Snapshot) checkScheduledCaps(rule *wire.Rule) (isSecured bool, unconfirmedIDs []string) {
+	startsAt, exists := s.calendar.FindStart(rule, s.storeTime)
+	if !exists || unit.Revision(rule.Version) > s.plannedRevision {
+		return false, nil
+	}
+	// The latest horizon up to the start has the rule's caps, or lower ones.
+	count, _ := slices.BinarySearchFunc(s.horizons, startsAt+1, func(h horizonView, t unit.StoreTime) int { return cmp.Compare(h.startsAt, t) })
+	if count == 0 || startsAt.Sub(s.storeTime) > schedule.Lookahead {
+		return !schedule.IsBinding(s.layout, s.policy, rule), nil
+	}
+	h := &s.horizons[count-1]
+	excessAmps, overCap := s.findExcess(rule, h.sums, h.ceilings)
+	for _, index := range overCap {
+		cannotStep := s.loads[index].condition == silent || s.chargers[index].lacksSteps
+		if h.ceilings[index] > h.budgets[index] || cannotStep && h.ceilings[index] > 0 {
+			unconfirmedIDs = append(unconfirmedIDs, s.layout.Chargers[index].ID)
+		}
+	}
+	return excessAmps == 0, unconfirmedIDs
 }
 
 // findBlockers returns those of the chargers whose exposure exceeds their share,
 // the one with the latest expiry first.
-func (r *Reconciler) findBlockers(now time.Duration, chargers []int, getShare func(index int) int32) []*wire.Blocker {
+func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Amps) []*wire.Blocker {
 	var blockers []*wire.Blocker
 	for _, index := range chargers {
-		exposureAmps := r.ledger.GetExposure(index)
+		exposureAmps := s.loads[index].exposureAmps
 		if excessAmps := exposureAmps - getShare(index); excessAmps > 0 {
 			blockers = append(blockers, &wire.Blocker{
-				ChargerId:        r.layout.Chargers[index].ID,
-				ExposureAmps:     exposureAmps,
-				ExcessAmps:       excessAmps,
-				LeaseRemainingMs: max(r.ledger.GetLastExpiry(index)-now, 0).Milliseconds(),
-				FallbackAmps:     r.ledger.GetFallbackExposure(index),
+				ChargerId:        s.layout.Chargers[index].ID,
+				ExposureAmps:     int32(exposureAmps),
+				ExcessAmps:       int32(excessAmps),
+				LeaseRemainingMs: s.chargers[index].holdRemaining.Milliseconds(),
+				FallbackAmps:     int32(s.chargers[index].fallbackExposureAmps),
 			})
 		}
 	}
@@ -59,23 +87,20 @@ func (r *Reconciler) findBlockers(now time.Duration, chargers []int, getShare fu
 	return blockers
 }
 
-// Preview returns the targets that a change of the active rules would alter.
-func (r *Reconciler) Preview(change *wire.DepotPreview) []*wire.TargetChange {
-	limits := policy.New(r.layout, r.policy.ListRules())
-	for _, id := range change.DeletedRuleIds {
-		limits.Delete(id)
-	}
-	for _, rule := range change.PutRules {
-		limits.Put(rule)
-	}
-	targets := make([]int32, len(r.targets))
-	r.computeTargets(limits, make([]int32, len(r.targets)), targets)
+// Preview returns the targets that a change of the active rules would alter, once all cuts are in force.
+func (s *Snapshot) Preview(change *wire.DepotPreview) []*wire.TargetChange {
+	p := newPlanner(s.layout)
+	p.allocate(s.policy, s.demands, s.loads)
+	oldTargets := slices.Clone(p.targets)
+	limits := s.policy.Clone()
+	limits.Apply(change.PutRules, change.DeletedRuleIds)
+	p.allocate(limits, s.demands, s.loads)
 	var changes []*wire.TargetChange
-	for index, amps := range targets {
-		if amps != r.targets[index] {
+	for index, amps := range p.targets {
+		if amps != oldTargets[index] {
 			changes = append(changes, &wire.TargetChange{
-				DepotId: r.depotID, ChargerId: r.layout.Chargers[index].ID, OldTargetAmps: r.targets[index], NewTargetAmps: amps,
-				Plugged: r.demands[index].MaxAmps > 0,
+				DepotId: s.summary.DepotId, ChargerId: s.layout.Chargers[index].ID,
+				OldTargetAmps: int32(oldTargets[index]), NewTargetAmps: int32(amps), Plugged: s.demands[index].MaxAmps > 0,
 			})
 		}
 	}

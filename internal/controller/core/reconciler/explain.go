@@ -2,10 +2,10 @@ package reconciler
 
 import (
 	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // maxBlockersPerCharger keeps a depot's report linear in its size.
@@ -13,68 +13,68 @@ const maxBlockersPerCharger = 20
 
 // explainer finds out why chargers have the targets and limits that they have.
 type explainer struct {
-	*Reconciler
-	now      time.Duration
+	*Snapshot
 	circuits []*wire.CircuitReport
-	// spare is what the vehicles' targets and the fixed loads leave of the caps.
+	// spare is what the vehicles' targets and the other chargers' exposures leave of the caps.
 	spare    layout.Counters
 	blockers map[int][]*wire.Blocker // By circuit.
 }
 
-func (r *Reconciler) newExplainer(now time.Duration, circuits []*wire.CircuitReport) *explainer {
-	spare := slices.Clone(r.policy.Caps)
-	for index := range r.chargers {
+func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
+	spare := slices.Clone(s.policy.Caps)
+	for index, l := range s.loads {
 		switch {
-		case !r.chargers[index].isResponsive:
-			spare.Add(&r.layout.Chargers[index], -r.ledger.GetExposure(index))
-		case r.demands[index].MaxAmps > 0 || r.layout.ReserveStandby:
-			spare.Add(&r.layout.Chargers[index], -r.targets[index])
+		case l.condition != prompt:
+			spare.Add(&s.layout.Chargers[index], -max(l.exposureAmps, s.chargers[index].targetAmps))
+		case s.demands[index].MaxAmps > 0 || s.layout.ReserveStandby:
+			spare.Add(&s.layout.Chargers[index], -s.chargers[index].targetAmps)
 		}
 	}
-	return &explainer{r, now, circuits, spare, map[int][]*wire.Blocker{}}
+	return &explainer{s, circuits, spare, map[int][]*wire.Blocker{}}
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
-	config, demand, targetAmps := &e.layout.Chargers[index], &e.demands[index], e.targets[index]
-	capAmps := e.policy.Chargers[index].CapAmps
-	upperAmps := min(capAmps, demand.MaxAmps)
+	config, demand, targetAmps := &e.layout.Chargers[index], &e.demands[index], e.chargers[index].targetAmps
+	capAmps, vehicleAmps := e.policy.Chargers[index].CapAmps, demand.GetUpperAmps(config.MinAmps)
+	upperAmps := min(capAmps, vehicleAmps)
 	switch {
 	case config.Draining:
 		return &wire.Constraint{Kind: "draining"}
-	case !e.chargers[index].isResponsive && (targetAmps < e.shares[index] || demand.MaxAmps == 0):
-		return &wire.Constraint{Kind: "unresponsive", Amps: e.ledger.GetExposure(index)}
+	case e.loads[index].condition == silent:
+		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
 	case demand.MaxAmps == 0:
-		return &wire.Constraint{Kind: "idle", Amps: config.FallbackAmps}
-	case targetAmps < upperAmps && upperAmps >= max(config.MinAmps, demand.MinAmps):
-		circuit := e.circuits[e.findTightestCircuit(index, func(counter int32) int32 { return e.spare[counter] })]
+		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps)}
+	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):
+		circuit := e.circuits[e.findTightestCircuit(index, func(counter int32) unit.Amps { return e.spare[counter] })]
 		return &wire.Constraint{Kind: "circuit", Amps: circuit.CapAmps, CircuitId: circuit.Id, RuleId: circuit.CapRuleId}
-	case demand.MaxAmps < capAmps:
-		return &wire.Constraint{Kind: "vehicle", Amps: demand.MaxAmps}
+	case vehicleAmps < capAmps:
+		return &wire.Constraint{Kind: "vehicle", Amps: int32(demand.MaxAmps)}
 	case capAmps < config.MaxAmps:
-		return &wire.Constraint{Kind: "charger_rule", Amps: capAmps, RuleId: e.policy.FindChargerCapRule(index)}
+		return &wire.Constraint{Kind: "charger_rule", Amps: int32(capAmps), RuleId: e.policy.FindChargerCapRule(index)}
 	default:
-		return &wire.Constraint{Kind: "charger", Amps: capAmps}
+		return &wire.Constraint{Kind: "charger", Amps: int32(capAmps)}
 	}
 }
 
 func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
-	neededAmps := e.targets[index] - e.ledger.GetExposure(index)
-	switch {
-	case neededAmps <= 0:
+	switch c := &e.chargers[index]; {
+	case c.targetAmps <= c.standingAmps:
 		return nil
-	case !e.chargers[index].isFenced || !e.chargers[index].isConnected:
+	case e.isUnconfirmed:
+		return &wire.PendingIncrease{WaitingFor: "admin"}
+	case !c.isFenced || !c.isConnected:
 		return &wire.PendingIncrease{WaitingFor: "charger"}
-	case e.writer.usable[index].limitAmps < e.targets[index] || e.unanchored.contains[index]:
+	case c.isWaitingForStore:
 		return &wire.PendingIncrease{WaitingFor: "store"}
 	}
-	circuit := e.findTightestCircuit(index, func(counter int32) int32 { return e.policy.Caps[counter] - e.ledger.Sums[counter] })
+	circuit := e.findTightestCircuit(index, func(counter int32) unit.Amps { return e.policy.Caps[counter] - e.sums[counter] })
 	blockers, isKnown := e.blockers[circuit]
 	if !isKnown {
-		blockers = e.findBlockers(e.now, e.layout.Circuits[circuit].Chargers, func(other int) int32 {
-			if !e.chargers[other].isResponsive {
-				return e.ledger.GetExposure(other) // The targets already leave room for it.
+		blockers = e.findBlockers(e.layout.Circuits[circuit].Chargers, func(other int) unit.Amps {
+			if l := &e.loads[other]; l.condition == silent {
+				return l.fixedAmps // The targets already leave room for it.
 			}
-			return e.targets[other]
+			return e.chargers[other].targetAmps
 		})
 		blockers = blockers[:min(len(blockers), maxBlockersPerCharger)]
 		e.blockers[circuit] = blockers
@@ -84,7 +84,7 @@ func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 
 // findTightestCircuit returns the charger's ancestor with the least free
 // current, and the innermost of those.
-func (e *explainer) findTightestCircuit(index int, getFreeAmps func(counter int32) int32) int {
+func (e *explainer) findTightestCircuit(index int, getFreeAmps func(counter int32) unit.Amps) int {
 	return e.layout.GetCircuit(slices.MinFunc(e.layout.Chargers[index].Counters, func(a, b int32) int {
 		return int(getFreeAmps(a) - getFreeAmps(b))
 	}))

@@ -1,37 +1,54 @@
 package reconciler
 
 import (
-	"math"
-	"time"
-
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
+
+// serveDirty reviews the changed chargers' records and serves those that need no headroom.
+func (r *Reconciler) serveDirty(now unit.Instant) {
+	for _, index := range r.dirty.Indexes {
+		c := &r.chargers[index]
+		r.authority.SetGoal(now, index, authority.Goal{
+			TargetAmps: r.targets[index], Demand: r.demands[index], IsResponsive: c.condition != silent, LacksSteps: c.lacksSteps,
+		})
+		isWaiting := r.isBelowTarget(index)
+		if isWaiting {
+			r.waiting.Add(index)
+		}
+		// In a large depot the next pass over the waiting chargers may be far off for a fence or a renewal.
+		if !isWaiting || now < r.nextPassAt && !r.authority.IsFenced(index) {
+			r.serveCharger(now, index, 0)
+		}
+	}
+	r.dirty.Clear()
+}
+
+func (r *Reconciler) isBelowTarget(index int) bool {
+	return r.targets[index] > r.authority.GetStandingLimit(index)
+}
 
 // serveWaiting gives free headroom to the chargers below their target, the
 // longest-waiting first. One that cannot be served in full holds back later ones
 // on the counters that block it, and only there.
-func (r *Reconciler) serveWaiting(now time.Duration) {
-	if len(r.waiting.indexes) == 0 {
-		return
-	}
+func (r *Reconciler) serveWaiting(now unit.Instant) {
 	clear(r.isCounterHeld)
-	r.waiting.retain(func(index int) bool {
-		neededAmps := min(r.targets[index], r.writer.usable[index].limitAmps) - r.ledger.GetExposure(index)
+	r.waiting.Retain(func(index int) bool {
+		neededAmps := min(r.targets[index], r.authority.GetCeiling(index)) - r.authority.GetExposure(index)
 		r.serveCharger(now, index, r.claimHeadroom(index, neededAmps))
-		return r.targets[index] > r.ledger.GetExposure(index)
+		return r.isBelowTarget(index)
 	})
 }
 
-// claimHeadroom returns the charger's headroom on every ancestor circuit and
-// phase (S5), and holds the counters on which that is less than neededAmps.
-func (r *Reconciler) claimHeadroom(index int, neededAmps int32) int32 {
-	if neededAmps <= 0 || !r.chargers[index].isFenced {
+// claimHeadroom returns the charger's turn at the headroom of its circuits, and holds
+// the counters on which that is less than neededAmps.
+func (r *Reconciler) claimHeadroom(index int, neededAmps unit.Amps) unit.Amps {
+	if neededAmps <= 0 || !r.authority.IsFenced(index) {
 		return 0
 	}
-	headroomAmps := int32(math.MaxInt32)
+	headroomAmps, sums := neededAmps, r.authority.GetSums()
 	for _, counter := range r.layout.Chargers[index].Counters {
-		freeAmps := r.policy.Caps[counter] - r.ledger.Sums[counter]
+		freeAmps := r.policy.Caps[counter] - sums[counter]
 		if r.isCounterHeld[counter] {
 			freeAmps = 0
 		}
@@ -42,98 +59,32 @@ func (r *Reconciler) claimHeadroom(index int, neededAmps int32) int32 {
 }
 
 // serveCharger sends the charger whatever is due. Its exposure rises by at most headroomAmps.
-func (r *Reconciler) serveCharger(now time.Duration, index int, headroomAmps int32) {
+func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit.Amps) {
 	c := &r.chargers[index]
-	if !c.isConnected || !r.writer.bindings[index].isStored { // S12
+	if !c.progress.IsConnected {
 		return
 	}
-	if !c.isFenced { // S8
-		if c.needsResend {
-			r.sendFence(now, index)
-		}
-		return
-	}
-
-	next := terms{limitAmps: r.chooseLimit(index, headroomAmps), anchor: c.granted.anchor}
-	hasLease := isLive(now, c, next.anchor) && c.granted.limitAmps > r.ledger.GetFallbackExposure(index)
-	if !hasLease && !r.mayExtendLease(index, next.limitAmps) {
-		// The charger would discard a repetition, and so could never answer on
-		// time again. It is offered what it holds without a lease. The fresh
-		// anchor of that offer must not carry a higher limit later.
-		next.limitAmps = r.roundToMinimum(index, r.ledger.GetFallbackExposure(index))
-	}
-	// S3: expiry and reboots never raise the limit.
-	next.fallbackAmps = r.roundToMinimum(index,
-		min(r.layout.Chargers[index].FallbackAmps, next.limitAmps, r.writer.usable[index].fallbackAmps))
-	lane := r.chooseLane(now, index, next.limitAmps)
-	isNew := next != c.granted || c.needsGrant
-	if !isNew && !c.needsResend && (!c.isAwaiting() || lane <= c.lane) {
-		return
-	}
-
-	r.promoteAnchor(c)
-	if (isNew || !isLive(now, c, next.anchor)) && r.mayExtendLease(index, next.limitAmps) {
-		next.anchor = c.confirmed
-	}
-	if !isLive(now, c, next.anchor) {
-		r.unanchored.add(index)
-		r.output.NeedsConfirmation = r.output.NeedsConfirmation || c.unconfirmed != anchor{}
-		return
-	}
-	previousAmps := r.ledger.GetExposure(index)
-	r.sendGrant(now, index, next, lane)
-	if r.ledger.GetExposure(index) != previousAmps {
-		r.reviewRecord(now, index)
+	previousAmps, previousFallbackAmps := r.authority.GetExposure(index), r.authority.GetFallbackExposure(index)
+	c.machine.Serve(now, r.chooseLimit(index, headroomAmps))
+	r.deadlines[index] = c.progress.Deadline
+	r.scheduleScan(now, index)
+	if r.authority.GetExposure(index) != previousAmps || r.authority.GetFallbackExposure(index) != previousFallbackAmps {
+		r.authority.Review(now, index)
 	}
 }
 
 // chooseLimit returns the limit nearest to the target that can be granted now.
-func (r *Reconciler) chooseLimit(index int, headroomAmps int32) int32 {
-	c, targetAmps, exposureAmps := &r.chargers[index], r.targets[index], r.ledger.GetExposure(index)
-	limitAmps := min(targetAmps, r.writer.usable[index].limitAmps, exposureAmps+headroomAmps) // S7, S5
+func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
+	progress, targetAmps := r.chargers[index].progress, r.targets[index]
+	limitAmps := r.authority.ClampLimit(index, min(targetAmps, r.authority.GetExposure(index)+headroomAmps))
 	if limitAmps == targetAmps {
 		return limitAmps
 	}
-	// A partial increase must let the vehicle charge. While a grant is in flight
-	// the next one waits, or each acknowledged 1 A cut would cause a grant. So does
-	// one that the write of a higher ceiling is about to supersede.
-	currentAmps := min(c.granted.limitAmps, exposureAmps)
-	if limitAmps < r.demands[index].MinAmps || (c.isAwaiting() || targetAmps > r.writer.usable[index].limitAmps) && currentAmps > 0 {
+	// While a grant is in flight a partial increase waits, or each acknowledged 1 A cut would
+	// cause a grant. So does one that the write of a higher ceiling is about to supersede.
+	currentAmps := min(progress.GrantedAmps, r.authority.GetStandingLimit(index))
+	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > r.authority.GetCeiling(index)) {
 		limitAmps = min(limitAmps, currentAmps)
 	}
-	return r.roundToMinimum(index, limitAmps)
-}
-
-func (r *Reconciler) chooseLane(now time.Duration, index int, limitAmps int32) wire.Lane {
-	exposureAmps := r.ledger.GetExposure(index)
-	if limitAmps >= exposureAmps {
-		if anchor := r.chargers[index].granted.anchor; anchor.bootID != 0 && now-anchor.receivedAt > promotionAge {
-			return wire.Lane_LANE_CUT
-		}
-		return wire.Lane_LANE_ROUTINE
-	}
-	if exposureAmps > r.policy.Chargers[index].SafetyCapAmps {
-		return wire.Lane_LANE_SAFETY
-	}
-	for _, counter := range r.layout.Chargers[index].Counters {
-		if r.ledger.Sums[counter] > r.policy.SafetyCaps[counter] {
-			return wire.Lane_LANE_SAFETY
-		}
-	}
-	return wire.Lane_LANE_CUT
-}
-
-// mayExtendLease is false for an unresponsive charger that has not acknowledged
-// the last extension, so that a dead downlink cannot hold current for ever. A
-// limit that the charger keeps without a lease holds nothing more.
-func (r *Reconciler) mayExtendLease(index int, limitAmps int32) bool {
-	c := &r.chargers[index]
-	return c.isResponsive || c.acknowledgedSequence >= c.anchorSequence || limitAmps <= r.ledger.GetFallbackExposure(index)
-}
-
-// isLive reports whether the charger could still accept a grant from this anchor.
-// The charger's clock tells first if the anchor arrived late or now has stalled.
-func isLive(now time.Duration, c *chargerState, a anchor) bool {
-	return a.bootID == c.newest.bootID && now-a.receivedAt < charger.GrantDuration &&
-		c.newest.clock-a.clock < charger.GrantDuration.Microseconds()
+	return r.authority.RoundToMinimum(index, limitAmps)
 }

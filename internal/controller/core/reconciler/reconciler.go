@@ -1,56 +1,45 @@
-// Package reconciler moves one depot's chargers to their targets without ever
-// overdrawing a circuit. It implements the owner's side of safety rules S1 to
-// S13 in docs/protocol.md.
+// Package reconciler moves one depot's chargers to their targets. It computes the
+// targets and decides who is served first. Package authority decides what is safe, and
+// package delivery when to send it.
 //
 // A Reconciler does no I/O. The caller passes in events, calls Step after a
 // batch of them and at GetDeadline, and carries out the Output. Events only
-// record facts, so Step acts on the latest state and never on a backlog. All
-// times are readings of one monotonic clock, which may stall but must not run
-// more than 1% fast.
+// record facts, so Step acts on the latest state and never on a backlog.
 package reconciler
 
 import (
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"slices"
+	"runtime/debug"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // Config holds the settings that affect speed and availability, never safety.
 type Config struct {
-	// AcknowledgementTimeout is the time after which a charger is unresponsive.
-	AcknowledgementTimeout time.Duration
-	// ResendDelay is the shortest interval at which a message is resent.
-	ResendDelay time.Duration
-	// CeilingSlackAmps is added to a responsive charger's stored ceiling, so
-	// that an increase within it waits for no write. A charger that is silent
-	// after a takeover withholds that much more. See journal/ceilings.md.
-	CeilingSlackAmps int32
-	// WriteBehindDelay is how long a changed record may stay unwritten if no
-	// increase waits for it.
-	WriteBehindDelay time.Duration
+	Authority authority.Config
+	Delivery  delivery.Config
 }
 
 // DefaultConfig is the configuration of a controller without flags.
 var DefaultConfig = Config{
-	AcknowledgementTimeout: time.Second,
-	ResendDelay:            100 * time.Millisecond,
-	CeilingSlackAmps:       4,
-	WriteBehindDelay:       time.Second,
+	Authority: authority.Config{CeilingSlackAmps: 4, WriteBehindDelay: time.Second},
+	Delivery:  delivery.Config{AcknowledgementTimeout: time.Second, ResendDelay: 100 * time.Millisecond},
 }
 
 // Output is what the caller must do after a Step.
 type Output struct {
 	// Deliveries is valid until the next Step. Its grants are already reserved,
 	// so any of them may be delayed, dropped or superseded.
-	Deliveries []Delivery
+	Deliveries []delivery.Delivery
 	// Write, if not nil, goes to the store. It includes all unresolved earlier
 	// writes, so it supersedes one that has not been sent.
 	Write *wire.DepotWrite
@@ -58,185 +47,219 @@ type Output struct {
 	NeedsConfirmation bool
 	// ExpiryCount is the number of chargers whose exposure fell because a lease ended.
 	ExpiryCount int
+	// Failure is set once, after a failed assertion.
+	Failure *Failure
 }
 
-// Delivery is a Grant or a Fence for one connection.
-type Delivery struct {
-	Route     Route
-	ChargerID string
-	Lane      wire.Lane
-	Frame     *chargerpb.Downlink
+// Failure is a failed assertion. The depot then gets no grants, so its chargers fall to
+// their fallbacks. Crashing instead would pass the same input to one controller after another.
+// The next edit or takeover starts again from the store.
+type Failure struct {
+	Message string
+	Stack   []byte
 }
 
 // Reconciler owns one depot for one epoch. It must never be rebuilt for the same
 // epoch (S10). It is not safe for concurrent use.
 type Reconciler struct {
-	config   Config
-	depotID  string
-	labels   map[string]string
-	epoch    uint64
-	revision uint64
+	config    Config
+	depotID   string
+	epoch     unit.Epoch
+	startedAt unit.Instant
+	// shared has the layout, the authority and the revision.
+	shared delivery.Depot
+	// handles maps each Handle to a charger index, or to authority.NewCharger once it is invalid.
+	handles []int
+	claim   *wire.Claim
 
+	failure           *Failure
+	isFailureReported bool
+	// scanAt is when the chargers' timers are next checked.
+	scanAt   unit.Instant
+	probedAt unit.Instant
+	layoutState
+}
+
+// layoutState is what an edit of the depot rebuilds.
+type layoutState struct {
+	labels    map[string]string
 	layout    *layout.Layout
 	policy    *policy.Policy
-	allocator *allocator.Allocator
-	ledger    *ledger.Ledger
-	writer    writer
-	random    *rand.PCG
+	authority *authority.Authority
+	planner   *planner
+	future    future
 
 	// These are indexed like layout.Chargers.
-	chargers []chargerState
-	demands  []allocator.Demand
-	shares   []int32 // The targets if all chargers were responsive.
-	targets  []int32
-	scratch  struct{ fixedAmps, targets []int32 }
+	chargers  []chargerState
+	demands   []allocator.Demand
+	targets   []unit.Amps
+	deadlines []unit.Instant
 
-	startedAt time.Duration
-	// initialCaps is policy.Caps at the start of the epoch.
-	initialCaps layout.Counters
-	// confirmedAt is when the latest successful confirmation was started (S6).
-	confirmedAt time.Duration
-	// scanAt is when the chargers' timers are next checked.
-	scanAt time.Duration
-	// roundTrip is a moving average of the time from a grant to its acknowledgement.
-	roundTrip time.Duration
-	// isSafetyRuleLocal is set if this epoch's latest new safety rule covers no other depot.
-	isSafetyRuleLocal bool
-
-	needsAllocation   bool
-	hasNewSafetyRule  bool
-	dirty             indexList // Chargers that the next Step serves.
-	waiting           indexList // Chargers below their target, longest-waiting first.
-	unanchored        indexList // Chargers to serve after the next confirmation.
-	isCounterHeld     []bool    // Scratch space of serveWaiting.
-	output            Output
-	unresponsiveCount int
+	needsAllocation  bool
+	hasNewSafetyRule bool
+	// passInterval spaces the passes over a large depot, and nextPassAt is when the next may start.
+	passInterval time.Duration
+	nextPassAt   unit.Instant
+	// exceptionCount is the number of chargers whose condition is not prompt.
+	exceptionCount int
+	dirty          layout.ChargerList // Chargers that the next Step serves.
+	waiting        layout.ChargerList // Chargers below their target, longest-waiting first.
+	isCounterHeld  []bool             // Scratch space of serveWaiting.
 }
 
 // New starts an epoch from an update with an assignment. now must have been read
-// after the update was received. Every charger counts at its stored ceiling
-// until it answers the fence or one lease has passed (S8).
-func New(config Config, now time.Duration, update *wire.DepotUpdate) *Reconciler {
-	assignment := update.Assignment
-	depot := layout.New(assignment.Depot, assignment.Draining)
-	count := len(depot.Chargers)
-	r := &Reconciler{
-		config:          config,
-		depotID:         update.DepotId,
-		labels:          assignment.Depot.Labels,
-		epoch:           update.Epoch,
-		revision:        update.Revision,
-		layout:          depot,
-		policy:          policy.New(depot, update.PutRules),
-		allocator:       allocator.New(depot),
-		ledger:          ledger.New(depot),
-		writer:          newWriter(count),
-		random:          rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
-		chargers:        make([]chargerState, count),
-		demands:         make([]allocator.Demand, count),
-		shares:          make([]int32, count),
-		targets:         make([]int32, count),
-		startedAt:       now,
-		confirmedAt:     never,
-		roundTrip:       initialRoundTrip,
-		needsAllocation: true,
-		dirty:           newIndexList(count),
-		waiting:         newIndexList(count),
-		unanchored:      newIndexList(count),
-		isCounterHeld:   make([]bool, len(depot.NewCounters())),
+// after the update was received.
+func New(config Config, now unit.Instant, update *wire.DepotUpdate) *Reconciler {
+	r := &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, probedAt: unit.DistantPast}
+	r.shared = delivery.Depot{
+		Config: config.Delivery, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
+		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
-	r.scratch.fixedAmps, r.scratch.targets = make([]int32, count), make([]int32, count)
-	r.initialCaps = slices.Clone(r.policy.Caps)
-	r.scanAt = now + r.getJitter(scanPeriod)
-	for index := range depot.Chargers {
-		r.inheritRecord(now, index, assignment.Records[depot.Chargers[index].RecordIndex])
-	}
+	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
+	r.applyAssignment(now, update)
 	return r
 }
 
 // GetEpoch returns the epoch that the reconciler was created for.
-func (r *Reconciler) GetEpoch() uint64 {
+func (r *Reconciler) GetEpoch() unit.Epoch {
 	return r.epoch
 }
 
-// ListChargerIDs returns the ids of all chargers, draining ones included.
-func (r *Reconciler) ListChargerIDs() []string {
-	ids := make([]string, len(r.layout.Chargers))
-	for index := range ids {
-		ids[index] = r.layout.Chargers[index].ID
+// GetClaim returns what the gateways must know of the depot. After an edit that
+// adds, removes or replaces a charger it is another message, with a higher epoch.
+func (r *Reconciler) GetClaim() *wire.Claim {
+	return r.claim
+}
+
+// HandleUpdate applies the store's next update for this epoch. now must have been
+// read after the update was received.
+func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate) {
+	defer r.recoverFailure()
+	if update.Assignment != nil {
+		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
+		r.applyAssignment(now, update)
+		return
+	}
+	if r.failure != nil {
+		return
+	}
+	if update.CommittedWriteNumber != 0 {
+		r.authority.ResolveWrite(update.CommittedWriteNumber, &r.dirty)
+	}
+	// An older update would make rule versions go backwards (S9).
+	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
+		r.shared.Revision = revision
+		r.applyRules(now, update)
+	}
+}
+
+func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate) {
+	deletedIDs := update.DeletedRuleIds
+	if update.ReplaceRules {
+		deletedIDs = listRuleIDs(nil, r.policy.ListRules())
+	} else if len(update.ScheduledRules) > 0 {
+		deletedIDs = listRuleIDs(deletedIDs[:len(deletedIDs):len(deletedIDs)], update.ScheduledRules)
+	}
+	r.updateFuture(update, deletedIDs)
+	hasChanged := r.policy.Apply(update.PutRules, deletedIDs)
+	r.authority.HandleRuleChange(now, r.shared.Revision, hasChanged)
+	if !hasChanged {
+		return
+	}
+	r.needsAllocation = true
+	for _, rule := range update.PutRules {
+		if rule.IsSafety() {
+			r.hasNewSafetyRule = true
+			r.shared.IsSafetyRuleLocal = rule.Scope.GetDepot() != "" || rule.Scope.GetCharger() != ""
+		}
+	}
+}
+
+func listRuleIDs(ids []string, rules []*wire.Rule) []string {
+	for _, rule := range rules {
+		ids = append(ids, rule.Id)
 	}
 	return ids
 }
 
-// HandleUpdate applies the store's next update for this epoch.
-func (r *Reconciler) HandleUpdate(update *wire.DepotUpdate) {
-	if update.CommittedWriteNumber != 0 {
-		r.resolveWrite(update.CommittedWriteNumber)
+// HandleConfirmation records that a confirmation requested at startedAt has succeeded,
+// with the store's clock. Every update that preceded it in the stream must have been
+// applied. Step need not follow unless needsStep is true.
+func (r *Reconciler) HandleConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
+	isFirst := !r.authority.GetClock().IsKnown()
+	r.authority.HandleConfirmation(startedAt, storeTime)
+	if isFirst {
+		r.authority.ApplyPassedSteps()
 	}
-	if update.Revision < r.revision { // S9
-		return
+	for _, index := range r.shared.Unanchored.Indexes {
+		r.dirty.Add(index)
 	}
-	r.revision = update.Revision
-	if update.ReplaceRules {
-		r.policy = policy.New(r.layout, update.PutRules)
-		r.needsAllocation, r.hasNewSafetyRule = true, true
-		return
-	}
-	for _, id := range update.DeletedRuleIds {
-		if r.policy.Delete(id) {
-			r.needsAllocation = true
-		}
-	}
-	for _, rule := range update.PutRules {
-		if r.policy.Put(rule) {
-			r.needsAllocation = true
-			if rule.IsSafety() {
-				r.hasNewSafetyRule = true
-				r.isSafetyRuleLocal = rule.Scope.GetDepot() != "" || rule.Scope.GetCharger() != ""
-			}
-		}
-	}
+	r.shared.Unanchored.Clear()
+	// Waiting increases may need the current that a step or a settled vehicle has freed.
+	return isFirst || len(r.dirty.Indexes) > 0 || len(r.waiting.Indexes) > 0 && r.authority.HasExpiry()
 }
 
-// HandleConfirmation records that a confirmation started at startedAt has
-// succeeded. Every update that preceded it in the stream must have been applied.
-// Step need not follow unless needsStep is true.
-func (r *Reconciler) HandleConfirmation(startedAt time.Duration) (needsStep bool) {
-	r.confirmedAt = max(r.confirmedAt, startedAt)
-	for _, index := range r.unanchored.indexes {
-		r.dirty.add(index)
-	}
-	r.unanchored.clear()
-	return len(r.dirty.indexes) > 0
+// HandleStreamReset records that no write so far will be answered.
+func (r *Reconciler) HandleStreamReset() {
+	r.authority.HandleStreamReset()
 }
 
 // GetDeadline returns when Step is due if no event arrives.
-func (r *Reconciler) GetDeadline() time.Duration {
+func (r *Reconciler) GetDeadline() unit.Instant {
 	return r.scanAt
 }
 
 // Step acts on the events since the last call, and on the timers.
-func (r *Reconciler) Step(now time.Duration) Output {
-	clear(r.output.Deliveries)
-	r.output = Output{Deliveries: r.output.Deliveries[:0]}
+func (r *Reconciler) Step(now unit.Instant) (output Output) {
+	if r.failure == nil {
+		output = r.step(now)
+	}
+	if r.failure != nil {
+		r.scanAt = unit.DistantFuture
+		if !r.isFailureReported {
+			output.Failure, r.isFailureReported = r.failure, true
+		}
+	}
+	return output
+}
+
+func (r *Reconciler) step(now unit.Instant) (output Output) {
+	defer r.recoverFailure()
+	clear(r.shared.Deliveries)
+	r.shared.Deliveries = r.shared.Deliveries[:0]
+
+	lowered, expiryCount := r.authority.ExpireLeases()
+	for _, index := range lowered {
+		r.handleExposureChange(index)
+	}
+	r.authority.UpdateEnforcement()
 	if now >= r.scanAt {
 		r.scanTimers(now)
 	}
-	r.expireLeases()
-	if r.needsAllocation {
+	hasNewPlan := r.updatePlan(now)
+	isPassDue := now >= r.nextPassAt || r.hasNewSafetyRule || hasNewPlan
+	if isPassDue && r.needsAllocation {
 		r.reallocate()
-		r.shortenFenceTimeouts(now)
+		r.nextPassAt = now.Add(r.passInterval)
 	}
-	for _, index := range r.dirty.indexes {
-		r.reviewRecord(now, index)
-		if r.targets[index] > r.ledger.GetExposure(index) {
-			r.waiting.add(index)
-		} else {
-			r.serveCharger(now, index, 0)
-		}
+	r.serveDirty(now)
+	if isPassDue && len(r.waiting.Indexes) > 0 {
+		r.serveWaiting(now)
+		r.nextPassAt = now.Add(r.passInterval)
 	}
-	r.dirty.clear()
-	r.serveWaiting(now)
-	r.output.Write = r.buildWrite(now)
-	return r.output
+	r.scheduleStep(now, isPassDue)
+
+	output = Output{Deliveries: r.shared.Deliveries, NeedsConfirmation: r.shared.NeedsConfirmation, ExpiryCount: expiryCount}
+	r.shared.NeedsConfirmation = false
+	// Until the horizons are known, a write would drop the stored step ceilings.
+	if r.future.plan != nil {
+		output.Write = r.authority.BuildWrite(now)
+	}
+	return output
+}
+
+func (r *Reconciler) recoverFailure() {
+	if cause := recover(); cause != nil {
+		r.failure, r.isFailureReported = &Failure{fmt.Sprint(cause), debug.Stack()}, false
+	}
 }

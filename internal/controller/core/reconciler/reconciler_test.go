@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -67,18 +68,18 @@ func TestReachableChargersAreCutFurtherForAnUnreachableOne(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 60, "a", "b", "c")
 	f.devices["a"].dropsDownlink = true
 	rule := f.putCap("safety", 36)
-	f.run(settleDuration)
+	f.run(2 * stepDuration)
 	f.requireLimits(20, 12, 12)
-	require.False(t, f.owner.GetEnforcement(f.now, rule).Enforced)
-	f.run(2 * time.Second)
+	require.False(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
+	f.run(settleDuration)
 	f.requireLimits(20, 8, 8)
-	require.True(t, f.owner.GetEnforcement(f.now, rule).Enforced)
+	require.True(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
 
 	stricter := f.putCap("safety", 15)
 	f.run(settleDuration)
 	f.requireLimits(20, 0, 0)
-	require.False(t, f.owner.GetEnforcement(f.now, rule).Applied, "the earlier version is replaced")
-	enforcement := f.owner.GetEnforcement(f.now, stricter)
+	require.False(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Applied, "the earlier version is replaced")
+	enforcement := f.owner.Snapshot(f.now).GetEnforcement(stricter)
 	require.False(t, enforcement.Enforced)
 	require.Equal(t, int32(5), enforcement.ExcessAmps)
 	require.Len(t, enforcement.Blockers, 1)
@@ -86,7 +87,7 @@ func TestReachableChargersAreCutFurtherForAnUnreachableOne(t *testing.T) {
 }
 
 func TestCutsNeedNoWriteAndIncreasesDo(t *testing.T) {
-	f := newFixture(t, reconciler.Config{AcknowledgementTimeout: time.Second, ResendDelay: time.Second}, 40, "a", "b")
+	f := newFixture(t, slacklessConfig, 40, "a", "b")
 	f.dropsWrites = true
 	f.setDemand("a", 10)
 	f.run(time.Minute)
@@ -99,7 +100,7 @@ func TestCutsNeedNoWriteAndIncreasesDo(t *testing.T) {
 
 func TestAnIncreaseWithinTheSlackNeedsNoWrite(t *testing.T) {
 	config := reconciler.DefaultConfig
-	config.CeilingSlackAmps = 4
+	config.Authority.CeilingSlackAmps = 4
 	f := newFixture(t, config, 40, "a", "b")
 	f.run(10 * time.Second)
 	f.dropsWrites = true
@@ -114,7 +115,7 @@ func TestAnIncreaseWithinTheSlackNeedsNoWrite(t *testing.T) {
 func TestWithoutConfirmationsLeasesRunOutAndOnlyAReportReleasesThem(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
 	silent := f.devices["a"]
-	silent.HandleDisconnect(f.now.Microseconds())
+	silent.HandleDisconnect(f.readClock())
 	f.dropsConfirmations = true
 	f.run(30 * time.Second)
 	f.requireLimits(6, 6)
@@ -124,7 +125,7 @@ func TestWithoutConfirmationsLeasesRunOutAndOnlyAReportReleasesThem(t *testing.T
 	require.Equal(t, int32(20), f.getReport("a").ExposureAmps, "a successor may have renewed the lease")
 	require.Equal(t, int32(6), f.getReport("b").ExposureAmps, "b reports its fallback under this owner's epoch")
 	f.dropsConfirmations = false
-	f.perform(silent, silent.HandleConnect(f.now.Microseconds()))
+	f.perform(silent, silent.HandleConnect(f.readClock()))
 	f.run(3 * time.Second)
 	f.requireLimits(20, 20)
 }
@@ -177,11 +178,11 @@ func TestATakeoverChangesNoLimit(t *testing.T) {
 }
 
 func TestASilentChargerWithholdsOnlyItsCeilingAfterATakeover(t *testing.T) {
-	f := newFixture(t, reconciler.Config{AcknowledgementTimeout: time.Second, ResendDelay: time.Second}, 45, "a", "b", "c")
+	f := newFixture(t, slacklessConfig, 45, "a", "b", "c")
 	f.devices["a"].dropsDownlink = true
 	f.takeOver()
 	f.setDemand("b", 8)
-	f.run(2 * time.Second)
+	f.run(8 * time.Second)
 	f.requireLimits(15, 8, 22)
 	f.run(30 * time.Second)
 	f.requireLimits(6, 8, 31)
@@ -216,7 +217,7 @@ func TestResendsSlowDownWithTheRoundTrip(t *testing.T) {
 		f.clearLogs()
 		f.putCap("utility", 10+round%2)
 		f.run(500 * time.Millisecond)
-		f.perform(d, d.HandleGrant(f.now.Microseconds(), f.deliveries[0].Frame.Grant))
+		f.perform(d, d.HandleGrant(f.readClock(), f.deliveries[0].Frame.Grant))
 		if round == 0 {
 			require.Greater(t, len(f.deliveries), 1)
 		}
@@ -253,9 +254,9 @@ func TestOnlyTheBoundDeviceAttaches(t *testing.T) {
 	f.assignment.Records[0].RetiredDeviceIds = [][]byte{[]byte("retired")}
 	f.takeOver()
 	_, err := f.owner.Attach("a", []byte("replacement"))
-	require.ErrorIs(t, err, reconciler.ErrOtherDevice)
+	require.ErrorIs(t, err, authority.ErrOtherDevice)
 	_, err = f.owner.Attach("a", []byte("retired"))
-	require.ErrorIs(t, err, reconciler.ErrRetiredDevice)
+	require.ErrorIs(t, err, authority.ErrRetiredDevice)
 	_, err = f.owner.Attach("z", []byte("a"))
 	require.ErrorIs(t, err, reconciler.ErrUnknownCharger)
 }
@@ -263,8 +264,8 @@ func TestOnlyTheBoundDeviceAttaches(t *testing.T) {
 func TestAnAcknowledgementOfAnUnsentGrantReleasesNothing(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
 	d := f.devices["a"]
-	f.owner.HandleStatus(f.now, d.index, d.route,
-		&chargerpb.Status{BootId: 1, Clock: time.Hour.Microseconds(), Epoch: f.owner.GetEpoch(), Sequence: 1 << 40})
+	f.owner.HandleStatus(f.now, d.handle, d.route,
+		&chargerpb.Status{BootId: 1, Clock: time.Hour.Microseconds(), Epoch: uint64(f.owner.GetEpoch()), Sequence: 1 << 40})
 	f.run(stepDuration)
 	require.Equal(t, int32(32), f.getReport("a").ExposureAmps)
 }
@@ -301,7 +302,7 @@ func TestReportsNameTheConstraint(t *testing.T) {
 	expected := &wire.Constraint{Kind: "circuit", Amps: 30, CircuitId: "main", RuleId: "cap"}
 	require.True(t, expected.EqualVT(f.getReport("b").Constraint), f.getReport("b").Constraint)
 
-	changes := f.owner.Preview(&wire.DepotPreview{DeletedRuleIds: []string{"cap"}})
+	changes := f.owner.Snapshot(f.now).Preview(&wire.DepotPreview{DeletedRuleIds: []string{"cap"}})
 	require.Len(t, changes, 2)
 	require.True(t, changes[0].EqualVT(&wire.TargetChange{DepotId: "north", ChargerId: "b", OldTargetAmps: 20, NewTargetAmps: 32, Plugged: true}), changes[0])
 	f.run(settleDuration)

@@ -17,16 +17,16 @@ func TestLateFenceAnswerDoesNotReviveReleasedLease(t *testing.T) {
 	late := f.devices["a"]
 	late.dropsDownlink = true
 	f.takeOver()
-	delayedStatus := late.HandleFence(f.now.Microseconds(), &chargerpb.Fence{Epoch: f.owner.GetEpoch()}).Status.CloneVT()
-	late.HandleDisconnect(f.now.Microseconds())
+	delayedStatus := late.HandleFence(f.readClock(), &chargerpb.Fence{Epoch: uint64(f.owner.GetEpoch())}).Status.CloneVT()
+	late.HandleDisconnect(f.readClock())
 	f.run(35 * time.Second)
 	f.requireLimits(6, 32)
 
 	require.EqualValues(t, 20, delayedStatus.LimitAmps)
-	f.owner.HandleStatus(f.now, late.index, late.route, delayedStatus)
+	f.owner.HandleStatus(f.now, late.handle, late.route, delayedStatus)
 	require.EqualValues(t, 6, f.getReport("a").ExposureAmps)
 	late.dropsDownlink = false
-	f.perform(late, late.HandleConnect(f.now.Microseconds()))
+	f.perform(late, late.HandleConnect(f.readClock()))
 	f.run(5 * time.Second)
 	f.requireLimits(20, 20)
 }
@@ -37,17 +37,17 @@ func TestChargerRecoversFromGrantsWhoseAnchorArrivedLate(t *testing.T) {
 		d := f.devices["a"]
 		f.setDemand("a", demandAmps)
 		f.run(time.Second)
-		delayedStatus := d.HandleConnect(f.now.Microseconds()).Status.CloneVT()
-		d.HandleDisconnect(f.now.Microseconds())
+		delayedStatus := d.HandleConnect(f.readClock()).Status.CloneVT()
+		d.HandleDisconnect(f.readClock())
 		f.run(28 * time.Second)
 
 		// The renewal from this anchor is lost, and has expired 2 s later.
 		d.dropsDownlink = true
-		f.owner.HandleStatus(f.now, d.index, d.route, delayedStatus)
+		f.owner.HandleStatus(f.now, d.handle, d.route, delayedStatus)
 		f.run(3 * time.Second)
 		require.False(t, f.getReport("a").Responsive)
 		d.dropsDownlink = false
-		f.perform(d, d.HandleConnect(f.now.Microseconds()))
+		f.perform(d, d.HandleConnect(f.readClock()))
 		f.run(5 * time.Second)
 		require.True(t, f.getReport("a").Responsive)
 		f.requireLimits(demandAmps)
@@ -62,30 +62,29 @@ func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
 	f.run(700 * time.Millisecond)
 	d.dropsDownlink = false
 	d.route.ConnectionID++
-	f.perform(d, d.HandleConnect(f.now.Microseconds()))
+	f.perform(d, d.HandleConnect(f.readClock()))
 	f.run(2 * stepDuration)
-	require.Equal(t, []uint64{f.owner.GetEpoch(), 1}, []uint64{d.GetLimit().Epoch, d.GetLimit().Sequence})
+	require.Equal(t, []uint64{uint64(f.owner.GetEpoch()), 1}, []uint64{d.GetLimit().Epoch, d.GetLimit().Sequence})
 }
 
 // This one is from a rolling restart. See journal/chaos.md.
-func TestDisconnectDuringTakeoverCausesNoCutUntilTheFenceIsOverdue(t *testing.T) {
+func TestDisconnectDuringTakeoverCausesNoCut(t *testing.T) {
 	for _, reconnects := range []bool{true, false} {
 		config := reconciler.DefaultConfig
 		f := newFixture(t, config, 40, "a", "b")
 		moved := f.devices["a"]
 		moved.dropsDownlink = true
 		f.takeOver()
-		f.owner.HandleDetach(moved.index, moved.route)
+		f.owner.HandleDetach(moved.handle, moved.route)
 		f.clearLogs()
-		f.run(config.AcknowledgementTimeout / 2)
+		f.run(config.Delivery.AcknowledgementTimeout / 2)
 		f.requireLimits(20, 20)
 
-		expectedLimits := []int32{20, 20 - config.CeilingSlackAmps}
 		if reconnects {
-			moved.dropsDownlink, expectedLimits = false, []int32{20}
-			f.perform(moved, moved.HandleConnect(f.now.Microseconds()))
+			moved.dropsDownlink = false
+			f.perform(moved, moved.HandleConnect(f.readClock()))
 		}
-		f.run(config.AcknowledgementTimeout)
-		require.Equal(t, expectedLimits, f.devices["b"].limits)
+		f.run(5 * config.Delivery.AcknowledgementTimeout)
+		require.Equal(t, []int32{20}, f.devices["b"].limits)
 	}
 }

@@ -1,128 +1,136 @@
 package reconciler
 
 import (
-	"time"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// The reports in this package describe the state after the latest Step.
-
 // GetRootLoad returns the root circuit's cap and exposure.
-func (r *Reconciler) GetRootLoad() (capAmps, exposureAmps int32) {
+func (r *Reconciler) GetRootLoad() (capAmps, exposureAmps unit.Amps) {
 	if r.layout.Root == layout.NoCircuit {
 		return 0, 0
 	}
-	return r.getCap(r.layout.Root), r.ledger.GetCircuitExposure(r.layout.Root)
+	return r.layout.GetPhases(r.policy.Caps, r.layout.Root)[0], slices.Max(r.layout.GetPhases(r.authority.GetSums(), r.layout.Root))
 }
 
-func (r *Reconciler) getCap(circuit int) int32 {
-	return r.layout.GetPhases(r.policy.Caps, circuit)[0]
-}
-
-// Summarize counts the depot's chargers by condition.
-func (r *Reconciler) Summarize(now time.Duration) *wire.DepotSummary {
+// Summarize counts the depot's chargers by condition, as of the latest Step.
+func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
+	a := r.authority
+	capAmps, exposureAmps := r.GetRootLoad()
 	summary := &wire.DepotSummary{
-		DepotId:           r.depotID,
-		Epoch:             r.epoch,
-		Revision:          r.revision,
-		Labels:            r.labels,
-		ChargerCount:      int32(len(r.chargers)),
-		UnresponsiveCount: int32(r.unresponsiveCount),
-		ConfirmationAgeMs: (now - max(r.confirmedAt, r.startedAt)).Milliseconds(),
+		DepotId:            r.depotID,
+		Epoch:              uint64(r.epoch),
+		Revision:           uint64(r.shared.Revision),
+		Labels:             r.labels,
+		CapAmps:            int32(capAmps),
+		ExposureAmps:       int32(exposureAmps),
+		ChargerCount:       int32(len(r.chargers)),
+		ConfirmationAgeMs:  now.Sub(max(a.GetClock().ConfirmedAt, r.startedAt)).Milliseconds(),
+		OverCapMs:          a.GetLongestExcess(now).Milliseconds(),
+		UnsecuredRuleCount: r.countUnsecuredHorizons(),
 	}
-	summary.CapAmps, summary.ExposureAmps = r.GetRootLoad()
+	if r.failure != nil {
+		summary.AssertionFailure = r.failure.Message
+	}
 	if r.layout.Root != layout.NoCircuit {
-		summary.RatingAmps = r.layout.Circuits[r.layout.Root].RatingAmps
+		summary.RatingAmps = int32(r.layout.Circuits[r.layout.Root].RatingAmps)
 	}
 	countIf := func(count *int32, condition bool) {
 		if condition {
 			*count++
 		}
 	}
+	counterBounds, chargerBounds := a.GetBounds()
 	for circuit := range r.layout.Circuits {
-		countIf(&summary.OverCapCount, r.ledger.GetCircuitExposure(circuit) > r.getCap(circuit))
+		countIf(&summary.OverCapCount, !slices.Equal(r.layout.GetPhases(counterBounds, circuit), r.layout.GetPhases(r.policy.Caps, circuit)))
 	}
 	for index := range r.chargers {
-		isPlugged, exposureAmps := r.demands[index].MaxAmps > 0, r.ledger.GetExposure(index)
-		countIf(&summary.ConnectedCount, r.chargers[index].isConnected)
+		progress, isPlugged := r.chargers[index].progress, r.demands[index].MaxAmps > 0
+		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
+		isCharging := progress.IsConnected && r.getLimitInForce(index) >= max(r.demands[index].MinAmps, 1)
+		countIf(&summary.BoundCount, a.IsBound(index))
+		countIf(&summary.ConnectedCount, progress.IsConnected)
+		countIf(&summary.UnresponsiveCount, r.chargers[index].condition == silent)
 		countIf(&summary.PluggedCount, isPlugged)
-		countIf(&summary.ChargingCount, isPlugged && r.isCharging(index))
+		countIf(&summary.ChargingCount, isPlugged && isCharging)
 		countIf(&summary.PausedCount, isPlugged && r.targets[index] == 0)
-		countIf(&summary.WaitingCount, exposureAmps < r.targets[index])
+		countIf(&summary.WaitingCount, r.isBelowTarget(index))
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
-		countIf(&summary.NoFallbackCount, r.chargers[index].reported.fallbackAmps == 0)
-		countIf(&summary.OverCapCount, exposureAmps > r.policy.Chargers[index].CapAmps)
+		countIf(&summary.NoFallbackCount, progress.Reported.FallbackAmps == 0)
+		countIf(&summary.OverCapCount, chargerBounds[index] > r.policy.Chargers[index].CapAmps)
 	}
 	return summary
 }
 
-// isCharging goes by the limit in force, because a charger whose lease has ended
-// keeps its target but holds its fallback, which may be below the vehicle's minimum.
-func (r *Reconciler) isCharging(index int) bool {
-	c := &r.chargers[index]
-	limitAmps := min(c.reported.limitAmps, r.ledger.GetExposure(index))
-	return c.isConnected && limitAmps >= max(r.demands[index].MinAmps, 1)
+func (r *Reconciler) countUnsecuredHorizons() (count int32) {
+	if !r.future.hasHorizons() {
+		return 0
+	}
+	for position, h := range r.future.plan.Horizons {
+		isSecured := true
+		for counter, amps := range r.authority.GetHorizonSums(position) {
+			isSecured = isSecured && amps <= h.Caps[counter]
+		}
+		for index, capAmps := range h.ChargerCaps {
+			isSecured = isSecured && r.authority.GetStepCeiling(index, h.StartsAt) <= capAmps
+		}
+		if !isSecured {
+			count++
+		}
+	}
+	return count
 }
 
 // Report describes the depot. If chargerID is not empty, it describes that
 // charger only, and leaves out the rules.
-func (r *Reconciler) Report(now time.Duration, chargerID string) *wire.DepotReport {
-	result := &wire.DepotReport{Summary: r.Summarize(now)}
-	for index, circuit := range r.layout.Circuits {
-		capAmps, ruleID := r.policy.GetCircuitCap(index)
+func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
+	result := &wire.DepotReport{Summary: s.summary}
+	for index, circuit := range s.layout.Circuits {
+		capAmps, ruleID := s.policy.GetCircuitCap(index)
 		result.Circuits = append(result.Circuits, &wire.CircuitReport{
 			Id:           circuit.ID,
 			Parent:       circuit.ParentID,
-			RatingAmps:   circuit.RatingAmps,
-			CapAmps:      capAmps,
+			RatingAmps:   int32(circuit.RatingAmps),
+			CapAmps:      int32(capAmps),
 			CapRuleId:    ruleID,
-			ExposureAmps: r.ledger.GetCircuitExposure(index),
+			ExposureAmps: int32(s.getCircuitAmps(s.sums, index)),
 		})
 	}
-	explainer := r.newExplainer(now, result.Circuits)
-	for index := range r.layout.Chargers {
-		if chargerID == "" || chargerID == r.layout.Chargers[index].ID {
-			result.Chargers = append(result.Chargers, r.reportCharger(index, explainer))
+	explainer := s.newExplainer(result.Circuits)
+	for index := range s.layout.Chargers {
+		if chargerID == "" || chargerID == s.layout.Chargers[index].ID {
+			result.Chargers = append(result.Chargers, s.reportCharger(index, explainer))
 		}
 	}
 	if chargerID == "" {
-		result.ActiveRules = r.policy.ListRules()
+		result.ActiveRules = s.policy.ListRules()
 	}
 	return result
 }
 
-func (r *Reconciler) reportCharger(index int, explainer *explainer) *wire.ChargerReport {
-	c, config, demand := &r.chargers[index], &r.layout.Chargers[index], &r.demands[index]
-	exposureAmps := r.ledger.GetExposure(index)
+func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerReport {
+	c, config, demand := &s.chargers[index], &s.layout.Chargers[index], &s.demands[index]
 	return &wire.ChargerReport{
 		Id:              config.ID,
 		Circuit:         config.CircuitID,
-		MaxAmps:         config.MaxAmps,
-		TargetAmps:      r.targets[index],
-		LimitAmps:       min(c.reported.limitAmps, exposureAmps),
-		FallbackAmps:    c.reported.fallbackAmps,
-		RuleVersion:     c.reported.ruleVersion,
-		ExposureAmps:    exposureAmps,
+		MaxAmps:         int32(config.MaxAmps),
+		TargetAmps:      int32(c.targetAmps),
+		LimitAmps:       int32(c.limitAmps),
+		FallbackAmps:    int32(c.fallbackAmps),
+		RuleVersion:     uint64(c.ruleVersion),
+		ExposureAmps:    int32(s.loads[index].exposureAmps),
 		Connected:       c.isConnected,
-		Responsive:      c.isResponsive,
+		Responsive:      s.loads[index].condition != silent,
+		Slow:            c.isSlow,
 		Draining:        config.Draining,
-		DemandMinAmps:   demand.MinAmps,
-		DemandMaxAmps:   demand.MaxAmps,
+		DemandMinAmps:   int32(demand.MinAmps),
+		DemandMaxAmps:   int32(demand.MaxAmps),
 		SessionEnergyWh: demand.EnergyWh,
-		Priority:        r.policy.Chargers[index].Priority,
+		Priority:        s.policy.Chargers[index].Priority,
 		Constraint:      explainer.findConstraint(index),
 		PendingIncrease: explainer.findPendingIncrease(index),
 	}
-}
-
-// GetExposure returns the exposure of the charger at index.
-func (r *Reconciler) GetExposure(index int) int32 {
-	return r.ledger.GetExposure(index)
-}
-
-// GetChargerID returns the id of the charger at index.
-func (r *Reconciler) GetChargerID(index int) string {
-	return r.layout.Chargers[index].ID
 }

@@ -58,7 +58,7 @@ func TestLostSafetyCutOfOneDepotIsResentWithoutWaitingForARoundTrip(t *testing.T
 			}
 			f.clearLogs()
 			f.revision++
-			f.owner.HandleUpdate(&wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{
+			f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{
 				{Id: "cap", Version: f.revision, Tier: test.tier, Scope: test.scope, MaxAmps: new(int32(100))},
 			}})
 			f.run(4 * stepDuration)
@@ -74,12 +74,12 @@ func TestLoweredCapDoesNotWaitForTheFullFenceTimeout(t *testing.T) {
 	f.devices["a"].dropsDownlink = true
 	f.takeOver()
 	rule := f.putCap("utility", 40)
-	f.run(250 * time.Millisecond)
+	f.run(4 * stepDuration)
 	f.requireLimits(20, 13, 13)
 	for range 3 {
 		f.run(250 * time.Millisecond)
 		f.requireLimits(20, 8, 8)
-		require.True(t, f.owner.GetEnforcement(f.now, rule).Enforced)
+		require.True(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
 		f.takeOver()
 	}
 }

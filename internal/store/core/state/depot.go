@@ -28,6 +28,8 @@ type depot struct {
 	epoch       uint64
 	revision    uint64
 	writeNumber uint64
+	// editRevision and enforcedRevision are as in a wire.Assignment.
+	editRevision, enforcedRevision uint64
 	// latestRuleUpdate is for recordRuleChange.
 	latestRuleUpdate *wire.DepotUpdate
 }
@@ -39,6 +41,8 @@ type record struct {
 	isResponsive, isConfigured                        bool
 	sessionEnergyWh                                   int64
 	binding                                           bindingSpan
+	holdMillis                                        uint32
+	steps                                             stepCeilings
 }
 
 // boundRecord is a record outside a depot.
@@ -58,6 +62,8 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		isResponsive:        encoded.Responsive,
 		isConfigured:        encoded.IsConfigured,
 		sessionEnergyWh:     encoded.SessionEnergyWh,
+		holdMillis:          encoded.HoldMs,
+		steps:               decodeStepCeilings(encoded.StepCeilings),
 	}
 }
 
@@ -68,7 +74,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.LimitCeilingAmps, encoded.FallbackCeilingAmps = record.limitCeilingAmps, record.fallbackCeilingAmps
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
 	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
-	encoded.IsConfigured = record.isConfigured
+	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
 }
 
 func (d *depot) encodeRecords() []*wire.ChargerRecord {
@@ -114,8 +120,12 @@ func (d *depot) acceptsWrite(write *wire.DepotWrite) bool {
 	if d.owner == nil || write.Epoch != d.epoch || write.Number <= d.writeNumber {
 		return false
 	}
+	// The records' indexes belong to one layout. A write of cluster version 1 names only its epoch.
+	if max(write.LayoutRevision, write.Epoch) != d.getLayoutRevision() {
+		return false
+	}
 	return !slices.ContainsFunc(write.Records, func(written *wire.ChargerRecord) bool {
-		return int(written.Index) >= len(d.records) ||
+		return int(written.Index) >= len(d.records) || !canStoreStepCeilings(written.StepCeilings) ||
 			len(written.DeviceId) > 0 && !d.getBinding(int(written.Index)).canBind(written.DeviceId)
 	})
 }
@@ -125,7 +135,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	if target == nil || !target.acceptsWrite(write) {
 		return
 	}
-	target.writeNumber = write.Number
+	target.writeNumber, target.enforcedRevision = write.Number, write.EnforcedRevision
 	records := target.getWritableRecords()
 	endsDrain := false
 	for _, written := range write.Records {
@@ -160,6 +170,19 @@ func (s *State) startEpoch(depot *depot, owner *controller) {
 	if owner != nil {
 		s.effects.addDepotUpdate(owner, s.buildCatchUpUpdate(depot, 0))
 	}
+}
+
+// getLayoutRevision returns the revision from which the owner's assignment dates.
+func (d *depot) getLayoutRevision() uint64 {
+	return max(d.epoch, d.editRevision)
+}
+
+// publishEdit gives an edited depot to owner.
+func (s *State) publishEdit(depot *depot, owner *controller) {
+	if s.IsVersionAtLeast(Version2) {
+		depot.editRevision = s.revision
+	}
+	s.startEpoch(depot, owner)
 }
 
 func (s *State) revokeDepot(depot *depot) {

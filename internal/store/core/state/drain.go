@@ -49,7 +49,7 @@ type movableRecord struct {
 }
 
 // rebuildDepots brings the slots of changed in line with their configs as far as
-// S13 allows, saves them and starts a new epoch of each. A charger that is drained leaves
+// S13 allows, saves them and tells their owners. A charger that is drained leaves
 // its slot; every other depot that configures or counts it is rebuilt too.
 func (s *State) rebuildDepots(changed *layoutSet) {
 	// movable holds the records of chargers that may take their configured slot.
@@ -72,12 +72,12 @@ func (s *State) rebuildDepots(changed *layoutSet) {
 			remaining = append(remaining, layout)
 		}
 	}
-	s.restartDepots(remaining, len(remaining) < len(changed.list))
+	s.publishEdits(remaining, len(remaining) < len(changed.list))
 }
 
-// restartDepots starts an epoch of each rebuilt depot. Only the creation or removal
+// publishEdits tells the owner of each rebuilt depot. Only the creation or removal
 // of a depot needs a pass over the whole fleet.
-func (s *State) restartDepots(layouts []*depotLayout, hasRemovedDepots bool) {
+func (s *State) publishEdits(layouts []*depotLayout, hasRemovedDepots bool) {
 	if hasRemovedDepots || len(s.sortedDepots) != len(s.depots) {
 		s.sortedDepots = getSortedValues(s.depots)
 	}
@@ -89,7 +89,7 @@ func (s *State) restartDepots(layouts []*depotLayout, hasRemovedDepots bool) {
 	}
 	for _, layout := range layouts {
 		s.scheduleDepotRules(layout)
-		s.startEpoch(layout.depot, cmp.Or(layout.depot.owner, newOwners[layout.depot]))
+		s.publishEdit(layout.depot, cmp.Or(layout.depot.owner, newOwners[layout.depot]))
 	}
 }
 

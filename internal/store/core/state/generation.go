@@ -44,6 +44,7 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 		for index, slot := range depot.decodeLayout().slots {
 			records[index].assumeLostGrants(slot.charger)
 		}
+		depot.enforcedRevision = 0
 		s.startEpoch(depot, nil)
 	}
 	s.recordAudit("", actionRestore, "")

@@ -139,7 +139,9 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 			Voltage:        l.config.GetVoltage(),
 			Circuits:       l.config.GetCircuits(),
 		},
-		Records: l.depot.encodeRecords(),
+		Records:          l.depot.encodeRecords(),
+		EditRevision:     l.depot.editRevision,
+		EnforcedRevision: l.depot.enforcedRevision,
 	}
 	for _, slot := range l.slots {
 		if slot.isDraining {

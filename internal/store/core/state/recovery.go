@@ -89,6 +89,7 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 func (r *record) assumeLostGrants(config *wire.Charger) {
 	r.limitCeilingAmps = max(r.limitCeilingAmps, config.MaxAmps)
 	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.FallbackAmps)
+	r.holdMillis, r.steps = 0, stepCeilings{}
 }
 
 // mayHoldLostGrants reports whether an edit may repeat a lost one that added the

@@ -48,6 +48,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	s.configureDepot(depot, stored.Config, nil)
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
+	depot.editRevision, depot.enforcedRevision = stored.EditRevision, stored.EnforcedRevision
 	layout := newLayout(depot, stored)
 	layout.saveLayout()
 	records := make([]boundRecord, len(layout.slots))

@@ -1,0 +1,49 @@
+package authority
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+)
+
+// Errors of Bind.
+var (
+	ErrOtherDevice   = errors.New("the charger id is bound to another device; retire that device first")
+	ErrRetiredDevice = errors.New("this device has been retired")
+)
+
+// binding ties a charger id to one device. Otherwise a replacement could
+// acknowledge a cut while the original still draws (S12).
+type binding struct {
+	deviceID         []byte
+	retiredDeviceIDs [][]byte
+	isStored         bool
+}
+
+func (b *binding) check(deviceID []byte) error {
+	isSameDevice := func(other []byte) bool { return bytes.Equal(other, deviceID) }
+	switch {
+	case slices.ContainsFunc(b.retiredDeviceIDs, isSameDevice):
+		return ErrRetiredDevice
+	case len(b.deviceID) > 0 && !isSameDevice(b.deviceID):
+		return ErrOtherDevice
+	}
+	return nil
+}
+
+// Bind admits a device under the charger's id. The first device is bound to it.
+func (a *Authority) Bind(index int, deviceID []byte) error {
+	b := &a.chargers[index].binding
+	if err := b.check(deviceID); err != nil {
+		return err
+	}
+	if len(b.deviceID) == 0 {
+		b.deviceID = slices.Clone(deviceID)
+	}
+	return nil
+}
+
+// IsBound reports whether the store has the charger's binding. Nothing is sent to it before.
+func (a *Authority) IsBound(index int) bool {
+	return a.chargers[index].binding.isStored
+}

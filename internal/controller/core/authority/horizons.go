@@ -1,0 +1,108 @@
+package authority
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// Horizon is a time at which scheduled caps start.
+//
+// It is the stored step ceilings, and not the grants, that must fit these caps (S14).
+// A ceiling rises only into headroom, and falls only once the charger's exposure at
+// that time has. So a cap that the ceilings fit stays secured under any successor.
+type Horizon struct {
+	StartsAt unit.StoreTime
+	// Caps bounds each circuit and phase from StartsAt on.
+	Caps layout.Counters
+	// IsNear is set if a lease that is granted now may last until StartsAt.
+	IsNear bool
+	// Budgets has the current that each charger should keep from StartsAt on. The
+	// caller updates it, and then calls Review for the charger.
+	Budgets []unit.Amps
+}
+
+type horizon struct {
+	*Horizon
+	// sums adds up the highest ceilings that the store may have.
+	sums layout.Counters
+}
+
+// SetHorizons replaces the horizons, which are in time order. The caller then reviews every charger.
+func (a *Authority) SetHorizons(horizons []*Horizon) {
+	a.horizons = nil
+	for _, h := range horizons {
+		sums := a.layout.NewCounters()
+		for index := range a.chargers {
+			sums.Add(&a.layout.Chargers[index], a.GetStepCeiling(index, h.StartsAt))
+		}
+		a.horizons = append(a.horizons, horizon{h, sums})
+	}
+}
+
+// GetHorizonSums returns the most that each circuit and phase carries from the
+// horizon at this position on, under this or any later owner. Callers only read it.
+func (a *Authority) GetHorizonSums(position int) layout.Counters {
+	return a.horizons[position].sums
+}
+
+// GetStepCeiling returns the charger's part of the sums at startsAt.
+func (a *Authority) GetStepCeiling(index int, startsAt unit.StoreTime) unit.Amps {
+	return a.writer.records[index].highest.getAmpsAt(startsAt)
+}
+
+// GetExposureAt returns the charger's exposure from startsAt on if it gets no further grant.
+func (a *Authority) GetExposureAt(index int, startsAt unit.StoreTime) unit.Amps {
+	// The estimate of startsAt on the owner's clock varies, but a ceiling that was once right stays right.
+	return min(a.ledger.GetExposureAt(index, startsAt, a.clock.GetEarliest(startsAt)), a.GetStepCeiling(index, startsAt))
+}
+
+func (a *Authority) setHighest(index int, highest ceiling) {
+	current := &a.writer.records[index].highest
+	for _, h := range a.horizons {
+		h.sums.Add(&a.layout.Chargers[index], highest.getAmpsAt(h.StartsAt)-current.getAmpsAt(h.StartsAt))
+	}
+	*current = highest
+}
+
+// chooseStepCeilings returns the steps for the charger's next record, and whether
+// one of them is below its budget for lack of headroom.
+func (a *Authority) chooseStepCeilings(index int) (steps []ledger.Step, lacksHeadroom bool) {
+	goal, previousAmps := &a.chargers[index].goal, unit.Unlimited
+	if passed, exists := a.findPassedStep(index); exists && !goal.IsResponsive {
+		steps = append(steps, passed)
+	}
+	for _, h := range a.horizons {
+		amps := min(h.Budgets[index], previousAmps)
+		// A charger without steps keeps its fallback until the start is near, and
+		// the cap is not secured meanwhile if that does not fit.
+		if h.IsNear || !goal.LacksSteps {
+			allowedAmps := a.GetStepCeiling(index, h.StartsAt) + a.getHorizonHeadroom(index, h)
+			lacksHeadroom = lacksHeadroom || allowedAmps < amps
+			amps = min(amps, allowedAmps)
+		}
+		previousAmps = max(amps, a.GetExposureAt(index, h.StartsAt))
+		steps = append(steps, ledger.Step{StartsAt: h.StartsAt, Amps: previousAmps})
+	}
+	return steps, lacksHeadroom
+}
+
+func (a *Authority) getHorizonHeadroom(index int, h horizon) unit.Amps {
+	amps := unit.Unlimited / 2
+	for _, counter := range a.layout.Chargers[index].Counters {
+		amps = min(amps, h.Caps[counter]-h.sums[counter])
+	}
+	return max(amps, 0)
+}
+
+// findPassedStep returns the step ceiling that has passed while the ledger still holds
+// the current above it. It stays in the record, so that no successor cuts others for that current.
+func (a *Authority) findPassedStep(index int) (passed ledger.Step, exists bool) {
+	for _, step := range a.writer.records[index].highest.steps {
+		precedesHorizons := len(a.horizons) == 0 || step.StartsAt < a.horizons[0].StartsAt
+		if step.StartsAt <= a.clock.passedTime && precedesHorizons {
+			passed, exists = step, true
+		}
+	}
+	return passed, exists && passed.Amps < a.ledger.GetExposure(index)
+}

@@ -1,0 +1,98 @@
+package reconciler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+const (
+	// passTimePerCounter is about four times what a pass costs for each counter of each charger.
+	passTimePerCounter = 50 * time.Nanosecond
+	// minPassInterval is the resolution of the caller's timers. Smaller depots never wait.
+	minPassInterval = 5 * time.Millisecond
+)
+
+// applyAssignment starts the epoch, or applies an edit and keeps what is known of the chargers that remain.
+func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate) {
+	assignment, previous := update.Assignment, r.layoutState
+	depot := layout.New(assignment.Depot, assignment.Draining)
+	count := len(depot.Chargers)
+	r.layoutState = layoutState{
+		labels:          assignment.Depot.Labels,
+		layout:          depot,
+		policy:          policy.New(depot, update.PutRules),
+		planner:         newPlanner(depot),
+		future:          newFuture(assignment.Depot.TimeZone, update.ScheduledRules),
+		chargers:        make([]chargerState, count),
+		demands:         make([]allocator.Demand, count),
+		targets:         make([]unit.Amps, count),
+		deadlines:       make([]unit.Instant, count),
+		needsAllocation: true,
+		passInterval:    getPassInterval(depot),
+		nextPassAt:      unit.DistantPast,
+		dirty:           layout.NewChargerList(count),
+		waiting:         layout.NewChargerList(count),
+		isCounterHeld:   make([]bool, len(depot.NewCounters())),
+	}
+	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
+	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
+	if previous.authority == nil || r.failure != nil {
+		r.authority, r.failure, r.scanAt = authority.New(r.config.Authority, now, epoch), nil, min(r.scanAt, now.Add(scanPeriod))
+	} else {
+		r.authority, previousIndexes = previous.authority.Edit(now, epoch)
+	}
+	r.shared.Layout, r.shared.Authority, r.shared.Unanchored = depot, r.authority, layout.NewChargerList(count)
+	r.assignChargers(now, &previous, previousIndexes)
+}
+
+func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, previousIndexes []int) {
+	for _, c := range previous.chargers {
+		r.handles[c.handle] = authority.NewCharger
+	}
+	for index, previousIndex := range previousIndexes {
+		c := &r.chargers[index]
+		if previousIndex == authority.NewCharger {
+			c.machine, c.handle = delivery.New(&r.shared, now, index), Handle(len(r.handles))
+			r.handles = append(r.handles, index)
+		} else {
+			c.machine, c.handle = previous.chargers[previousIndex].machine, previous.chargers[previousIndex].handle
+			r.handles[c.handle] = index
+		}
+		c.progress = c.machine.GetProgress()
+		c.progress.Index = index
+		r.observeProgress(index)
+		r.dirty.Add(index)
+	}
+	for _, index := range previous.waiting.Indexes {
+		if next := r.handles[previous.chargers[index].handle]; next != authority.NewCharger {
+			r.waiting.Add(next)
+		}
+	}
+	if r.claim == nil || len(previous.chargers) != len(r.chargers) || slices.Contains(previousIndexes, authority.NewCharger) {
+		r.claim = &wire.Claim{DepotId: r.depotID, Epoch: uint64(r.authority.GetLayoutRevision()), ChargerIds: make([]string, len(r.chargers))}
+		for index := range r.chargers {
+			r.claim.ChargerIds[index] = r.layout.Chargers[index].ID
+		}
+	}
+}
+
+// getPassInterval keeps a very large depot from spending all its time on allocations,
+// one for each batch of answers, while the answers queue up.
+func getPassInterval(depot *layout.Layout) time.Duration {
+	var interval time.Duration
+	for index := range depot.Chargers {
+		interval += time.Duration(len(depot.Chargers[index].Counters)) * passTimePerCounter
+	}
+	if interval < minPassInterval {
+		return 0
+	}
+	return interval
+}

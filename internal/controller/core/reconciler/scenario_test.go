@@ -1,0 +1,233 @@
+package reconciler_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+)
+
+var rewritesScenarios = flag.Bool("rewrite", false, "replace the output in the scenario files")
+
+// outputPrefix starts the lines of a scenario file that the commands produce.
+const outputPrefix = "  > "
+
+// TestScenarios runs the stories in testdata. testdata/README.md lists the commands.
+func TestScenarios(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			expected, err := os.ReadFile(path)
+			require.NoError(t, err)
+			s := &scenario{t: t}
+			for line := range strings.Lines(string(expected)) {
+				s.runLine(line)
+			}
+			if *rewritesScenarios {
+				require.NoError(t, os.WriteFile(path, []byte(s.output.String()), 0o600))
+				return
+			}
+			require.Equal(t, string(expected), s.output.String())
+		})
+	}
+}
+
+type scenario struct {
+	*fixture
+	t      *testing.T
+	output strings.Builder
+}
+
+// command is one line: a name, plain arguments, and options of the form key=value.
+type command struct {
+	name      string
+	arguments []string
+	options   map[string]string
+}
+
+func (s *scenario) runLine(line string) {
+	if strings.HasPrefix(line, outputPrefix) {
+		return
+	}
+	s.output.WriteString(line)
+	fields := strings.Fields(line)
+	if len(fields) == 0 || fields[0] == "#" {
+		return
+	}
+	c := command{name: fields[0], options: map[string]string{}}
+	for _, field := range fields[1:] {
+		if key, value, isOption := strings.Cut(field, "="); isOption {
+			c.options[key] = value
+		} else {
+			c.arguments = append(c.arguments, field)
+		}
+	}
+	s.runCommand(c)
+}
+
+func (s *scenario) printf(format string, arguments ...any) {
+	fmt.Fprintf(&s.output, outputPrefix+format+"\n", arguments...)
+}
+
+func (s *scenario) parseAmps(text string) int32 {
+	amps, err := strconv.ParseInt(text, 10, 32)
+	require.NoError(s.t, err)
+	return int32(amps)
+}
+
+func (s *scenario) parseDuration(text string) time.Duration {
+	duration, err := time.ParseDuration(cmp.Or(text, "0"))
+	require.NoError(s.t, err)
+	return duration
+}
+
+func (s *scenario) runCommand(c command) {
+	switch c.name {
+	case "fuse":
+		s.fixture = newEmptyFixture(s.t, reconciler.DefaultConfig, s.parseAmps(c.arguments[0]))
+	case "chargers":
+		s.addChargers(c)
+	case "start":
+		s.takeOver()
+		s.run(2 * time.Second)
+	case "takeover":
+		s.takeOver()
+	case "restore":
+		s.restore()
+	case "confirm":
+		s.assignment.IsUnconfirmed = false
+		s.takeOver()
+	case "edit":
+		s.publishEdit()
+	case "cap":
+		s.saveCap(c)
+	case "delete":
+		s.deleteRule(c.arguments[0])
+	case "wait":
+		s.wait(c)
+	case "status":
+		s.printStatus(c.arguments[0])
+	default:
+		for _, id := range c.arguments {
+			s.runChargerCommand(c, id, s.devices[id])
+		}
+	}
+}
+
+func (s *scenario) runChargerCommand(c command, id string, d *device) {
+	switch c.name {
+	case "plug":
+		d.demand.MinAmps = s.parseAmps(cmp.Or(c.options["min"], "0"))
+		s.setDemand(id, s.parseAmps(cmp.Or(c.options["max"], "32")))
+	case "unplug":
+		s.setDemand(id, 0)
+	case "cut-off":
+		d.dropsDownlink, d.dropsUplink = true, true
+	case "cut-downlink":
+		d.dropsDownlink = true
+	case "reconnect":
+		d.dropsDownlink, d.dropsUplink = false, false
+		d.route.StreamID++
+		s.perform(d, d.HandleConnect(s.readClock()))
+	case "reboot":
+		s.reboot(id)
+	case "slow":
+		d.applyDelay, d.linkDelay = s.parseDuration(c.options["apply"]), s.parseDuration(c.options["link"])
+		d.SetApplyDelay(d.applyDelay)
+	case "explain":
+		report := s.getReport(id)
+		s.printf("%s: limit %d A, fallback %d A, exposure %d A, responsive %t, limited by %s%s", id, report.LimitAmps, report.FallbackAmps,
+			report.ExposureAmps, report.Responsive, report.Constraint.Kind, formatPendingIncrease(report.PendingIncrease))
+	default:
+		s.t.Fatalf("unknown command %q", c.name)
+	}
+}
+
+func formatPendingIncrease(pending *wire.PendingIncrease) string {
+	if pending == nil {
+		return ""
+	}
+	return ", waiting for " + pending.WaitingFor
+}
+
+func (s *scenario) addChargers(c command) {
+	for _, id := range c.arguments {
+		config := s.addCharger(id)
+		config.FallbackAmps = s.parseAmps(cmp.Or(c.options["fallback"], "6"))
+		config.SettleSeconds = int32(s.parseDuration(c.options["settle"]).Seconds())
+		s.devices[id].lacksSteps = c.options["steps"] == "no"
+	}
+}
+
+func (s *scenario) restore() {
+	for index, record := range s.assignment.Records {
+		config := s.assignment.Depot.Chargers[index]
+		record.LimitCeilingAmps, record.FallbackCeilingAmps, record.HoldMs, record.StepCeilings = config.MaxAmps, config.FallbackAmps, 0, nil
+	}
+	s.assignment.IsUnconfirmed, s.assignment.EnforcedRevision = true, 0
+	s.takeOver()
+}
+
+func (s *scenario) saveCap(c command) {
+	rule := &wire.Rule{Id: c.arguments[0], Tier: c.arguments[1], Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(s.parseAmps(c.arguments[2]))}
+	if delay := s.parseDuration(c.options["in"]); delay > 0 {
+		rule.StartUnixMicros = new(int64(s.readStoreClock().Add(delay)))
+	}
+	s.putRule(rule)
+}
+
+// wait prints the limits in force whenever they change. Long waits take coarse steps.
+func (s *scenario) wait(c command) {
+	duration, period := s.parseDuration(c.arguments[0]), s.parseDuration(c.options["every"])
+	step := max(stepDuration, duration/100_000)
+	limits := s.formatLimits()
+	s.printf("%7v  %s", time.Duration(0), limits)
+	for elapsed, repeatAt := step, period; elapsed <= duration; elapsed += step {
+		if period > 0 && elapsed >= repeatAt {
+			s.runCommand(command{name: c.arguments[1]})
+			repeatAt += period
+		}
+		s.advance(step)
+		if next := s.formatLimits(); next != limits {
+			limits = next
+			s.printf("%7v  %s", elapsed.Round(max(stepDuration, duration/1000).Truncate(stepDuration)), limits)
+		}
+	}
+}
+
+func (s *scenario) formatLimits() string {
+	var limits []string
+	for _, id := range s.listIDs() {
+		limits = append(limits, fmt.Sprintf("%s=%d", id, s.devices[id].GetLimit().ActiveAmps))
+	}
+	return strings.Join(limits, " ")
+}
+
+func (s *scenario) printStatus(ruleID string) {
+	rules := slices.Concat(s.rules, s.scheduled)
+	rule := rules[slices.IndexFunc(rules, func(rule *wire.Rule) bool { return rule.Id == ruleID })]
+	switch status := s.owner.Snapshot(s.now).GetEnforcement(rule); {
+	case status.Secured:
+		s.printf("secured")
+	case status.Scheduled:
+		s.printf("not secured, unconfirmed: %v", status.UnconfirmedChargerIds)
+	case status.Enforced:
+		s.printf("enforced")
+	default:
+		s.printf("blocked by %d A", status.ExcessAmps)
+	}
+}

@@ -1,0 +1,136 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+const (
+	// Lookahead is how long before a cap starts the chargers are told. It covers an
+	// outage that begins 24 h before, and the longest day of a daily rule.
+	Lookahead = 25 * time.Hour
+	// MaxHorizonCount bounds the steps in a record. The caps of later starts are
+	// added to the last horizon, which is safe, and get their own as earlier ones pass.
+	MaxHorizonCount = 5
+	// nearDuration is the time before a start from which budgets follow demand. It
+	// exceeds a lease, so before it only fallbacks can reach the start.
+	nearDuration = 45 * time.Second
+	// activationTimeout is how long a horizon outlives its start while the store has
+	// not yet activated its rules.
+	activationTimeout = 5 * time.Second
+)
+
+// Calendar finds the starts of rules in a depot's time zone.
+type Calendar struct {
+	// Location is nil if the zone is unknown on this host. No daily cap is secured then.
+	Location *time.Location
+}
+
+// FindStart returns the rule's next start, or one that has just passed.
+func (c Calendar) FindStart(rule *wire.Rule, now unit.StoreTime) (startsAt unit.StoreTime, exists bool) {
+	if c.Location == nil && rule.Daily != nil {
+		return 0, false
+	}
+	start, exists := wire.FindNextStart(rule, now.Add(-activationTimeout).ToTime(), cmp.Or(c.Location, time.UTC))
+	return unit.StoreTime(start.UnixMicro()), exists
+}
+
+// Horizon adds to the authority's view what budgets are computed from.
+type Horizon struct {
+	authority.Horizon
+	// ChargerCaps is like Caps for each charger. Both include the earlier horizons' caps.
+	ChargerCaps []unit.Amps
+	// policy has the rules that will be active at the start, if that is near.
+	policy *policy.Policy
+}
+
+// Plan is the horizons of one set of scheduled rules.
+type Plan struct {
+	Horizons []*Horizon
+	// Outside these times the plan must be rebuilt even if no rule changes. The
+	// store's clock falls below the first only if it is set back.
+	ValidFrom, ValidUntil unit.StoreTime
+
+	layout *layout.Layout
+}
+
+type start struct {
+	startsAt unit.StoreTime
+	rule     *wire.Rule
+}
+
+// NewPlan returns the plan at now, with budgets of 0 A.
+func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calendar Calendar, now unit.StoreTime) *Plan {
+	p := &Plan{ValidFrom: now.Add(-activationTimeout), ValidUntil: math.MaxInt64, layout: depot}
+	var starts []start
+	for rule := range scheduled.Iterate() {
+		switch startsAt, exists := calendar.FindStart(rule, now); {
+		case !exists:
+		case startsAt > now.Add(Lookahead):
+			p.ValidUntil = min(p.ValidUntil, startsAt.Add(-Lookahead))
+		default:
+			starts = append(starts, start{startsAt, rule})
+		}
+	}
+	slices.SortStableFunc(starts, func(a, b start) int { return cmp.Compare(a.startsAt, b.startsAt) })
+
+	caps := newCapBuilder(depot, active)
+	var last *Horizon
+	var started []*wire.Rule
+	for position, s := range starts {
+		started = append(started, s.rule)
+		isBinding := caps.add(s.rule)
+		if isBinding && (last == nil || last.StartsAt != s.startsAt && len(p.Horizons) < MaxHorizonCount) {
+			last = &Horizon{Horizon: authority.Horizon{StartsAt: s.startsAt, Budgets: make([]unit.Amps, len(depot.Chargers))}}
+			p.Horizons = append(p.Horizons, last)
+		}
+		isLastStart := position == len(starts)-1
+		endsHorizon := last != nil && last.StartsAt == s.startsAt && (isLastStart || starts[position+1].startsAt != s.startsAt)
+		if isFull := len(p.Horizons) == MaxHorizonCount; isFull && isLastStart || !isFull && endsHorizon {
+			p.finishHorizon(last, caps, active, started, calendar, now)
+		}
+	}
+	return p
+}
+
+func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy, started []*wire.Rule, calendar Calendar, now unit.StoreTime) {
+	h.Caps, h.ChargerCaps = caps.build()
+	nearFrom := h.StartsAt.Add(-nearDuration)
+	if h.IsNear = now >= nearFrom; !h.IsNear {
+		p.ValidUntil = min(p.ValidUntil, nearFrom)
+		return
+	}
+	p.ValidUntil = min(p.ValidUntil, h.StartsAt.Add(activationTimeout))
+	var endedIDs []string
+	for _, rule := range active.ListRules() {
+		mayEnd := rule.EndUnixMicros != nil || rule.Daily != nil && calendar.Location != nil
+		if mayEnd && !rule.GetSchedule().IsActiveAt(h.StartsAt.ToTime(), cmp.Or(calendar.Location, time.UTC)) {
+			endedIDs = append(endedIDs, rule.Id)
+		}
+	}
+	h.policy = active.Clone()
+	h.policy.Apply(started, endedIDs)
+}
+
+// IsNear reports whether any budget follows demand.
+func (p *Plan) IsNear() bool {
+	return len(p.Horizons) > 0 && p.Horizons[0].IsNear
+}
+
+// ApplyActiveRules keeps the near horizons current, and reports whether one changed.
+func (p *Plan) ApplyActiveRules(put []*wire.Rule, deletedIDs []string) (changed bool) {
+	for _, h := range p.Horizons {
+		if h.IsNear {
+			changed = h.policy.Apply(put, deletedIDs) || changed
+		}
+	}
+	return changed
+}

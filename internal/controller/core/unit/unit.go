@@ -1,0 +1,63 @@
+// Package unit has the quantities of the controller's core as distinct types, so
+// that the compiler rejects a mix-up of two clocks, or of a current and a count.
+package unit
+
+import (
+	"math"
+	"time"
+)
+
+// Amps is a current in whole amperes per phase.
+type Amps = int32
+
+// Unlimited is above every current.
+const Unlimited Amps = math.MaxInt32
+
+// Epoch orders the owners of a charger. It is a store revision.
+type Epoch uint64
+
+// Sequence orders the grants to one charger within an epoch.
+type Sequence uint64
+
+// Revision orders the store's changes.
+type Revision uint64
+
+// Instant is a reading of the owner's monotonic clock. That clock may stall, as in
+// a suspend, but must not run more than 1% fast.
+type Instant time.Duration
+
+// These bound all readings, and are far enough from the limits of the type for
+// sums and differences.
+const (
+	DistantPast   Instant = math.MinInt64 / 4
+	DistantFuture Instant = math.MaxInt64 / 4
+)
+
+// Add returns the instant that is duration later.
+func (i Instant) Add(duration time.Duration) Instant {
+	return i + Instant(duration)
+}
+
+// Sub returns the time from earlier to i.
+func (i Instant) Sub(earlier Instant) time.Duration {
+	return time.Duration(i - earlier)
+}
+
+// StoreTime is a reading of the store leader's wall clock, in Unix microseconds.
+// It times scheduled rules, and never releases current.
+type StoreTime int64
+
+// Add returns the time that is duration later.
+func (t StoreTime) Add(duration time.Duration) StoreTime {
+	return t + StoreTime(duration.Microseconds())
+}
+
+// Sub returns the time from earlier to t.
+func (t StoreTime) Sub(earlier StoreTime) time.Duration {
+	return time.Duration(t-earlier) * time.Microsecond
+}
+
+// ToTime converts t for calendar arithmetic.
+func (t StoreTime) ToTime() time.Time {
+	return time.UnixMicro(int64(t))
+}
