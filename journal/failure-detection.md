@@ -50,7 +50,22 @@ A controller that is silent for longer, again and again, got its depots back eac
 ## The leader and a controller on one machine
 
 A new leader restarted every controller's timeout, so the two timeouts added up. Controllers now send heartbeats to every member, and a new
-leader counts the silence that it saw as a follower.
+leader counts the silence that it saw as a follower. With both frozen at once, four times, on the demo fleet, the slowest enforced cap took
+654 to 685 ms before and 331 to 359 ms after.
+
+## The outage workload
+
+60,000 chargers at 5,000 changes/s on an idle 32-core machine, three alternating runs with new seeds. Each cell is the range of the p99 in the worst
+second, in ms. The later commit also has other changes.
+
+| Fault | bf222f8: safety cut | Convergence | 36b549f: safety cut | Convergence |
+|---|---|---|---|---|
+| Controller frozen | 530 to 697 | 648 to 706 | 454 to 478 | 475 to 490 |
+| Controller killed | 259 to 353 | 351 to 433 | 324 to 370 | 370 to 394 |
+| Leader frozen | 174 to 338 | 363 to 378 | 310 to 346 | 330 to 360 |
+| Leader killed | 84 to 132 | 103 to 176 | 87 to 94 | 120 to 133 |
+
+A frozen controller leaves only about 20 ms of the 500. Of its time, 250 ms is the timeout, and the rest is the takeover of 30,000 chargers.
 
 ## Members 60 ms apart
 

@@ -107,7 +107,11 @@ func TestLargeEntriesEnterTheLogSinglyByTierWithPauses(t *testing.T) {
 		}
 		for index, expected := range []*proposal{first, submitted[laneBulkSafety], submitted[laneBulkUtility], submitted[laneBulkOperator]} {
 			if index >= 2 {
-				require.Len(t, log.entries, index, "the lower tiers pause")
+				// The timer that ends the pause appends to the log under this mutex.
+				proposer.mutex.Lock()
+				entryCount := len(log.entries)
+				proposer.mutex.Unlock()
+				require.Equal(t, index, entryCount, "the lower tiers pause")
 				time.Sleep(time.Second)
 				synctest.Wait()
 			}
