@@ -136,37 +136,41 @@ func (t *enforcementTracker) finish(state client.RuleState) {
 
 // update sets the status from a read of the rule and a round of calls to its owners.
 func (t *enforcementTracker) update(ctx context.Context, d *directory, read *wire.ReadResult) {
-	switch rule := read.Rules[0]; {
+	rule := read.Rules[0]
+	switch {
 	case rule.Version != t.status.Version:
 		t.finish(client.RuleSuperseded)
+		return
 	case len(read.ActiveDepotIds) > 0:
 		t.collectReports(ctx, d, rule, read.ActiveDepotIds)
 		t.summarizeReports(read.ActiveDepotIds)
-	case isScheduled(rule):
+	case len(read.ScheduledDepotIds) > 0:
 		t.finish(client.RuleScheduled)
 	default:
 		t.finish(client.RuleInactive)
 	}
-}
-
-// isScheduled reports whether a rule that is active nowhere has a start ahead.
-func isScheduled(rule *wire.Rule) bool {
-	hasEnded := rule.EndUnixMicros != nil && *rule.EndUnixMicros <= time.Now().UnixMicro()
-	return !hasEnded && (rule.Daily != nil || rule.StartUnixMicros != nil)
+	t.checkSecured(ctx, d, rule, read.ScheduledDepotIds)
 }
 
 func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) {
 	pendingIDs := slices.DeleteFunc(slices.Clone(depotIDs), func(id string) bool { return t.reports[id].GetEnforced() })
-	groups := d.groupByOwner(slices.Values(pendingIDs))
+	maps.Copy(t.reports, fetchEnforcement(ctx, d, rule, pendingIDs))
+}
+
+// fetchEnforcement returns the owners' reports by depot id. It has none for an owner that does not answer.
+func fetchEnforcement(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) map[string]*wire.Enforcement {
+	groups := d.groupByOwner(slices.Values(depotIDs))
 	responses := callControllers(ctx, d, maps.Keys(groups), ownerCallTimeout,
 		func(ctx context.Context, name string, owner rpc.ControllerClient) (*wire.GetEnforcementResponse, error) {
 			return owner.GetEnforcement(ctx, &wire.GetEnforcementRequest{Rule: rule, DepotIds: groups[name]})
 		})
+	reports := map[string]*wire.Enforcement{}
 	for _, response := range responses {
 		for _, report := range response.Depots {
-			t.reports[report.DepotId] = report
+			reports[report.DepotId] = report
 		}
 	}
+	return reports
 }
 
 func (t *enforcementTracker) summarizeReports(depotIDs []string) {

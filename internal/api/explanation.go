@@ -40,7 +40,7 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return "it is being removed, moved or replaced"
 	case "unresponsive":
 		if status.Connected {
-			return "its acknowledgements are overdue, so it gets no increase"
+			return "it does not answer, so it gets no increase"
 		}
 		return "it is not connected, so it gets no increase"
 	default:
@@ -70,6 +70,8 @@ func describeDelay(status *client.ChargerStatus) string {
 		return ""
 	case increase.WaitingFor == "store":
 		return "; the increase waits for the store"
+	case increase.WaitingFor == "admin":
+		return "; the increase waits until an admin confirms the restore"
 	case increase.WaitingFor == "charger":
 		return "; the increase waits for the charger to answer"
 	case len(increase.Blockers) == 0:

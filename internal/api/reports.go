@@ -70,6 +70,7 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 		ExposureAmps:    charger.ExposureAmps,
 		Connected:       charger.Connected,
 		Responsive:      charger.Responsive,
+		Slow:            charger.Slow,
 		Draining:        charger.Draining,
 		DemandMinAmps:   charger.DemandMinAmps,
 		DemandMaxAmps:   charger.DemandMaxAmps,

@@ -48,7 +48,9 @@ func (s *server) fetchRuleStatus(ctx context.Context, caller *wire.Token, id, de
 		return client.RuleStatus{}, err
 	}
 	if depotID != "" {
-		result.ActiveDepotIds = slices.DeleteFunc(result.ActiveDepotIds, func(activeID string) bool { return activeID != depotID })
+		isOther := func(id string) bool { return id != depotID }
+		result.ActiveDepotIds = slices.DeleteFunc(result.ActiveDepotIds, isOther)
+		result.ScheduledDepotIds = slices.DeleteFunc(result.ScheduledDepotIds, isOther)
 	}
 	tracker := newEnforcementTracker(id, result.Rules[0].Version)
 	tracker.update(ctx, s.directory.getLatest(), result)

@@ -88,6 +88,18 @@ type RuleStatus struct {
 	// DepotCount is the number of depots in which the rule is active.
 	DepotCount    int            `json:"depot_count"`
 	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
+	// Secured is set if the rule's next start is ahead in any depot. If it is true, the
+	// caps will hold from that instant, even for chargers that are cut off by then.
+	Secured         *bool            `json:"secured,omitempty"`
+	UnsecuredDepots []UnsecuredDepot `json:"unsecured_depots,omitempty"`
+}
+
+// UnsecuredDepot is a depot in which an outage could keep a scheduled cap from holding at its start.
+type UnsecuredDepot struct {
+	ID string `json:"id"`
+	// UnconfirmedChargers have not confirmed their share of the cap. It is empty if the
+	// start is over 25 h ahead, or if the depot's owner has not reported.
+	UnconfirmedChargers []string `json:"unconfirmed_chargers,omitempty"`
 }
 
 // PendingDepot is a depot in which a rule is active but not enforced.

@@ -138,9 +138,11 @@ type ChargerStatus struct {
 	RuleVersion  uint64 `json:"rule_version"`
 	// ExposureAmps is the highest current that the charger may draw now or later
 	// under the grants sent so far.
-	ExposureAmps    int32      `json:"exposure_amps"`
-	Connected       bool       `json:"connected"`
-	Responsive      bool       `json:"responsive"`
+	ExposureAmps int32 `json:"exposure_amps"`
+	Connected    bool  `json:"connected"`
+	Responsive   bool  `json:"responsive"`
+	// Slow is set if the charger answers, but takes over a second to put a limit in force.
+	Slow            bool       `json:"slow,omitempty"`
 	Draining        bool       `json:"draining"`
 	DemandMinAmps   int32      `json:"demand_min_amps"`
 	DemandMaxAmps   int32      `json:"demand_max_amps"`
@@ -164,7 +166,7 @@ type Constraint struct {
 
 // PendingIncrease is what a charger's increase waits for.
 type PendingIncrease struct {
-	WaitingFor string `json:"waiting_for" enum:"cuts,store,charger"`
+	WaitingFor string `json:"waiting_for" enum:"cuts,store,charger,admin"`
 	// For "cuts": the circuit without headroom and the unacknowledged cuts on it.
 	Circuit  string    `json:"circuit,omitempty"`
 	Blockers []Blocker `json:"blockers,omitempty"`

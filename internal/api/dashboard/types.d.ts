@@ -108,6 +108,8 @@ interface RuleStatus {
   version: number;
   status: "saved" | "blocked" | "enforced" | "scheduled" | "inactive" | "superseded";
   pending_depots?: PendingDepot[];
+  secured?: boolean;
+  unsecured_depots?: { id: string; unconfirmed_chargers?: string[] }[];
 }
 
 interface PendingDepot {

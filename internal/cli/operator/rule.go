@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -105,9 +106,24 @@ func newRuleStatusCommand() *cobra.Command {
 			r.startTable("RULE", "VERSION", "STATUS", "ACTIVE DEPOTS", "PENDING DEPOTS")
 			r.addRow(status.ID, status.Version, status.Status, status.DepotCount, len(status.PendingDepots))
 			r.addPendingDepots(status.PendingDepots)
+			r.addSecured(status)
 		})
 		return cmp.Or(err, s.checkEnforced(status.ID, status.Status))
 	})
+}
+
+func (r *report) addSecured(status *client.RuleStatus) {
+	switch {
+	case status.Secured == nil:
+	case *status.Secured:
+		r.addLine("The next start is secured: the caps will hold from its first instant, even through an outage.")
+	default:
+		r.addLine("The next start is not secured. Chargers are told of a cap from 25 h before its start.")
+		r.startTable("DEPOT", "UNCONFIRMED CHARGERS")
+		for _, depot := range status.UnsecuredDepots {
+			r.addRow(depot.ID, cmp.Or(strings.Join(depot.UnconfirmedChargers, ", "), "-"))
+		}
+	}
 }
 
 // checkEnforced returns an error if --wait ended in another state.

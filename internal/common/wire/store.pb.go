@@ -1476,6 +1476,8 @@ type ReadResult struct {
 	AuditGaps         []*AuditGap      `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
 	LatestAuditNumber uint64           `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
 	Devices           []*DeviceBinding `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
+	// For a rule_id query: the depots in which the rule's next start is ahead.
+	ScheduledDepotIds []string `protobuf:"bytes,11,rep,name=scheduled_depot_ids,json=scheduledDepotIds,proto3" json:"scheduled_depot_ids,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1604,6 +1606,13 @@ func (x *ReadResult) GetLatestAuditNumber() uint64 {
 func (x *ReadResult) GetDevices() []*DeviceBinding {
 	if x != nil {
 		return x.Devices
+	}
+	return nil
+}
+
+func (x *ReadResult) GetScheduledDepotIds() []string {
+	if x != nil {
+		return x.ScheduledDepotIds
 	}
 	return nil
 }
@@ -2220,7 +2229,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xbb\x05\n" +
+	"\r_after_number\"\xeb\x05\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -2238,7 +2247,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"audit_gaps\x18\x10 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12.\n" +
 	"\x13latest_audit_number\x18\x11 \x01(\x04R\x11latestAuditNumber\x129\n" +
-	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\"\xbd\x03\n" +
+	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\x12.\n" +
+	"\x13scheduled_depot_ids\x18\v \x03(\tR\x11scheduledDepotIds\"\xbd\x03\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +

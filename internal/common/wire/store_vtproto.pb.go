@@ -600,6 +600,11 @@ func (m *ReadResult) CloneVT() *ReadResult {
 		}
 		r.Devices = tmpContainer
 	}
+	if rhs := m.ScheduledDepotIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ScheduledDepotIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1718,6 +1723,15 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 	}
 	if this.ChargerDepotId != that.ChargerDepotId {
 		return false
+	}
+	if len(this.ScheduledDepotIds) != len(that.ScheduledDepotIds) {
+		return false
+	}
+	for i, vx := range this.ScheduledDepotIds {
+		vy := that.ScheduledDepotIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.DryRunResult.EqualVT(that.DryRunResult) {
 		return false
@@ -3346,6 +3360,15 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if len(m.ScheduledDepotIds) > 0 {
+		for iNdEx := len(m.ScheduledDepotIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ScheduledDepotIds[iNdEx])
+			copy(dAtA[i:], m.ScheduledDepotIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ScheduledDepotIds[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.ChargerDepotId) > 0 {
 		i -= len(m.ChargerDepotId)
 		copy(dAtA[i:], m.ChargerDepotId)
@@ -4511,6 +4534,12 @@ func (m *ReadResult) SizeVT() (n int) {
 	l = len(m.ChargerDepotId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ScheduledDepotIds) > 0 {
+		for _, s := range m.ScheduledDepotIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.DryRunResult != nil {
 		l = m.DryRunResult.SizeVT()
@@ -8181,6 +8210,38 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ChargerDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScheduledDepotIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScheduledDepotIds = append(m.ScheduledDepotIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {

@@ -44,6 +44,15 @@ function explainBlockers(rule, depots) {
   return [`${excess}. Not yet cut: ${formatList(names, maxNamedCount)}.`, advice];
 }
 
+/** @param {RuleStatus} status @returns {string[]} */
+function explainSecured({ secured, unsecured_depots: depots = [] }) {
+  if (secured === undefined) return [];
+  if (secured) return ["Secured: it will hold from its start, even through an outage."];
+  const chargers = depots.flatMap((depot) => depot.unconfirmed_chargers ?? []);
+  if (chargers.length === 0) return ["Not secured yet. Chargers are told from 25 h before the start."];
+  return [`Not secured. Not confirmed by ${formatList(chargers, maxNamedCount)}.`];
+}
+
 /** @param {RuleBody} rule @param {RuleStatus} status @returns {string[]} */
 function explainStatus(rule, status) {
   if (status.status === "inactive") return ["It has ended, or its scope matches nothing."];
@@ -53,7 +62,7 @@ function explainStatus(rule, status) {
     const depots = formatList(saved.map((depot) => depot.id), maxNamedCount);
     sentences.push(`Saved, but no controller reports on it for ${depots}. If this lasts, check the cluster.`);
   }
-  return sentences;
+  return [...sentences, ...explainSecured(status)];
 }
 
 /** @param {RuleBody} rule @param {RuleStatus | undefined} status Undefined if it is not known. @returns {Content[]} */

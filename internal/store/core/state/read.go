@@ -84,9 +84,13 @@ func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
 	}
 	result := &wire.ReadResult{Rules: []*wire.Rule{rule}}
-	for _, depot := range s.appendActiveDepots(nil, resolved) {
-		if s.canAccessDepot(caller, depot.id) {
+	for _, depot := range s.appendTargetDepots(nil, resolved) {
+		switch phase := s.clock.getRulePhase(rule, depot); {
+		case !s.canAccessDepot(caller, depot.id):
+		case phase == phaseActive:
 			result.ActiveDepotIds = append(result.ActiveDepotIds, depot.id)
+		case phase == phaseScheduled:
+			result.ScheduledDepotIds = append(result.ScheduledDepotIds, depot.id)
 		}
 	}
 	return result
