@@ -1,48 +1,123 @@
 # Alert rules for one ampgrant cluster, all of whose nodes are in the job "ampgrant".
 # Test them with: promtool test rules alerts_test.yml
+#
+# critical: a cap is exceeded, vehicles are at their fallbacks, no rule can be entered,
+# or the state cannot be trusted.
+# warning: a spare is gone, or something will fail later.
+#
+# An alert about a depot has the label "depot". One fault can raise it for every depot,
+# so group notifications by alertname.
 groups:
-  - name: ampgrant
+  - name: ampgrant-critical
     rules:
+      # The metric is the age of one excess. A busy depot nearly always has a recent one.
+      # A cut to an unreachable charger takes up to one lease (30 s).
       - alert: AmpgrantCapNotEnforced
-        expr: ampgrant_controller_over_cap_depots > 0
-        # A cut to an unreachable charger takes up to one lease (30 s).
-        for: 1m
+        expr: max by (depot) (ampgrant_controller_depot_over_cap_seconds) > 60
         labels: {severity: critical}
         annotations:
-          summary: A depot of this controller may draw more than a cap allows.
+          summary: Depot {{ $labels.depot }} has been able to draw more than a cap for {{ $value | humanizeDuration }}.
           runbook: docs/runbook.md#a-cap-is-not-enforced
+
+      - alert: AmpgrantDepotOffline
+        expr: max by (depot) (ampgrant_controller_depot_offline) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No charger of depot {{ $labels.depot }} answers. They hold their fallbacks, and new rules do not reach them.
+          runbook: docs/runbook.md#a-depot-is-offline
+
+      - alert: AmpgrantDepotStopped
+        expr: max by (depot) (ampgrant_controller_depot_assertion_failed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An internal check failed in depot {{ $labels.depot }}, whose grants have stopped.
+          runbook: docs/runbook.md#a-depots-grants-have-stopped
 
       - alert: AmpgrantNoQuorum
         expr: (max(ampgrant_store_is_leader) or vector(0)) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: The store has no leader. Writes fail and chargers go to their fallbacks.
+          summary: Prometheus sees no store leader. Without one, writes fail and chargers go to their fallbacks.
           runbook: docs/runbook.md#no-quorum
 
+      - alert: AmpgrantRecoveryUnconfirmed
+        expr: max(ampgrant_store_is_unconfirmed and ampgrant_store_is_leader == 1) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: No limit rises until an admin confirms the restore or override.
+          runbook: docs/runbook.md#a-recovery-is-unconfirmed
+
+      # The member that differs exits, so its peers' counters are the ones that rise.
+      - alert: AmpgrantStoreDiverged
+        expr: max(increase(ampgrant_store_checksum_mismatches_total[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Store members had different states in the last 15 minutes, so one may have given wrong answers.
+          runbook: docs/runbook.md#a-store-has-diverged
+
+      # A controller that is cut off from the store still lists its depots, but renews no lease.
+      # Only the leader's count is current.
       - alert: AmpgrantUnownedDepots
-        expr: max(ampgrant_store_depots) > (sum(ampgrant_controller_depots) or vector(0))
+        expr: |
+          max(ampgrant_store_depots and ampgrant_store_is_leader == 1)
+            - (sum(ampgrant_controller_depots and ampgrant_controller_confirmation_age_seconds < 5) or vector(0)) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Some depots have no controller.
+          summary: "{{ $value }} depots have no controller that reaches the store. Their chargers go to their fallbacks."
           runbook: docs/runbook.md#depots-without-a-controller
 
+      # Single chargers lose their link all the time, also in a small fleet.
+      - alert: AmpgrantLeaseExpiries
+        expr: sum(increase(ampgrant_controller_lease_expiries_total[5m])) > clamp_min(0.01 * max(ampgrant_store_chargers), 10)
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of the chargers lost their leases in the last 5 minutes.
+          runbook: docs/runbook.md#leases-expire
+
+      # Without a quorum no node is ready, which AmpgrantNoQuorum explains.
+      - alert: AmpgrantNoGateway
+        expr: (sum(ampgrant_node_ready{role="gateway"}) or vector(0)) == 0 and on () ampgrant_store_is_leader == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway is ready, so no charger can connect.
+          runbook: docs/runbook.md#a-gateway-is-down-or-full
+
+      - alert: AmpgrantNoAPI
+        expr: (sum(ampgrant_node_ready{role="api"}) or vector(0)) == 0 and on () ampgrant_store_is_leader == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No api node is ready, so nobody can enter a rule.
+          runbook: docs/runbook.md#an-api-node-is-down
+
+      - alert: AmpgrantCertificateExpired
+        expr: ampgrant_certificate_expiry_timestamp_seconds < time()
+        labels: {severity: critical}
+        annotations:
+          summary: The {{ $labels.certificate }} certificate of this node has expired, and its new connections fail.
+          runbook: docs/runbook.md#a-certificate-expires
+
+  - name: ampgrant-warning
+    rules:
+      - alert: AmpgrantScheduledCapUnsecured
+        expr: max by (depot) (ampgrant_controller_depot_unsecured_rules) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A charger of depot {{ $labels.depot }} has not confirmed a scheduled cap, which may be exceeded when it starts.
+          runbook: docs/runbook.md#a-cap-is-not-enforced
+
       - alert: AmpgrantControllerUnconfirmed
-        expr: ampgrant_controller_confirmation_age_seconds > 5
+        expr: ampgrant_controller_confirmation_age_seconds > 5 and on () ampgrant_store_is_leader == 1
         for: 15s
         labels: {severity: warning}
         annotations:
-          summary: This controller does not reach a store leader.
+          summary: This controller does not reach the store leader.
           runbook: docs/runbook.md#a-controller-is-down-or-cut-off
-
-      # Single chargers lose their link all the time. Lower the share if yours do not.
-      - alert: AmpgrantLeaseExpiries
-        expr: sum(increase(ampgrant_controller_lease_expiries_total[5m])) > 0.01 * max(ampgrant_store_chargers)
-        labels: {severity: critical}
-        annotations:
-          summary: Over 1% of the chargers lost their leases in 5 minutes.
-          runbook: docs/runbook.md#leases-expire
 
       - alert: AmpgrantStoreRecovering
         expr: ampgrant_store_is_recovering == 1
@@ -52,16 +127,18 @@ groups:
           summary: This store member counts toward no quorum.
           runbook: docs/runbook.md#a-store-is-recovering
 
+      # The aggregation keeps the alert through a change of leader.
       - alert: AmpgrantStoreMemberMissing
-        expr: ampgrant_store_healthy_members < ampgrant_store_members and ampgrant_store_is_leader == 1
+        expr: max(ampgrant_store_members - ampgrant_store_healthy_members and ampgrant_store_is_leader == 1) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A store member is down, cut off or without a vote.
+          summary: "{{ $value }} store members are down, cut off or without a vote."
           runbook: docs/runbook.md#a-store-is-down-or-cut-off
 
+      # The range is shorter than "for", so that a single slow write cannot raise it.
       - alert: AmpgrantStoreDiskSlow
-        expr: histogram_quantile(0.99, rate(ampgrant_store_raft_write_seconds_bucket[5m])) > 0.1
+        expr: histogram_quantile(0.99, rate(ampgrant_store_raft_write_seconds_bucket[2m])) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -84,6 +161,14 @@ groups:
           summary: This gateway is at its connection limit.
           runbook: docs/runbook.md#a-gateway-is-down-or-full
 
+      - alert: AmpgrantHandshakesRefused
+        expr: rate(ampgrant_failed_handshakes_total{cause=~"expired|revoked|unknown_ca"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: This node keeps refusing certificates ({{ $labels.cause }}).
+          runbook: docs/runbook.md#a-charger-is-refused
+
       - alert: AmpgrantNodeDown
         expr: up{job="ampgrant"} == 0
         for: 2m
@@ -92,9 +177,53 @@ groups:
           summary: Prometheus cannot scrape this node.
           runbook: docs/runbook.md#a-node-is-down
 
-      - alert: AmpgrantCertificateExpiring
-        expr: ampgrant_certificate_expiry_timestamp_seconds - time() < 90 * 24 * 3600
+      # Stores and controllers have alerts of their own.
+      - alert: AmpgrantNodeNotReady
+        expr: ampgrant_node_ready{role=~"gateway|api"} == 0 and on () ampgrant_store_is_leader == 1
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A certificate of this node expires within 90 days.
+          summary: This {{ $labels.role }} node runs but is not ready.
+          runbook: docs/runbook.md#a-node-is-down
+
+      # This also covers a node that Prometheus does not know.
+      - alert: AmpgrantNodeMissing
+        expr: max by (role, name) (ampgrant_store_node_up and on (job, instance) ampgrant_store_is_leader == 1) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The store leader does not hear from the {{ $labels.role }} node {{ $labels.name }}.
+          runbook: docs/runbook.md#a-node-is-down
+
+      # A node that crashes every minute is never down for two.
+      - alert: AmpgrantNodeRestarting
+        expr: changes(process_start_time_seconds{job="ampgrant"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: This node has restarted {{ $value }} times in 15 minutes.
+          runbook: docs/runbook.md#a-node-is-down
+
+      # Certificates from other CAs often last only 90 days in all.
+      - alert: AmpgrantCertificateExpiring
+        expr: |
+          ampgrant_certificate_expiry_timestamp_seconds{certificate="credentials"} - time() < 90 * 24 * 3600 > 0
+            or ampgrant_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600 > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.certificate }} certificate of this node expires in {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#a-certificate-expires
+
+      - alert: AmpgrantChargerCertificateExpiring
+        expr: min(ampgrant_gateway_charger_expiry_timestamp_seconds) - time() < 90 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of a connected charger expires within 90 days.
+          runbook: docs/runbook.md#a-certificate-expires
+
+      - alert: AmpgrantCertificateReloadFailed
+        expr: ampgrant_certificate_reload_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This node cannot load its {{ $labels.certificate }} files, and would not start with them.
           runbook: docs/runbook.md#a-certificate-expires

@@ -1,30 +1,40 @@
 # Each test lists all firing alerts, so it also shows that no other one fires.
+# test/e2e/alerts_test.go runs the rules against a real cluster.
 rule_files: [alerts.yml]
 evaluation_interval: 15s
 
 tests:
-  - name: transient faults and a few lease expiries fire nothing
+  - name: transient faults, brief excesses and a few lease expiries fire nothing
     interval: 15s
     input_series:
+      - &gateway {series: 'ampgrant_node_ready{instance="gateway-1", role="gateway"}', values: 1x40}
+      - {series: 'ampgrant_node_ready{instance="api-1", role="api"}', values: 1x4 0 1x34}
       - {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 1x4 0x35}
       - {series: 'ampgrant_store_is_leader{instance="store-2"}', values: 0x5 1x34}
       - {series: 'ampgrant_store_members{instance="store-2"}', values: 3x40}
       - {series: 'ampgrant_store_healthy_members{instance="store-2"}', values: 3x4 2x3 3x31}
       - {series: 'ampgrant_store_is_recovering{instance="store-1"}', values: 0x4 1x3 0x31}
       - {series: 'up{job="ampgrant", instance="store-1"}', values: 1x4 0x1 1x33}
-      - {series: ampgrant_store_depots, values: 400x40}
-      - {series: ampgrant_store_chargers, values: 60000x40}
+      - {series: 'process_start_time_seconds{job="ampgrant", instance="store-1"}', values: 0x6 100x33}
+      # store-1 has not applied the removal of a depot.
+      - {series: 'ampgrant_store_depots{instance="store-1"}', values: 400x4 401x35}
+      - {series: 'ampgrant_store_depots{instance="store-2"}', values: 400x40}
+      - {series: ampgrant_store_chargers, values: 50x40}
       - {series: 'ampgrant_controller_depots{instance="controller-1"}', values: 200x40}
       - {series: 'ampgrant_controller_depots{instance="controller-2"}', values: 200x9 0 200x29}
-      - {series: ampgrant_controller_over_cap_depots, values: 0 1x2 0x36}
-      - {series: ampgrant_controller_lease_expiries_total, values: 0+5x40}
-      - {series: ampgrant_controller_confirmation_age_seconds, values: 0.05x40}
-      - {series: 'ampgrant_store_raft_write_seconds_bucket{le="0.004"}', values: 0+100x40}
-      - {series: 'ampgrant_store_raft_write_seconds_bucket{le="+Inf"}', values: 0+100x40}
-      - {series: 'ampgrant_api_requests_total{code="200"}', values: 0+100x40}
+      - {series: 'ampgrant_controller_confirmation_age_seconds{instance="controller-1"}', values: 0.05x40}
+      - {series: 'ampgrant_controller_confirmation_age_seconds{instance="controller-2"}', values: 0.05x40}
+      - {series: 'ampgrant_controller_depot_over_cap_seconds{depot="north"}', values: 2x20 15 30 2x17}
+      - {series: 'ampgrant_controller_depot_offline{depot="north"}', values: 1 1 stale}
+      - {series: 'ampgrant_controller_depot_offline{depot="south"}', values: _ _ 1 1 stale}
+      - {series: ampgrant_controller_lease_expiries_total, values: 0x10 3x29}
+      - {series: 'ampgrant_store_raft_write_seconds_bucket{le="0.064"}', values: 0+1x40}
+      - {series: 'ampgrant_store_raft_write_seconds_bucket{le="+Inf"}', values: 0+1x3 5+1x36}
       - {series: 'ampgrant_api_requests_total{code="429"}', values: 0x4 50x35}
       - {series: ampgrant_gateway_rejected_connections_total, values: 7x40}
-      - {series: ampgrant_certificate_expiry_timestamp_seconds, values: 31536000x40}
+      - {series: 'ampgrant_failed_handshakes_total{cause="disconnected"}', values: 0+3x40}
+      - {series: 'ampgrant_certificate_expiry_timestamp_seconds{certificate="credentials"}', values: 31536000x40}
+      - {series: 'ampgrant_certificate_expiry_timestamp_seconds{certificate="https"}', values: 2592000x40}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
 
@@ -33,29 +43,30 @@ tests:
     input_series:
       - {series: 'up{job="ampgrant", instance="store-1"}', values: 0x40}
     promql_expr_test:
-      - expr: &firing count by (alertname, instance) (ALERTS{alertstate="firing"})
+      - expr: &firing count by (alertname, instance, depot) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="AmpgrantNoQuorum"}', value: 1}
           - {labels: '{alertname="AmpgrantNodeDown", instance="store-1"}', value: 1}
 
-  - name: the majority is lost
+  - name: the majority is lost, and no alert blames another role
     interval: 15s
     input_series:
       - {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 0x40}
       - {series: 'ampgrant_store_is_recovering{instance="store-1"}', values: 1x40}
+      - {series: 'ampgrant_store_depots{instance="store-1"}', values: 400x40}
       - {series: 'ampgrant_store_members{instance="store-1"}', values: 3x40}
       - {series: 'ampgrant_store_healthy_members{instance="store-1"}', values: 1x40}
       - {series: 'ampgrant_controller_confirmation_age_seconds{instance="controller-1"}', values: 0+15x40}
+      - {series: 'ampgrant_node_ready{instance="api-1", role="api"}', values: 0x40}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="AmpgrantNoQuorum"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreRecovering", instance="store-1"}', value: 1}
-          - {labels: '{alertname="AmpgrantControllerUnconfirmed", instance="controller-1"}', value: 1}
 
-  - name: no controller runs
+  - name: only the stores run
     interval: 15s
     input_series:
       - {series: ampgrant_store_is_leader, values: 1x40}
@@ -65,29 +76,57 @@ tests:
         eval_time: 30s
         exp_samples:
           - {labels: '{alertname="AmpgrantUnownedDepots"}', value: 1}
+          - {labels: '{alertname="AmpgrantNoGateway"}', value: 1}
+          - {labels: '{alertname="AmpgrantNoAPI"}', value: 1}
 
   - name: lasting faults beside a working leader
     interval: 15s
     input_series:
+      - *gateway
+      - {series: 'ampgrant_node_ready{instance="api-1", role="api"}', values: 1x40}
+      - {series: 'ampgrant_node_ready{instance="api-2", role="api"}', values: 0x40}
       - {series: 'ampgrant_store_is_leader{instance="store-1"}', values: 1x40}
       - {series: 'ampgrant_store_members{instance="store-1"}', values: 5x40}
       - {series: 'ampgrant_store_healthy_members{instance="store-1"}', values: 4x40}
       - {series: 'ampgrant_store_raft_write_seconds_bucket{instance="store-2", le="0.128"}', values: 0+50x40}
       - {series: 'ampgrant_store_raft_write_seconds_bucket{instance="store-2", le="+Inf"}', values: 0+100x40}
+      - {series: 'process_start_time_seconds{job="ampgrant", instance="store-3"}', values: 0+15x40}
+      - {series: 'ampgrant_store_is_unconfirmed{instance="store-1"}', values: 1x40}
+      - {series: 'ampgrant_store_checksum_mismatches_total{instance="store-1"}', values: 0x20 1x19}
+      - {series: 'ampgrant_store_node_up{instance="store-1", role="api", name="api-2"}', values: 0x40}
       - {series: ampgrant_store_chargers, values: 60000x40}
       - {series: ampgrant_controller_lease_expiries_total, values: 0x35 1000x4}
-      - {series: 'ampgrant_controller_over_cap_depots{instance="controller-1"}', values: 1x40}
+      - {series: 'ampgrant_controller_depot_over_cap_seconds{depot="north"}', values: 0+15x40}
+      - {series: 'ampgrant_controller_depot_unsecured_rules{depot="north"}', values: 1x40}
+      - {series: 'ampgrant_controller_depot_offline{depot="south"}', values: 1x40}
+      - {series: 'ampgrant_controller_depot_assertion_failed{depot="west"}', values: 1x40}
       - {series: 'ampgrant_api_requests_total{instance="api-1", code="429"}', values: 0+10x40}
       - {series: 'ampgrant_gateway_rejected_connections_total{instance="gateway-1"}', values: 0+10x40}
-      - {series: 'ampgrant_certificate_expiry_timestamp_seconds{instance="api-1"}', values: 7000000x40}
+      - {series: 'ampgrant_failed_handshakes_total{instance="gateway-1", cause="expired"}', values: 0+10x40}
+      - {series: 'ampgrant_gateway_charger_expiry_timestamp_seconds{instance="gateway-1"}', values: 7000000x40}
+      - {series: 'ampgrant_certificate_expiry_timestamp_seconds{instance="api-1", certificate="credentials"}', values: 7000000x40}
+      - {series: 'ampgrant_certificate_expiry_timestamp_seconds{instance="api-2", certificate="https"}', values: 1x40}
+      - {series: 'ampgrant_certificate_reload_failed{instance="api-2", certificate="https"}', values: 1x40}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
-          - {labels: '{alertname="AmpgrantStoreMemberMissing", instance="store-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantNodeNotReady", instance="api-2"}', value: 1}
+          - {labels: '{alertname="AmpgrantNodeMissing"}', value: 1}
+          - {labels: '{alertname="AmpgrantRecoveryUnconfirmed"}', value: 1}
+          - {labels: '{alertname="AmpgrantStoreDiverged"}', value: 1}
+          - {labels: '{alertname="AmpgrantStoreMemberMissing"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreDiskSlow", instance="store-2"}', value: 1}
+          - {labels: '{alertname="AmpgrantNodeRestarting", instance="store-3"}', value: 1}
           - {labels: '{alertname="AmpgrantLeaseExpiries"}', value: 1}
-          - {labels: '{alertname="AmpgrantCapNotEnforced", instance="controller-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantCapNotEnforced", depot="north"}', value: 1}
+          - {labels: '{alertname="AmpgrantScheduledCapUnsecured", depot="north"}', value: 1}
+          - {labels: '{alertname="AmpgrantDepotOffline", depot="south"}', value: 1}
+          - {labels: '{alertname="AmpgrantDepotStopped", depot="west"}', value: 1}
           - {labels: '{alertname="AmpgrantRequestsRefused", instance="api-1"}', value: 1}
           - {labels: '{alertname="AmpgrantGatewayFull", instance="gateway-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantHandshakesRefused", instance="gateway-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantChargerCertificateExpiring"}', value: 1}
           - {labels: '{alertname="AmpgrantCertificateExpiring", instance="api-1"}', value: 1}
+          - {labels: '{alertname="AmpgrantCertificateExpired", instance="api-2"}', value: 1}
+          - {labels: '{alertname="AmpgrantCertificateReloadFailed", instance="api-2"}', value: 1}

@@ -56,6 +56,12 @@ func registerStateGauges(factory promauto.Factory, machine *machine) {
 	}
 	addGauge("revision", "The revision of the latest applied change.", func(s *state.State) int { return int(s.GetRevision()) })
 	addGauge("cluster_version", "The version whose behaviour the cluster has.", func(s *state.State) int { return int(s.GetClusterVersion()) })
+	addGauge("is_unconfirmed", "1 from a restore or override until an admin confirms it.", func(s *state.State) int {
+		if s.IsUnconfirmed() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("depots", "Depots, including removed ones that still drain.", func(s *state.State) int { return s.GetCounts().DepotCount })
 	addGauge("chargers", "Configured chargers.", func(s *state.State) int { return s.GetCounts().ChargerCount })
 	addGauge("rules", "Saved rules.", func(s *state.State) int { return s.GetCounts().RuleCount })

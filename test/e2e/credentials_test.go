@@ -260,6 +260,7 @@ func TestChargersAreProvisionedInBulkAndRevoked(t *testing.T) {
 	keyID := c.getDevice("a").KeyID
 	c.runCLI("key revoke", keyID)
 	assert.True(t, c.getDevice("a").Revoked)
+	assert.Equal(t, "south", c.getDevice("rsa").Depot)
 	c.waitForOutput("status north --json", `"connected": false`)
 	c.runCLI("key reinstate", keyID)
 	c.requireCapApplies(21)

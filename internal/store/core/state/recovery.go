@@ -12,6 +12,11 @@ import (
 
 const actionConfirmRecovery = "confirm_recovery"
 
+// IsUnconfirmed is read-only.
+func (s *State) IsUnconfirmed() bool {
+	return s.recovery != nil
+}
+
 // checkRecoveryAccess refuses the writes that an unconfirmed recovery does not allow.
 func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire.Refusal {
 	if s.recovery == nil {
