@@ -38,6 +38,13 @@ func newTestProposer() (*proposer, *stalledLog) {
 	return newProposer(log, newMetrics(prometheus.NewRegistry(), newMachine())), log
 }
 
+// getLogEntries is for tests in which the timer that ends a pause appends to the log.
+func getLogEntries(proposer *proposer, log *stalledLog) [][]byte {
+	proposer.mutex.Lock()
+	defer proposer.mutex.Unlock()
+	return log.entries
+}
+
 func newSizedProposal(sizeBytes int) *proposal {
 	return &proposal{entry: &wire.Entry{Writes: []*wire.ClientWrite{{Write: &wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{}}}, KeyHash: make([]byte, sizeBytes)}}}}
 }
@@ -107,18 +114,14 @@ func TestLargeEntriesEnterTheLogSinglyByTierWithPauses(t *testing.T) {
 		}
 		for index, expected := range []*proposal{first, submitted[laneBulkSafety], submitted[laneBulkUtility], submitted[laneBulkOperator]} {
 			if index >= 2 {
-				// The timer that ends the pause appends to the log under this mutex.
-				proposer.mutex.Lock()
-				entryCount := len(log.entries)
-				proposer.mutex.Unlock()
-				require.Equal(t, index, entryCount, "the lower tiers pause")
+				require.Len(t, getLogEntries(proposer, log), index, "the lower tiers pause")
 				time.Sleep(time.Second)
 				synctest.Wait()
 			}
-			require.Same(t, expected, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[index]))[0], "entry %d", index)
+			require.Same(t, expected, proposer.takeProposals(binary.BigEndian.Uint64(getLogEntries(proposer, log)[index]))[0], "entry %d", index)
 			time.Sleep(time.Second)
 			synctest.Wait()
-			require.Len(t, log.entries, index+1, "no entry follows until this one is applied")
+			require.Len(t, getLogEntries(proposer, log), index+1, "no entry follows until this one is applied")
 			proposer.finishProposal(expected)
 		}
 		assert.Zero(t, proposer.lanes.backlogBytes)
@@ -134,9 +137,9 @@ func TestAStreamOfTopologyEditsDoesNotStarveAnOperatorsBatch(t *testing.T) {
 		}
 		batch := newSizedProposal(maxSmallEntryBytes)
 		require.NoError(t, proposer.submitProposal(batch, laneBulkOperator))
-		proposer.finishProposal(proposer.takeProposals(binary.BigEndian.Uint64(log.entries[0]))[0])
+		proposer.finishProposal(proposer.takeProposals(binary.BigEndian.Uint64(getLogEntries(proposer, log)[0]))[0])
 		time.Sleep(time.Second)
-		assert.Same(t, batch, proposer.takeProposals(binary.BigEndian.Uint64(log.entries[1]))[0])
+		assert.Same(t, batch, proposer.takeProposals(binary.BigEndian.Uint64(getLogEntries(proposer, log)[1]))[0])
 	})
 }
 
