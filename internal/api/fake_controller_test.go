@@ -113,7 +113,7 @@ func (c *fakeController) GetEnforcement(ctx context.Context, request *wire.GetEn
 func (c *fakeController) Preview(_ context.Context, request *wire.PreviewRequest) (*wire.PreviewResponse, error) {
 	response := new(wire.PreviewResponse)
 	for _, depot := range request.Depots {
-		for _, rule := range depot.PutRules {
+		for _, rule := range slices.Concat(depot.PutRules, request.Wide.GetPutRules()) {
 			response.Changes = append(response.Changes,
 				&wire.TargetChange{DepotId: depot.DepotId, ChargerId: depot.DepotId[:1] + "1", OldTargetAmps: 50, NewTargetAmps: rule.GetMaxAmps()})
 		}

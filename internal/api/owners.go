@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -37,10 +41,14 @@ func newPollBackOff() *backoff.ExponentialBackOff {
 }
 
 // retryAcrossOwners repeats query on the latest directory until it succeeds,
-// which covers a change of owner or epoch. Its error wraps errOwnerUnavailable.
+// which covers a change of owner or epoch. Its error wraps errOwnerUnavailable,
+// unless the owner was only busy.
 func retryAcrossOwners[T any](ctx context.Context, cache *directoryCache, query func(context.Context, *directory) (T, error)) (T, error) {
 	result, err := backoff.Retry(ctx, func() (T, error) { return query(ctx, cache.getLatest()) },
 		backoff.WithBackOff(newPollBackOff()), backoff.WithMaxElapsedTime(ownerRetryTimeout))
+	if status.Code(err) == codes.ResourceExhausted {
+		return result, newProblem(http.StatusTooManyRequests, "the depot's controller has too many queries waiting")
+	}
 	if err != nil {
 		return result, fmt.Errorf("%w: %w", errOwnerUnavailable, err)
 	}
@@ -57,12 +65,18 @@ func (d *directory) groupByOwner(depotIDs iter.Seq[string]) map[string][]string 
 	return groups
 }
 
+// newOwnerContext names the request's token, among which a controller shares its time.
+func newOwnerContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	caller, _ := ctx.Value(callerKey{}).(*wire.Token)
+	return context.WithTimeout(node.WithTokenID(ctx, caller.GetId()), timeout)
+}
+
 // callControllers calls the named controllers in parallel and returns the
 // responses that arrive within timeout, by name.
 func callControllers[T any](ctx context.Context, d *directory, names iter.Seq[string], timeout time.Duration,
 	call func(ctx context.Context, name string, controller rpc.ControllerClient) (T, error),
 ) map[string]T {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := newOwnerContext(ctx, timeout)
 	defer cancel()
 	responses := map[string]T{}
 	var mutex sync.Mutex
@@ -85,9 +99,9 @@ func callControllers[T any](ctx context.Context, d *directory, names iter.Seq[st
 }
 
 // previewTargets asks the owners which targets the changes of rules would alter.
-func (s *server) previewTargets(ctx context.Context, previews []*wire.DepotPreview) ([]client.TargetChange, error) {
-	pending := make(map[string]*wire.DepotPreview, len(previews))
-	for _, preview := range previews {
+func (s *server) previewTargets(ctx context.Context, dryRun *wire.WriteResult) ([]client.TargetChange, error) {
+	pending := make(map[string]*wire.DepotPreview, len(dryRun.Previews))
+	for _, preview := range dryRun.Previews {
 		pending[preview.DepotId] = preview
 	}
 	changes := []client.TargetChange{}
@@ -96,7 +110,7 @@ func (s *server) previewTargets(ctx context.Context, previews []*wire.DepotPrevi
 		responses := callControllers(ctx, d, maps.Keys(groups), previewCallTimeout,
 			func(ctx context.Context, name string, owner rpc.ControllerClient) (*wire.PreviewResponse, error) {
 				depots := convertAll(groups[name], func(id string) *wire.DepotPreview { return pending[id] })
-				return owner.Preview(ctx, &wire.PreviewRequest{Depots: depots})
+				return owner.Preview(ctx, &wire.PreviewRequest{Depots: depots, Wide: dryRun.WidePreview})
 			})
 		for name, response := range responses {
 			changes = append(changes, convertAll(response.Changes, convertTargetChange)...)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -83,8 +85,12 @@ type pacedRequestKey struct{}
 // newRequest returns nil for a request that is cheap.
 func (p *pacer) newRequest(request *http.Request, op *operation, caller *wire.Token) *pacedRequest {
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	isDryRun := request.URL.RawQuery != "" && request.URL.Query().Has("dry_run") && request.URL.Query().Get("dry_run") != "false"
-	isQuery := isDryRun || isRead && !op.canWait && !op.isLookup
+	var query url.Values
+	if request.URL.RawQuery != "" {
+		query = request.URL.Query()
+	}
+	isDryRun, _ := strconv.ParseBool(query.Get("dry_run")) // The handler refuses any other value.
+	isQuery := isDryRun || isRead && !op.isLookup && !query.Has("wait")
 	hasLargeBody := request.ContentLength < 0 || request.ContentLength > maxUnqueuedBytes
 	if !isQuery && (!hasLargeBody || caller.Role == token.RoleSafety) {
 		return nil

@@ -184,7 +184,7 @@ func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters 
 	if !parameters.DryRun {
 		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version, Notices: notices}}, nil
 	}
-	changes, err := s.previewTargets(ctx, result.Previews)
+	changes, err := s.previewTargets(ctx, result)
 	if err != nil {
 		return nil, err
 	}

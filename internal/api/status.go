@@ -176,7 +176,7 @@ func (s *server) fetchDepotStatus(ctx context.Context, request *wire.GetDepotReq
 		if owner == nil {
 			return client.DepotStatus{}, fmt.Errorf("depot %s has no owner", request.DepotId)
 		}
-		ctx, cancel := context.WithTimeout(ctx, ownerCallTimeout)
+		ctx, cancel := newOwnerContext(ctx, ownerCallTimeout)
 		defer cancel()
 		entry := d.depots[request.DepotId]
 		report, err := owner.GetDepot(ctx, request)

@@ -1,10 +1,10 @@
 // Package controller runs the reconcilers of the depots that the store assigns
 // to this process, and connects them to the store, the gateways and the clock.
 //
-// There are no per-depot goroutines or event queues. The goroutine that receives
-// a batch applies it to the depots concerned and then steps each of them once,
-// so a busy depot acts on its latest state and a slow controller pushes back on
-// its streams. Lock order: depot.mutex, then Controller.mutex, then the mutex of
+// The goroutine that receives a batch applies it to the depots concerned and then
+// steps each of them once, so a busy depot acts on its latest state and a slow
+// controller pushes back on its streams. Only the store's events are queued, for a
+// depot that would delay the others. Lock order: depot.mutex, then Controller.mutex, then the mutex of
 // a relay or of the session.
 package controller
 
@@ -16,6 +16,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -64,8 +66,12 @@ type Controller struct {
 	pathMetrics pathMetrics
 	session     *session
 	// wakeTimers announces deadlines that have passed.
-	wakeTimers chan struct{}
-	health     health
+	wakeTimers   chan struct{}
+	queries      queryLimiters
+	eventWorkers sync.WaitGroup
+	// wideRules is replaced by the session's receiver.
+	wideRules atomic.Pointer[policy.WideRules]
+	health    health
 
 	mutex  sync.RWMutex
 	depots map[string]*depot
@@ -109,7 +115,7 @@ func Run(ctx context.Context, config Config) (err error) {
 func newController(config Config, store sessionOpener) *Controller {
 	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[*relay]struct{}{}}
 	config.Node.SetHealthCheck(c.checkHealth)
-	c.wakeTimers = make(chan struct{}, 1)
+	c.wakeTimers, c.queries = make(chan struct{}, 1), newQueryLimiters()
 	c.session = newSession(c, store)
 	c.metrics, c.pathMetrics = newMetrics(c), newPathMetrics(c)
 	config.Node.SetReadinessCheck(c.checkReadiness)
@@ -135,6 +141,7 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	c.drain()
 	stopLoops()
 	server.Stop()
+	defer c.eventWorkers.Wait()
 	return group.Wait()
 }
 

@@ -33,6 +33,7 @@ type depot struct {
 	claim *wire.Claim
 	// deadline is the reconciler's, as a time.Duration.
 	deadline atomic.Int64
+	events   eventQueue
 
 	mutex      sync.Mutex
 	reconciler *reconciler.Reconciler // nil once the epoch has ended.
@@ -100,12 +101,16 @@ func (c *Controller) stepDepotsSoon(depots []*depot) {
 	if len(depots) >= parallelStepCount {
 		governor.ExpectBurst()
 	}
-	now := int64(c.readClock())
+	now := c.readClock()
 	for _, d := range depots {
-		// An earlier deadline stays, since the health check measures the delay from it.
-		d.deadline.Store(min(d.deadline.Load(), now))
+		d.advanceDeadline(now)
 	}
 	wait.Notify(c.wakeTimers)
+}
+
+// advanceDeadline keeps an earlier deadline, since the health check measures the delay from it.
+func (d *depot) advanceDeadline(now time.Duration) {
+	d.deadline.Store(min(d.deadline.Load(), int64(now)))
 }
 
 // stepDepots steps the depots, starting them in order. Their frames share messages,
@@ -142,7 +147,12 @@ func (c *Controller) flushOutboxes() {
 	}
 }
 
+// stepDepot does not wait for a depot that is applying queued events.
 func (c *Controller) stepDepot(d *depot) {
+	if d.events.isBusy.Load() {
+		d.advanceDeadline(c.readClock())
+		return
+	}
 	d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
 }
 

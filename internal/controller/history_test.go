@@ -23,7 +23,7 @@ func TestOnlyAStatusThatReleasesHeadroomIsRecorded(t *testing.T) {
 	c.history, err = history.Create(directory, "controller-1")
 	require.NoError(t, err)
 	defer c.history.Close()
-	c.startEpoch(newAssignment("north", 6))
+	c.startEpoch(newAssignment("north", 6), nil)
 	releasing := &chargerpb.Status{BootId: 3, Clock: 200, Epoch: 6, LimitAmps: 10}
 	c.addRelay("gateway-1").applyBatch(&wire.RelayUplink{
 		Attachments: []*wire.Attachment{{ConnectionId: 1, DepotId: "north", Epoch: 6, ChargerId: "north-1", DeviceId: []byte("bound")}},

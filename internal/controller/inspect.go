@@ -2,21 +2,53 @@ package controller
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
+	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
-// ListDepots implements rpc.ControllerServer.
-func (c *Controller) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
+// reportWaitTimeout is below the time after which an api node takes the owner for dead.
+const reportWaitTimeout = 250 * time.Millisecond
+
+// queryLimiters keep half of the processors free for grants. Tokens take turns.
+type queryLimiters struct {
+	// reports serves the queries whose cost follows a depot's rules, and checks the others.
+	reports, checks *fair.Limiter
+}
+
+func newQueryLimiters() queryLimiters {
+	config := fair.Config{SlotCount: max(governor.ProcessorCount/4, 1)}
+	return queryLimiters{reports: fair.NewLimiter(config), checks: fair.NewLimiter(config)}
+}
+
+// admitQuery checks the caller's role and waits for a slot until ctx ends.
+func admitQuery(ctx context.Context, limiter *fair.Limiter) (release func(), err error) {
 	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
 		return nil, err
 	}
+	if release, err = limiter.Acquire(ctx, node.GetTokenID(ctx)); err != nil {
+		return nil, status.Error(codes.ResourceExhausted, "too many queries are waiting")
+	}
+	return release, nil
+}
+
+// ListDepots implements rpc.ControllerServer.
+func (c *Controller) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
+	release, err := admitQuery(ctx, c.queries.checks)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return &wire.ListDepotsResponse{Depots: c.summarizeDepots()}, nil
 }
 
@@ -30,62 +62,88 @@ func (c *Controller) summarizeDepots() []*wire.DepotSummary {
 
 // GetDepot implements rpc.ControllerServer.
 func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest) (*wire.DepotReport, error) {
-	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
+	waitCtx, cancel := context.WithTimeout(ctx, reportWaitTimeout)
+	defer cancel()
+	release, err := admitQuery(waitCtx, c.queries.reports)
+	if err != nil {
 		return nil, err
 	}
-	var report *wire.DepotReport
-	err := c.inspectDepot(request.DepotId, func(d *depot) {
+	defer release()
+	var samples []sample
+	snapshot, err := c.takeSnapshot(request.DepotId, func(d *depot) { samples = slices.Clone(d.samples) })
+	if err != nil {
+		return nil, err
+	}
+	report := snapshot.Report(request.ChargerId)
+	if request.ChargerId == "" {
 		now := c.readClock()
-		report = d.reconciler.Snapshot(c.readInstant()).Report(request.ChargerId)
-		if request.ChargerId == "" {
-			for _, s := range d.samples {
-				report.Samples = append(report.Samples,
-					&wire.ExposureSample{AgeMs: (now - s.takenAt).Milliseconds(), CapAmps: s.capAmps, ExposureAmps: s.exposureAmps})
-			}
+		for _, s := range samples {
+			report.Samples = append(report.Samples,
+				&wire.ExposureSample{AgeMs: (now - s.takenAt).Milliseconds(), CapAmps: s.capAmps, ExposureAmps: s.exposureAmps})
 		}
-	})
-	return report, err
+	}
+	return report, nil
 }
 
 // GetEnforcement implements rpc.ControllerServer.
 func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error) {
-	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
+	release, err := admitQuery(ctx, c.queries.checks)
+	if err != nil {
 		return nil, err
 	}
+	defer release()
 	response := &wire.GetEnforcementResponse{}
 	for _, id := range request.DepotIds {
+		if err := ctx.Err(); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
 		// The response leaves out a depot that this controller does not own.
-		_ = c.inspectDepot(id, func(d *depot) {
-			response.Depots = append(response.Depots, d.reconciler.Snapshot(c.readInstant()).GetEnforcement(request.Rule))
-		})
+		if snapshot, err := c.takeSnapshot(id, nil); err == nil {
+			response.Depots = append(response.Depots, snapshot.GetEnforcement(request.Rule))
+		}
 	}
 	return response, nil
 }
 
 // Preview implements rpc.ControllerServer.
 func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) (*wire.PreviewResponse, error) {
-	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
+	release, err := admitQuery(ctx, c.queries.reports)
+	if err != nil {
 		return nil, err
+	}
+	defer release()
+	var wide *policy.WideRules
+	if request.Wide != nil {
+		wide = c.wideRules.Load().Apply(request.Wide)
 	}
 	response := &wire.PreviewResponse{}
 	for _, change := range request.Depots {
-		err := c.inspectDepot(change.DepotId, func(d *depot) {
-			response.Changes = append(response.Changes, d.reconciler.Snapshot(c.readInstant()).Preview(change)...)
-		})
+		if err := ctx.Err(); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+		snapshot, err := c.takeSnapshot(change.DepotId, nil)
 		if err != nil {
 			return nil, err
 		}
+		response.Changes = append(response.Changes, snapshot.Preview(change, wide)...)
 	}
 	return response, nil
 }
 
-// inspectDepot calls read with the depot locked and stepped, so that its targets
-// match its rules.
-func (c *Controller) inspectDepot(id string, read func(*depot)) error {
-	d := c.getDepot(id)
-	defer c.flushOutboxes()
-	if d == nil || !d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d); read(d) }) {
-		return status.Errorf(codes.NotFound, "controller %q does not own depot %q", c.config.Node.Name, id)
+// takeSnapshot steps the depot first, so that its targets match its rules. It calls
+// readLocked, unless that is nil, while it holds the depot's lock.
+func (c *Controller) takeSnapshot(id string, readLocked func(*depot)) (snapshot *reconciler.Snapshot, err error) {
+	if d := c.getDepot(id); d != nil {
+		d.useReconciler(func(r *reconciler.Reconciler) {
+			c.stepDepotLocked(d)
+			if snapshot = r.Snapshot(c.readInstant()); readLocked != nil {
+				readLocked(d)
+			}
+		})
+		c.flushOutboxes()
 	}
-	return nil
+	if snapshot == nil {
+		return nil, status.Errorf(codes.NotFound, "controller %q does not own depot %q", c.config.Node.Name, id)
+	}
+	return snapshot, nil
 }

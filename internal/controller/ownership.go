@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -14,31 +15,27 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 	if update.Complete {
 		c.releaseUnlisted(update.Depots)
 	}
-	for _, change := range update.Depots {
-		d := c.getDepot(change.DepotId)
-		switch {
-		case change.Revoked:
-			c.replaceDepot(change.DepotId, nil)
-			continue
-		case d != nil && d.epoch == change.Epoch:
-			d.useReconciler(func(r *reconciler.Reconciler) {
-				if update.Complete {
-					r.HandleStreamReset()
-				}
-				r.HandleUpdate(c.readInstant(), change)
-				if change.Assignment != nil {
-					c.replaceClaim(d, r.GetClaim())
-				}
-			})
-		default:
-			// The store sends an assignment only for an epoch above the revision
-			// that this incarnation has applied, so none is started twice (S10).
-			d = c.startEpoch(change)
+	getBatch := func(put []*wire.Rule) *depotBatch {
+		if slices.ContainsFunc(put, (*wire.Rule).IsSafety) {
+			return urgent
 		}
-		if slices.ContainsFunc(change.PutRules, (*wire.Rule).IsSafety) {
-			urgent.add(d)
-		} else {
-			routine.add(d)
+		return routine
+	}
+	wide := c.wideRules.Load().ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
+		if d := c.applyDepotUpdate(change, wide, update.Complete); d != nil {
+			getBatch(change.PutRules).add(d)
+		}
+	})
+	if len(update.WideUpdates) > 0 {
+		c.wideRules.Store(wide)
+		batch := routine
+		if slices.ContainsFunc(update.WideUpdates, func(change *wire.WideRuleUpdate) bool { return getBatch(change.PutRules) == urgent }) {
+			batch = urgent
+		}
+		for _, d := range c.listDepots() {
+			if c.submitEvent(d, false, func(r *reconciler.Reconciler) { r.HandleUpdate(c.readInstant(), emptyUpdate, wide) }) {
+				batch.add(d)
+			}
 		}
 	}
 	c.stepDepots(urgent.depots)
@@ -47,12 +44,41 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 	routine.reset()
 }
 
+var emptyUpdate = &wire.DepotUpdate{}
+
+// applyDepotUpdate returns the depot if the caller must step it.
+func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.WideRules, isNewStream bool) *depot {
+	d := c.getDepot(change.DepotId)
+	if change.Revoked {
+		c.replaceDepot(change.DepotId, nil)
+		return nil
+	}
+	if d == nil || d.epoch != change.Epoch {
+		// The store sends an assignment only for an epoch above the revision
+		// that this incarnation has applied, so none is started twice (S10).
+		return c.startEpoch(change, wide)
+	}
+	isApplied := c.submitEvent(d, isLargeUpdate(change), func(r *reconciler.Reconciler) {
+		if isNewStream {
+			r.HandleStreamReset()
+		}
+		r.HandleUpdate(c.readInstant(), change, wide)
+		if change.Assignment != nil {
+			c.replaceClaim(d, r.GetClaim())
+		}
+	})
+	if !isApplied {
+		return nil
+	}
+	return d
+}
+
 // applyConfirmation counts for every depot that the stream has not revoked (S6).
 func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
 	c.stepDepots(slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
 		needsStep := false
-		d.useReconciler(func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt, storeTime) })
-		return !needsStep
+		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt, storeTime) })
+		return !isApplied || !needsStep
 	}))
 }
 
@@ -68,9 +94,10 @@ func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
 	}
 }
 
-func (c *Controller) startEpoch(change *wire.DepotUpdate) *depot {
-	r := reconciler.New(c.config.Reconciler, c.readInstant(), change)
+func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules) *depot {
+	r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
 	d := &depot{id: change.DepotId, epoch: change.Epoch, reconciler: r, claim: r.GetClaim()}
+	d.deadline.Store(int64(c.readClock()))
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)
 	c.metrics.epochs.Inc()

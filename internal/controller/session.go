@@ -174,10 +174,20 @@ func (s *session) getStreamNumber() uint64 {
 
 func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *time.Timer) error {
 	var urgent, routine depotBatch
+	var assembler wire.SessionAssembler
 	for {
-		update, err := stream.Recv()
+		message, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		update, err := assembler.AddMessage(message)
+		if err != nil {
+			return err
+		}
+		if update == nil {
+			// No confirmation can overtake a large update on a slow link.
+			watchdog.Reset(streamTimeout)
+			continue
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 		s.controller.applyUpdate(update, &urgent, &routine)

@@ -203,6 +203,9 @@ func (s *session) queueUpdate(update *wire.SessionUpdate) {
 	for _, depot := range update.Depots {
 		weight += 1 + len(depot.PutRules) + len(depot.ScheduledRules) + len(depot.DeletedRuleIds) + len(depot.Assignment.GetRecords())
 	}
+	for _, wide := range update.WideUpdates {
+		weight += 1 + len(wide.PutRules) + len(wide.DeletedRuleIds)
+	}
 	s.outbox.pushItems(weight, update)
 }
 
@@ -216,8 +219,9 @@ func (s *session) sendUpdates(updates []*wire.SessionUpdate) error {
 			merged.ConfirmationNumber, merged.UnixMicros = update.ConfirmationNumber, update.UnixMicros
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
+		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)
 		if update.Complete || index == len(updates)-1 {
-			if err := s.stream.Send(merged); err != nil {
+			if err := merged.SendInFragments(s.stream.Send); err != nil {
 				return err
 			}
 			merged = &wire.SessionUpdate{}

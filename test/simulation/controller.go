@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
@@ -29,6 +30,7 @@ type controller struct {
 	session *session // nil between streams
 	// revision is that of the last applied update.
 	revision uint64
+	wide     *policy.WideRules
 	// confirmationStarts is indexed by confirmation number - 1.
 	confirmationStarts []unit.Instant
 	confirmedCount     int
@@ -141,8 +143,12 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 			c.endEpoch(depot)
 		}
 	}
-	for _, change := range update.Depots {
-		c.applyChange(change, update.Complete)
+	c.wide = c.wide.ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) { c.applyChange(change, wide, update.Complete) })
+	if len(update.WideUpdates) > 0 {
+		for _, depot := range c.owned {
+			depot.reconciler.HandleUpdate(c.readClock(), &wire.DepotUpdate{}, c.wide)
+			depot.needsStep = true
+		}
 	}
 	c.revision = max(c.revision, update.Revision)
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
@@ -154,7 +160,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	c.stepDepots()
 }
 
-func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
+func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRules, isNewStream bool) {
 	if c.isTracing() {
 		c.logf(c, "applies %s", formatChange(change))
 	}
@@ -163,7 +169,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
 		if isNewStream {
 			depot.reconciler.HandleStreamReset()
 		}
-		depot.reconciler.HandleUpdate(c.readClock(), change)
+		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
 		if change.Assignment != nil {
 			depot.layoutRevision = change.Assignment.EditRevision
 			_, depot.rootExposureAmps = depot.reconciler.GetRootLoad()
@@ -184,7 +190,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, isNewStream bool) {
 	if depot != nil {
 		c.removeDepot(depot)
 	}
-	started := reconciler.New(c.reconcilerConfig, c.readClock(), change)
+	started := reconciler.New(c.reconcilerConfig, c.readClock(), change, wide)
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
 	c.owned = append(c.owned, &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps})

@@ -1209,6 +1209,7 @@ func (x *Enforcement) GetUnconfirmedChargerIds() []string {
 type PreviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depots        []*DepotPreview        `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
+	Wide          *WideRuleUpdate        `protobuf:"bytes,2,opt,name=wide,proto3" json:"wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1247,13 @@ func (*PreviewRequest) Descriptor() ([]byte, []int) {
 func (x *PreviewRequest) GetDepots() []*DepotPreview {
 	if x != nil {
 		return x.Depots
+	}
+	return nil
+}
+
+func (x *PreviewRequest) GetWide() *WideRuleUpdate {
+	if x != nil {
+		return x.Wide
 	}
 	return nil
 }
@@ -1553,9 +1561,10 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\bblockers\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\x12\x1c\n" +
 	"\tscheduled\x18\x14 \x01(\bR\tscheduled\x12\x18\n" +
 	"\asecured\x18\x15 \x01(\bR\asecured\x126\n" +
-	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\"H\n" +
+	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\"~\n" +
 	"\x0ePreviewRequest\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\"\x88\x01\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
+	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\"\x88\x01\n" +
 	"\fDepotPreview\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\tput_rules\x18\x02 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
@@ -1604,6 +1613,7 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*TargetChange)(nil),           // 17: ampgrant.wire.v1.TargetChange
 	nil,                            // 18: ampgrant.wire.v1.DepotSummary.LabelsEntry
 	(*Rule)(nil),                   // 19: ampgrant.wire.v1.Rule
+	(*WideRuleUpdate)(nil),         // 20: ampgrant.wire.v1.WideRuleUpdate
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
@@ -1620,13 +1630,14 @@ var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	13, // 11: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
 	10, // 12: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
 	15, // 13: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	19, // 14: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	17, // 15: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 14: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	19, // 15: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	17, // 16: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }

@@ -390,6 +390,7 @@ func (m *PreviewRequest) CloneVT() *PreviewRequest {
 		return (*PreviewRequest)(nil)
 	}
 	r := new(PreviewRequest)
+	r.Wide = m.Wide.CloneVT()
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotPreview, len(rhs))
 		for k, v := range rhs {
@@ -1100,6 +1101,9 @@ func (this *PreviewRequest) EqualVT(that *PreviewRequest) bool {
 				return false
 			}
 		}
+	}
+	if !this.Wide.EqualVT(that.Wide) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2308,6 +2312,16 @@ func (m *PreviewRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Wide != nil {
+		size, err := m.Wide.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.Depots) > 0 {
 		for iNdEx := len(m.Depots) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Depots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2942,6 +2956,10 @@ func (m *PreviewRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Wide != nil {
+		l = m.Wide.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5848,6 +5866,42 @@ func (m *PreviewRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Depots = append(m.Depots, &DepotPreview{})
 			if err := m.Depots[len(m.Depots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wide", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Wide == nil {
+				m.Wide = &WideRuleUpdate{}
+			}
+			if err := m.Wide.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

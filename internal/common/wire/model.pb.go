@@ -691,6 +691,97 @@ func (x *DailyWindow) GetWeekdays() []string {
 	return nil
 }
 
+// WideRuleUpdate changes the rules with a fleet or label scope. Every controller
+// holds all that have not ended, once, and resolves their labels for its depots.
+type WideRuleUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts as a change of every depot.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// put_rules is the complete set.
+	ReplaceRules bool `protobuf:"varint,2,opt,name=replace_rules,json=replaceRules,proto3" json:"replace_rules,omitempty"`
+	// A rule is put again whenever it starts or pauses in any time zone.
+	PutRules       []*Rule  `protobuf:"bytes,3,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
+	DeletedRuleIds []string `protobuf:"bytes,4,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
+	// The clock by which the schedules of put_rules are judged. A time zone that is
+	// not listed has the offset 0.
+	UnixMicros       int64            `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	UtcOffsetSeconds map[string]int32 `protobuf:"bytes,6,rep,name=utc_offset_seconds,json=utcOffsetSeconds,proto3" json:"utc_offset_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WideRuleUpdate) Reset() {
+	*x = WideRuleUpdate{}
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WideRuleUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WideRuleUpdate) ProtoMessage() {}
+
+func (x *WideRuleUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_model_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WideRuleUpdate.ProtoReflect.Descriptor instead.
+func (*WideRuleUpdate) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_model_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WideRuleUpdate) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *WideRuleUpdate) GetReplaceRules() bool {
+	if x != nil {
+		return x.ReplaceRules
+	}
+	return false
+}
+
+func (x *WideRuleUpdate) GetPutRules() []*Rule {
+	if x != nil {
+		return x.PutRules
+	}
+	return nil
+}
+
+func (x *WideRuleUpdate) GetDeletedRuleIds() []string {
+	if x != nil {
+		return x.DeletedRuleIds
+	}
+	return nil
+}
+
+func (x *WideRuleUpdate) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *WideRuleUpdate) GetUtcOffsetSeconds() map[string]int32 {
+	if x != nil {
+		return x.UtcOffsetSeconds
+	}
+	return nil
+}
+
 var File_ampgrant_wire_v1_model_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
@@ -774,7 +865,18 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\vDailyWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
-	"\bweekdays\x18\x03 \x03(\tR\bweekdaysB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\bweekdays\x18\x03 \x03(\tR\bweekdays\"\xfc\x02\n" +
+	"\x0eWideRuleUpdate\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
+	"\rreplace_rules\x18\x02 \x01(\bR\freplaceRules\x123\n" +
+	"\tput_rules\x18\x03 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
+	"\x10deleted_rule_ids\x18\x04 \x03(\tR\x0edeletedRuleIds\x12\x1f\n" +
+	"\vunix_micros\x18\x05 \x01(\x03R\n" +
+	"unixMicros\x12d\n" +
+	"\x12utc_offset_seconds\x18\x06 \x03(\v26.ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntryR\x10utcOffsetSeconds\x1aC\n" +
+	"\x15UtcOffsetSecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01B8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_model_proto_rawDescOnce sync.Once
@@ -788,31 +890,35 @@ func file_ampgrant_wire_v1_model_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_model_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ampgrant_wire_v1_model_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_wire_v1_model_proto_goTypes = []any{
-	(*Depot)(nil),       // 0: ampgrant.wire.v1.Depot
-	(*Circuit)(nil),     // 1: ampgrant.wire.v1.Circuit
-	(*Charger)(nil),     // 2: ampgrant.wire.v1.Charger
-	(*OcppModel)(nil),   // 3: ampgrant.wire.v1.OcppModel
-	(*Rule)(nil),        // 4: ampgrant.wire.v1.Rule
-	(*Scope)(nil),       // 5: ampgrant.wire.v1.Scope
-	(*DailyWindow)(nil), // 6: ampgrant.wire.v1.DailyWindow
-	nil,                 // 7: ampgrant.wire.v1.Depot.LabelsEntry
-	nil,                 // 8: ampgrant.wire.v1.Scope.LabelsEntry
+	(*Depot)(nil),          // 0: ampgrant.wire.v1.Depot
+	(*Circuit)(nil),        // 1: ampgrant.wire.v1.Circuit
+	(*Charger)(nil),        // 2: ampgrant.wire.v1.Charger
+	(*OcppModel)(nil),      // 3: ampgrant.wire.v1.OcppModel
+	(*Rule)(nil),           // 4: ampgrant.wire.v1.Rule
+	(*Scope)(nil),          // 5: ampgrant.wire.v1.Scope
+	(*DailyWindow)(nil),    // 6: ampgrant.wire.v1.DailyWindow
+	(*WideRuleUpdate)(nil), // 7: ampgrant.wire.v1.WideRuleUpdate
+	nil,                    // 8: ampgrant.wire.v1.Depot.LabelsEntry
+	nil,                    // 9: ampgrant.wire.v1.Scope.LabelsEntry
+	nil,                    // 10: ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
 }
 var file_ampgrant_wire_v1_model_proto_depIdxs = []int32{
-	7, // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
-	1, // 1: ampgrant.wire.v1.Depot.circuits:type_name -> ampgrant.wire.v1.Circuit
-	2, // 2: ampgrant.wire.v1.Depot.chargers:type_name -> ampgrant.wire.v1.Charger
-	3, // 3: ampgrant.wire.v1.Charger.ocpp:type_name -> ampgrant.wire.v1.OcppModel
-	5, // 4: ampgrant.wire.v1.Rule.scope:type_name -> ampgrant.wire.v1.Scope
-	6, // 5: ampgrant.wire.v1.Rule.daily:type_name -> ampgrant.wire.v1.DailyWindow
-	8, // 6: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8,  // 0: ampgrant.wire.v1.Depot.labels:type_name -> ampgrant.wire.v1.Depot.LabelsEntry
+	1,  // 1: ampgrant.wire.v1.Depot.circuits:type_name -> ampgrant.wire.v1.Circuit
+	2,  // 2: ampgrant.wire.v1.Depot.chargers:type_name -> ampgrant.wire.v1.Charger
+	3,  // 3: ampgrant.wire.v1.Charger.ocpp:type_name -> ampgrant.wire.v1.OcppModel
+	5,  // 4: ampgrant.wire.v1.Rule.scope:type_name -> ampgrant.wire.v1.Scope
+	6,  // 5: ampgrant.wire.v1.Rule.daily:type_name -> ampgrant.wire.v1.DailyWindow
+	9,  // 6: ampgrant.wire.v1.Scope.labels:type_name -> ampgrant.wire.v1.Scope.LabelsEntry
+	4,  // 7: ampgrant.wire.v1.WideRuleUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	10, // 8: ampgrant.wire.v1.WideRuleUpdate.utc_offset_seconds:type_name -> ampgrant.wire.v1.WideRuleUpdate.UtcOffsetSecondsEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_model_proto_init() }
@@ -827,7 +933,7 @@ func file_ampgrant_wire_v1_model_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_model_proto_rawDesc), len(file_ampgrant_wire_v1_model_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

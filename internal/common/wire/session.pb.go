@@ -186,9 +186,16 @@ type SessionUpdate struct {
 	ConfirmationNumber uint64 `protobuf:"varint,4,opt,name=confirmation_number,json=confirmationNumber,proto3" json:"confirmation_number,omitempty"`
 	// Set with confirmation_number: the clock by which the leader starts and ends
 	// rules, read after that confirmation's request arrived.
-	UnixMicros    int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMicros int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	// In revision order. Each takes effect together with the entries of depots that
+	// have its revision, or with all of them in a complete update.
+	WideUpdates []*WideRuleUpdate `protobuf:"bytes,6,rep,name=wide_updates,json=wideUpdates,proto3" json:"wide_updates,omitempty"`
+	// A message with these two has nothing else. The fragments up to the one without
+	// remaining bytes are one encoded SessionUpdate.
+	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	RemainingBytes uint64 `protobuf:"varint,8,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionUpdate) Reset() {
@@ -256,6 +263,27 @@ func (x *SessionUpdate) GetUnixMicros() int64 {
 	return 0
 }
 
+func (x *SessionUpdate) GetWideUpdates() []*WideRuleUpdate {
+	if x != nil {
+		return x.WideUpdates
+	}
+	return nil
+}
+
+func (x *SessionUpdate) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *SessionUpdate) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
 type DepotUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -270,8 +298,7 @@ type DepotUpdate struct {
 	// put_rules and scheduled_rules are the complete sets. Always true beside an
 	// assignment.
 	ReplaceRules bool `protobuf:"varint,6,opt,name=replace_rules,json=replaceRules,proto3" json:"replace_rules,omitempty"`
-	// Only rules that apply to the depot and are active now: the store resolves
-	// labels and schedules.
+	// Only rules that name the depot or a part of it, and are active now.
 	PutRules []*Rule `protobuf:"bytes,7,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
 	// Removed from the active or the scheduled rules.
 	DeletedRuleIds []string `protobuf:"bytes,8,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
@@ -926,14 +953,17 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd0\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xda\x02\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.DepotUpdateR\x06depots\x12/\n" +
 	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12\x1f\n" +
 	"\vunix_micros\x18\x05 \x01(\x03R\n" +
-	"unixMicros\"\xad\x03\n" +
+	"unixMicros\x12C\n" +
+	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
+	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
+	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\"\xad\x03\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1024,29 +1054,31 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*StepCeiling)(nil),     // 7: ampgrant.wire.v1.StepCeiling
 	(*DepotWrite)(nil),      // 8: ampgrant.wire.v1.DepotWrite
 	(*Displacement)(nil),    // 9: ampgrant.wire.v1.Displacement
-	(*Rule)(nil),            // 10: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 11: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 12: ampgrant.wire.v1.Charger
+	(*WideRuleUpdate)(nil),  // 10: ampgrant.wire.v1.WideRuleUpdate
+	(*Rule)(nil),            // 11: ampgrant.wire.v1.Rule
+	(*Depot)(nil),           // 12: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 13: ampgrant.wire.v1.Charger
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
 	8,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
 	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
-	4,  // 3: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	10, // 4: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	10, // 5: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	11, // 6: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 7: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 8: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	12, // 9: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 10: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 11: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 12: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 3: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	4,  // 4: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	11, // 5: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	11, // 6: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	12, // 7: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 8: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 9: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	13, // 10: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 11: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 12: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 13: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }

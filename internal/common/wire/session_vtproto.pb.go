@@ -74,12 +74,25 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.Complete = m.Complete
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.UnixMicros = m.UnixMicros
+	r.RemainingBytes = m.RemainingBytes
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotUpdate, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Depots = tmpContainer
+	}
+	if rhs := m.WideUpdates; rhs != nil {
+		tmpContainer := make([]*WideRuleUpdate, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.WideUpdates = tmpContainer
+	}
+	if rhs := m.Fragment; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Fragment = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -415,6 +428,29 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if len(this.WideUpdates) != len(that.WideUpdates) {
+		return false
+	}
+	for i, vx := range this.WideUpdates {
+		vy := that.WideUpdates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &WideRuleUpdate{}
+			}
+			if q == nil {
+				q = &WideRuleUpdate{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if string(this.Fragment) != string(that.Fragment) {
+		return false
+	}
+	if this.RemainingBytes != that.RemainingBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -941,6 +977,30 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.Fragment) > 0 {
+		i -= len(m.Fragment)
+		copy(dAtA[i:], m.Fragment)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fragment)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.WideUpdates) > 0 {
+		for iNdEx := len(m.WideUpdates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WideUpdates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.UnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
@@ -1626,6 +1686,19 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	}
 	if m.UnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
+	if len(m.WideUpdates) > 0 {
+		for _, e := range m.WideUpdates {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.Fragment)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemainingBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2322,6 +2395,93 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideUpdates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WideUpdates = append(m.WideUpdates, &WideRuleUpdate{})
+			if err := m.WideUpdates[len(m.WideUpdates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fragment", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fragment = append(m.Fragment[:0], dAtA[iNdEx:postIndex]...)
+			if m.Fragment == nil {
+				m.Fragment = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingBytes", wireType)
+			}
+			m.RemainingBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -793,7 +793,9 @@ type WriteResult struct {
 	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// For a dry run of a rule batch: the effect on each depot's active rules,
 	// as if every schedule in the batch were active.
-	Previews      []*DepotPreview `protobuf:"bytes,3,rep,name=previews,proto3" json:"previews,omitempty"`
+	Previews []*DepotPreview `protobuf:"bytes,3,rep,name=previews,proto3" json:"previews,omitempty"`
+	// Its effect on the fleet and label rules. previews lists the depots that they cover.
+	WidePreview   *WideRuleUpdate `protobuf:"bytes,10,opt,name=wide_preview,json=widePreview,proto3" json:"wide_preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (x *WriteResult) GetRefusal() *Refusal {
 func (x *WriteResult) GetPreviews() []*DepotPreview {
 	if x != nil {
 		return x.Previews
+	}
+	return nil
+}
+
+func (x *WriteResult) GetWidePreview() *WideRuleUpdate {
+	if x != nil {
+		return x.WidePreview
 	}
 	return nil
 }
@@ -2167,11 +2176,13 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x01\n" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12:\n" +
-	"\bpreviews\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\bpreviews\"\x81\x03\n" +
+	"\bpreviews\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\bpreviews\x12C\n" +
+	"\fwide_preview\x18\n" +
+	" \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwidePreview\"\x81\x03\n" +
 	"\aRefusal\x122\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.Refusal.CodeR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -2345,6 +2356,7 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*Rule)(nil),            // 26: ampgrant.wire.v1.Rule
 	(*Depot)(nil),           // 27: ampgrant.wire.v1.Depot
 	(*DepotPreview)(nil),    // 28: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),  // 29: ampgrant.wire.v1.WideRuleUpdate
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -2361,33 +2373,34 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	24, // 11: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
 	10, // 12: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
 	28, // 13: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
-	1,  // 14: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	12, // 15: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	13, // 16: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	16, // 17: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 18: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	14, // 19: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	10, // 20: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	26, // 21: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	27, // 22: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	18, // 23: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 24: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	19, // 25: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	15, // 26: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	26, // 27: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	26, // 28: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	27, // 29: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	27, // 30: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	21, // 31: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	22, // 32: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 33: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	23, // 34: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	25, // 35: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 14: ampgrant.wire.v1.WriteResult.wide_preview:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	1,  // 15: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	12, // 16: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	13, // 17: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	16, // 18: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 19: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	14, // 20: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	10, // 21: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	26, // 22: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	27, // 23: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	18, // 24: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 25: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	19, // 26: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	15, // 27: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	26, // 28: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	26, // 29: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	27, // 30: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	27, // 31: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	21, // 32: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	22, // 33: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 34: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	23, // 35: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	25, // 36: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }

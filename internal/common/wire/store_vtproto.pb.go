@@ -297,6 +297,7 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r := new(WriteResult)
 	r.Version = m.Version
 	r.Refusal = m.Refusal.CloneVT()
+	r.WidePreview = m.WidePreview.CloneVT()
 	if rhs := m.Previews; rhs != nil {
 		tmpContainer := make([]*DepotPreview, len(rhs))
 		for k, v := range rhs {
@@ -1243,6 +1244,9 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 				return false
 			}
 		}
+	}
+	if !this.WidePreview.EqualVT(that.WidePreview) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2704,6 +2708,16 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WidePreview != nil {
+		size, err := m.WidePreview.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Previews) > 0 {
 		for iNdEx := len(m.Previews) - 1; iNdEx >= 0; iNdEx-- {
@@ -4216,6 +4230,10 @@ func (m *WriteResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WidePreview != nil {
+		l = m.WidePreview.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6450,6 +6468,42 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Previews = append(m.Previews, &DepotPreview{})
 			if err := m.Previews[len(m.Previews)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WidePreview", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WidePreview == nil {
+				m.WidePreview = &WideRuleUpdate{}
+			}
+			if err := m.WidePreview.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -60,14 +60,14 @@ func (a *Authority) inheritEnforcement(now unit.Instant, update *wire.DepotUpdat
 	a.caps = a.newCapTracker(unit.Revision(assignment.EnforcedRevision))
 	if assignment.EnforcedRevision >= max(assignment.EditRevision, 1) && !a.isUnconfirmed {
 		var laterRuleIDs []string
-		for _, rule := range update.PutRules {
+		for _, rule := range a.policy.ListRules() {
 			// A scheduled rule may have started at any revision since it was saved.
 			hasStartedLater := update.Revision > assignment.EnforcedRevision && (rule.Daily != nil || rule.StartUnixMicros != nil)
 			if rule.Version > assignment.EnforcedRevision || hasStartedLater {
 				laterRuleIDs = append(laterRuleIDs, rule.Id)
 			}
 		}
-		enforced := a.policy.Clone()
+		enforced := a.policy.CloneUnshared()
 		enforced.Apply(nil, laterRuleIDs)
 		for position := range a.caps.bounds {
 			a.caps.bounds[position] = getCap(enforced, position)

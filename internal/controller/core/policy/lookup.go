@@ -9,13 +9,18 @@ import (
 
 // GetRule returns the active rule with this id, or nil.
 func (p *Policy) GetRule(id string) *wire.Rule {
-	rule, _ := p.rulesByID.Get(id)
-	return rule
+	if rule, exists := p.rulesByID.Get(id); exists {
+		return rule
+	}
+	return p.wide.findRule(id, func(group *widePhases) []*wire.Rule { return group.active })
 }
 
 // ListRules returns the active rules in id order.
 func (p *Policy) ListRules() []*wire.Rule {
-	return p.rulesByID.Values()
+	if len(p.wide.groups) == 0 {
+		return p.rulesByID.Values()
+	}
+	return sortRules(p.wide.appendActive(p.rulesByID.Values()))
 }
 
 // Coverage is the part of a depot that a rule's scope selects.

@@ -23,6 +23,9 @@ type Policy struct {
 	layout    *layout.Layout
 	rulesByID *btree.Map[string, *wire.Rule]
 	index     effectIndex
+	// wide is in the index only with decisiveWideRules.
+	wide              WideSelection
+	decisiveWideRules []*wire.Rule
 	// previous has the effects of each site from before the current batch changed them.
 	previous []siteEffects
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -104,6 +105,49 @@ func TestBatchesMatchAScanAndLeaveClonesUnchanged(t *testing.T) {
 			requireEffects(t, clonedRules, clone)
 			format := func(p *policy.Policy) string { return fmt.Sprint(p.Caps, p.SafetyCaps, p.Chargers) }
 			require.Equal(t, format(clone) != format(subject), changed)
+		}
+	})
+}
+
+func TestSharedWideRulesMatchAScan(t *testing.T) {
+	otherScope := &wire.Scope{Labels: map[string]string{"region": "east", "vehicles": "buses"}}
+	scopes := []*wire.Scope{modelScopes[5], modelScopes[6], otherScope}
+	rapid.Check(t, func(t *rapid.T) {
+		subject, rules := policy.New(modelLayout, nil), map[string]*wire.Rule{}
+		var wide *policy.WideRules
+		for range 8 {
+			// It is noon in the depot's time zone, and 10:00 in UTC.
+			update := &wire.WideRuleUpdate{
+				DeletedRuleIds: modelRuleIDs.Draw(t, "deleted"), UnixMicros: (10 * time.Hour).Microseconds(), UtcOffsetSeconds: map[string]int32{"east": 7200},
+			}
+			maps.DeleteFunc(rules, func(id string, _ *wire.Rule) bool { return slices.Contains(update.DeletedRuleIds, id) })
+			for _, id := range modelRuleIDs.Draw(t, "put") {
+				rules[id] = drawRule(t, id, scopes)
+				rules[id].Daily = rapid.SampledFrom([]*wire.DailyWindow{nil, {Start: "09:00", End: "11:00"}, {Start: "11:00", End: "13:00"}}).Draw(t, "daily")
+				update.PutRules = append(update.PutRules, rules[id])
+			}
+			wide = wide.Apply(update)
+			selection := wide.Select(map[string]string{"region": "east", "vehicles": "vans"}, "east")
+			subject.SetWideRules(selection)
+
+			active, scheduled := map[string]*wire.Rule{}, []*wire.Rule{}
+			for id, rule := range rules {
+				switch {
+				case rule.Scope == otherScope:
+				case rule.Daily.GetStart() == "09:00":
+					scheduled = append(scheduled, rule)
+					require.Same(t, rule, selection.GetScheduledRule(id))
+				default:
+					active[id] = rule
+				}
+				require.True(t, active[id] == subject.GetRule(id))
+			}
+			requireEffects(t, active, subject)
+			unshared := subject.CloneUnshared()
+			unshared.Delete("r0")
+			delete(active, "r0")
+			requireEffects(t, active, unshared)
+			require.ElementsMatch(t, scheduled, slices.Collect(selection.IterateScheduled()))
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -21,16 +22,18 @@ const (
 )
 
 // applyAssignment starts the epoch, or applies an edit and keeps what is known of the chargers that remain.
-func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate) {
+func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	assignment, previous := update.Assignment, r.layoutState
 	depot := layout.New(assignment.Depot, assignment.Draining)
 	count := len(depot.Chargers)
+	selection := wide.Select(assignment.Depot.Labels, assignment.Depot.TimeZone)
 	r.layoutState = layoutState{
 		labels:          assignment.Depot.Labels,
 		layout:          depot,
 		policy:          policy.New(depot, update.PutRules),
+		selection:       selection,
 		planner:         newPlanner(depot),
-		future:          newFuture(assignment.Depot.TimeZone, update.ScheduledRules),
+		future:          newFuture(assignment.Depot.TimeZone, schedule.NewRules(update.ScheduledRules, selection)),
 		chargers:        make([]chargerState, count),
 		demands:         make([]allocator.Demand, count),
 		targets:         make([]unit.Amps, count),
@@ -42,6 +45,8 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate)
 		waiting:         layout.NewChargerList(count),
 		isCounterHeld:   make([]bool, len(depot.NewCounters())),
 	}
+	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
+	r.policy.SetWideRules(selection)
 	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
 	if previous.authority == nil || r.failure != nil {
@@ -49,6 +54,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate)
 	} else {
 		r.authority, previousIndexes = previous.authority.Edit(now, epoch)
 	}
+	r.authority.HandleRuleChange(now, r.shared.Revision, false)
 	r.shared.Layout, r.shared.Authority, r.shared.Unanchored = depot, r.authority, layout.NewChargerList(count)
 	r.assignChargers(now, &previous, previousIndexes)
 }

@@ -88,11 +88,15 @@ func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Am
 }
 
 // Preview returns the targets that a change of the active rules would alter, once all cuts are in force.
-func (s *Snapshot) Preview(change *wire.DepotPreview) []*wire.TargetChange {
+// wide is nil unless the change includes other wide rules.
+func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []*wire.TargetChange {
 	p := newPlanner(s.layout)
 	p.allocate(s.policy, s.demands, s.loads)
 	oldTargets := slices.Clone(p.targets)
 	limits := s.policy.Clone()
+	if wide != nil {
+		limits.SetWideRules(wide.Select(s.summary.Labels, s.timeZone))
+	}
 	limits.Apply(change.PutRules, change.DeletedRuleIds)
 	p.allocate(limits, s.demands, s.loads)
 	var changes []*wire.TargetChange

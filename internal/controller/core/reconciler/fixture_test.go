@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
@@ -27,6 +28,10 @@ var (
 // fixture connects a reconciler to reference chargers and to a model of the
 // store. Messages take one step unless a link is delayed, and each link can be switched off.
 type fixture struct {
+	// usesFleetRules gives every rule the fleet as its scope.
+	usesFleetRules bool
+	wide           *policy.WideRules
+
 	t          *testing.T
 	config     reconciler.Config
 	now        unit.Instant
@@ -104,16 +109,28 @@ func (f *fixture) readStoreClock() unit.StoreTime {
 }
 
 func (f *fixture) buildAssignmentUpdate(epoch uint64) *wire.DepotUpdate {
-	return &wire.DepotUpdate{
-		DepotId: "north", Epoch: epoch, Revision: f.revision, Assignment: f.assignment.CloneVT(),
-		ReplaceRules: true, PutRules: f.rules, ScheduledRules: f.scheduled,
+	update := &wire.DepotUpdate{DepotId: "north", Epoch: epoch, Revision: f.revision, Assignment: f.assignment.CloneVT(), ReplaceRules: true}
+	if !f.usesFleetRules {
+		update.PutRules, update.ScheduledRules = f.rules, f.scheduled
 	}
+	return update
+}
+
+func (f *fixture) publishRules(update *wire.DepotUpdate) {
+	if f.usesFleetRules {
+		f.wide = f.wide.Apply(&wire.WideRuleUpdate{
+			Revision: f.revision, UnixMicros: int64(f.readStoreClock()),
+			PutRules: slices.Concat(update.PutRules, update.ScheduledRules), DeletedRuleIds: update.DeletedRuleIds,
+		})
+		update = &wire.DepotUpdate{}
+	}
+	f.owner.HandleUpdate(f.now, update, f.wide)
 }
 
 // takeOver starts a new epoch from the stored records.
 func (f *fixture) takeOver() {
 	f.revision++
-	f.owner = reconciler.New(f.config, f.now, f.buildAssignmentUpdate(f.revision))
+	f.owner = reconciler.New(f.config, f.now, f.buildAssignmentUpdate(f.revision), f.wide)
 	f.attachDevices()
 }
 
@@ -122,7 +139,7 @@ func (f *fixture) publishEdit() {
 	f.revision++
 	f.assignment.EditRevision = f.revision
 	claim := f.owner.GetClaim()
-	f.owner.HandleUpdate(f.now, f.buildAssignmentUpdate(uint64(f.owner.GetEpoch())))
+	f.owner.HandleUpdate(f.now, f.buildAssignmentUpdate(uint64(f.owner.GetEpoch())), f.wide)
 	if f.owner.GetClaim() != claim {
 		f.attachDevices()
 	}
@@ -150,12 +167,15 @@ func (f *fixture) putRule(rule *wire.Rule) *wire.Rule {
 	f.removeRule(rule.Id)
 	f.revision++
 	rule.Version = f.revision
+	if f.usesFleetRules {
+		rule.Scope = &wire.Scope{Fleet: true}
+	}
 	if rule.GetStartUnixMicros() > int64(f.readStoreClock()) {
 		f.scheduled = append(f.scheduled, rule)
-		f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, ScheduledRules: []*wire.Rule{rule}})
+		f.publishRules(&wire.DepotUpdate{Revision: f.revision, ScheduledRules: []*wire.Rule{rule}})
 	} else {
 		f.rules = append(f.rules, rule)
-		f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{rule}})
+		f.publishRules(&wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{rule}})
 	}
 	return rule
 }
@@ -163,7 +183,7 @@ func (f *fixture) putRule(rule *wire.Rule) *wire.Rule {
 func (f *fixture) deleteRule(id string) {
 	f.removeRule(id)
 	f.revision++
-	f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, DeletedRuleIds: []string{id}})
+	f.publishRules(&wire.DepotUpdate{Revision: f.revision, DeletedRuleIds: []string{id}})
 }
 
 func (f *fixture) removeRule(id string) {
@@ -177,7 +197,7 @@ func (f *fixture) startDueRules() {
 			f.removeRule(rule.Id)
 			f.revision++
 			f.rules = append(f.rules, rule)
-			f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{rule}})
+			f.publishRules(&wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{rule}})
 		}
 	}
 }
@@ -289,7 +309,7 @@ func (f *fixture) commit(write *wire.DepotWrite) {
 		f.assignment.Records[record.Index] = record
 	}
 	f.assignment.EnforcedRevision = write.EnforcedRevision
-	f.owner.HandleUpdate(f.now, &wire.DepotUpdate{CommittedWriteNumber: write.Number})
+	f.owner.HandleUpdate(f.now, &wire.DepotUpdate{CommittedWriteNumber: write.Number}, f.wide)
 }
 
 // requireLimits checks the limits in force, in the order of the chargers' ids.

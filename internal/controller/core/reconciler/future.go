@@ -29,8 +29,8 @@ type future struct {
 	needsBudgets    bool
 }
 
-func newFuture(timeZone string, scheduled []*wire.Rule) future {
-	return future{timeZone: timeZone, rules: schedule.NewRules(scheduled), isStale: true, nextPlanAt: unit.DistantPast}
+func newFuture(timeZone string, scheduled schedule.Rules) future {
+	return future{timeZone: timeZone, rules: scheduled, isStale: true, nextPlanAt: unit.DistantPast}
 }
 
 func (f *future) hasHorizons() bool {
@@ -52,7 +52,7 @@ func (f *future) getCalendar() schedule.Calendar {
 func (r *Reconciler) updateFuture(update *wire.DepotUpdate, deletedIDs []string) {
 	f := &r.future
 	if update.ReplaceRules {
-		f.rules, f.isStale = schedule.NewRules(update.ScheduledRules), true
+		f.rules, f.isStale = schedule.NewRules(update.ScheduledRules, r.selection), true
 		return
 	}
 	started, hasChanged := f.rules.Apply(update)
@@ -61,15 +61,20 @@ func (r *Reconciler) updateFuture(update *wire.DepotUpdate, deletedIDs []string)
 		return
 	}
 	for _, rule := range started {
-		storeTime := r.authority.GetClock().GetPassedTime()
-		if startsAt, exists := f.getCalendar().FindStart(rule, storeTime); exists && startsAt.Sub(storeTime) < time.Minute {
-			r.authority.HandleActivation(startsAt)
-		}
+		r.handleRuleStart(rule)
 	}
 	if f.plan.IsNear() {
 		mayEnd := func(rule *wire.Rule) bool { return rule.EndUnixMicros != nil || rule.Daily != nil }
 		f.isStale = f.isStale || slices.ContainsFunc(update.PutRules, mayEnd)
 		r.needsAllocation = !f.isStale && f.plan.ApplyActiveRules(update.PutRules, deletedIDs) || r.needsAllocation
+	}
+}
+
+// handleRuleStart follows the activation of a scheduled rule by the store.
+func (r *Reconciler) handleRuleStart(rule *wire.Rule) {
+	storeTime := r.authority.GetClock().GetPassedTime()
+	if startsAt, exists := r.future.getCalendar().FindStart(rule, storeTime); exists && startsAt.Sub(storeTime) < time.Minute {
+		r.authority.HandleActivation(startsAt)
 	}
 }
 

@@ -71,6 +71,7 @@ type Reconciler struct {
 	// handles maps each Handle to a charger index, or to authority.NewCharger once it is invalid.
 	handles []int
 	claim   *wire.Claim
+	wide    *policy.WideRules
 
 	failure           *Failure
 	isFailureReported bool
@@ -82,9 +83,11 @@ type Reconciler struct {
 
 // layoutState is what an edit of the depot rebuilds.
 type layoutState struct {
-	labels    map[string]string
-	layout    *layout.Layout
-	policy    *policy.Policy
+	labels map[string]string
+	layout *layout.Layout
+	policy *policy.Policy
+	// selection is the part of Reconciler.wide that covers the depot.
+	selection policy.WideSelection
 	authority *authority.Authority
 	planner   *planner
 	future    future
@@ -109,14 +112,14 @@ type layoutState struct {
 
 // New starts an epoch from an update with an assignment. now must have been read
 // after the update was received.
-func New(config Config, now unit.Instant, update *wire.DepotUpdate) *Reconciler {
+func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) *Reconciler {
 	r := &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, probedAt: unit.DistantPast}
 	r.shared = delivery.Depot{
 		Config: config.Delivery, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
-	r.applyAssignment(now, update)
+	r.applyAssignment(now, update, wide)
 	return r
 }
 
@@ -131,13 +134,14 @@ func (r *Reconciler) GetClaim() *wire.Claim {
 	return r.claim
 }
 
-// HandleUpdate applies the store's next update for this epoch. now must have been
-// read after the update was received.
-func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate) {
+// HandleUpdate applies the store's next update for this epoch, with the wide rules as
+// of that update. now must have been read after the update was received. An empty update
+// applies only the wide rules.
+func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	defer r.recoverFailure()
 	if update.Assignment != nil {
 		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
-		r.applyAssignment(now, update)
+		r.applyAssignment(now, update, wide)
 		return
 	}
 	if r.failure != nil {
@@ -149,11 +153,14 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate) {
 	// An older update would make rule versions go backwards (S9).
 	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
 		r.shared.Revision = revision
-		r.applyRules(now, update)
+		r.applyRules(now, update, wide)
+	} else if wide != r.wide {
+		r.applyRules(now, &wire.DepotUpdate{}, wide)
 	}
 }
 
-func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate) {
+func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
+	haveWideCapsChanged := r.applyWideRules(wide)
 	deletedIDs := update.DeletedRuleIds
 	if update.ReplaceRules {
 		deletedIDs = listRuleIDs(nil, r.policy.ListRules())
@@ -161,7 +168,7 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate) {
 		deletedIDs = listRuleIDs(deletedIDs[:len(deletedIDs):len(deletedIDs)], update.ScheduledRules)
 	}
 	r.updateFuture(update, deletedIDs)
-	hasChanged := r.policy.Apply(update.PutRules, deletedIDs)
+	hasChanged := r.policy.Apply(update.PutRules, deletedIDs) || haveWideCapsChanged
 	r.authority.HandleRuleChange(now, r.shared.Revision, hasChanged)
 	if !hasChanged {
 		return

@@ -302,7 +302,7 @@ func TestReportsNameTheConstraint(t *testing.T) {
 	expected := &wire.Constraint{Kind: "circuit", Amps: 30, CircuitId: "main", RuleId: "cap"}
 	require.True(t, expected.EqualVT(f.getReport("b").Constraint), f.getReport("b").Constraint)
 
-	changes := f.owner.Snapshot(f.now).Preview(&wire.DepotPreview{DeletedRuleIds: []string{"cap"}})
+	changes := f.owner.Snapshot(f.now).Preview(&wire.DepotPreview{DeletedRuleIds: []string{"cap"}}, nil)
 	require.Len(t, changes, 2)
 	require.True(t, changes[0].EqualVT(&wire.TargetChange{DepotId: "north", ChargerId: "b", OldTargetAmps: 20, NewTargetAmps: 32, Plugged: true}), changes[0])
 	f.run(settleDuration)

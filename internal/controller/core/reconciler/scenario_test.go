@@ -33,23 +33,28 @@ func TestScenarios(t *testing.T) {
 			t.Parallel()
 			expected, err := os.ReadFile(path)
 			require.NoError(t, err)
-			s := &scenario{t: t}
-			for line := range strings.Lines(string(expected)) {
-				s.runLine(line)
+			runStory := func(hasFleetScope bool) string {
+				s := &scenario{t: t, hasFleetScope: hasFleetScope}
+				for line := range strings.Lines(string(expected)) {
+					s.runLine(line)
+				}
+				return s.output.String()
 			}
 			if *rewritesScenarios {
-				require.NoError(t, os.WriteFile(path, []byte(s.output.String()), 0o600))
+				require.NoError(t, os.WriteFile(path, []byte(runStory(false)), 0o600))
 				return
 			}
-			require.Equal(t, string(expected), s.output.String())
+			require.Equal(t, string(expected), runStory(false))
+			require.Equal(t, string(expected), runStory(true), "with caps that all depots share")
 		})
 	}
 }
 
 type scenario struct {
 	*fixture
-	t      *testing.T
-	output strings.Builder
+	t             *testing.T
+	output        strings.Builder
+	hasFleetScope bool
 }
 
 // command is one line: a name, plain arguments, and options of the form key=value.
@@ -99,6 +104,7 @@ func (s *scenario) runCommand(c command) {
 	switch c.name {
 	case "fuse":
 		s.fixture = newEmptyFixture(s.t, reconciler.DefaultConfig, s.parseAmps(c.arguments[0]))
+		s.usesFleetRules = s.hasFleetScope
 	case "chargers":
 		s.addChargers(c)
 	case "start":

@@ -19,6 +19,7 @@ type Snapshot struct {
 	summary       *wire.DepotSummary
 	layout        *layout.Layout
 	policy        *policy.Policy
+	timeZone      string
 	isUnconfirmed bool
 	sums          layout.Counters
 	// counterBounds and chargerBounds are as in authority.GetBounds.
@@ -63,6 +64,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 		summary:         r.Summarize(now),
 		layout:          r.layout,
 		policy:          r.policy.Clone(),
+		timeZone:        r.future.timeZone,
 		isUnconfirmed:   a.IsUnconfirmed(),
 		sums:            slices.Clone(a.GetSums()),
 		counterBounds:   slices.Clone(counterBounds),

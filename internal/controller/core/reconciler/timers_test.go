@@ -60,7 +60,7 @@ func TestLostSafetyCutOfOneDepotIsResentWithoutWaitingForARoundTrip(t *testing.T
 			f.revision++
 			f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{
 				{Id: "cap", Version: f.revision, Tier: test.tier, Scope: test.scope, MaxAmps: new(int32(100))},
-			}})
+			}}, nil)
 			f.run(4 * stepDuration)
 			require.Len(t, f.deliveries, test.expectedFramesPerCharger*len(f.devices))
 			f.run(300 * time.Millisecond)

@@ -116,7 +116,7 @@ func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy
 			endedIDs = append(endedIDs, rule.Id)
 		}
 	}
-	h.policy = active.Clone()
+	h.policy = active.CloneUnshared()
 	h.policy.Apply(started, endedIDs)
 }
 

@@ -8,16 +8,19 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 )
 
 // Rules holds the rules of a depot that are not active now and may become so.
 type Rules struct {
 	byID *btree.Map[string, *wire.Rule]
+	// wide has those with a fleet or label scope, which all depots share.
+	wide policy.WideSelection
 }
 
 // NewRules returns the set of the given rules.
-func NewRules(scheduled []*wire.Rule) Rules {
-	r := Rules{&btree.Map[string, *wire.Rule]{}}
+func NewRules(scheduled []*wire.Rule, wide policy.WideSelection) Rules {
+	r := Rules{&btree.Map[string, *wire.Rule]{}, wide}
 	for _, rule := range scheduled {
 		r.byID.Set(rule.Id, rule)
 	}
@@ -47,25 +50,37 @@ func (r Rules) Apply(update *wire.DepotUpdate) (started []*wire.Rule, changed bo
 	return started, changed || len(update.ScheduledRules) > 0
 }
 
+// WithWideRules returns the set with other wide rules.
+func (r Rules) WithWideRules(wide policy.WideSelection) Rules {
+	return Rules{r.byID, wide}
+}
+
 // Clone returns an independent set in constant time. It counts as a change of r.
 func (r Rules) Clone() Rules {
-	return Rules{r.byID.Copy()}
+	return Rules{r.byID.Copy(), r.wide}
 }
 
 // GetRule returns the scheduled rule with this id, or nil.
 func (r Rules) GetRule(id string) *wire.Rule {
-	rule, _ := r.byID.Get(id)
-	return rule
+	if rule, exists := r.byID.Get(id); exists {
+		return rule
+	}
+	return r.wide.GetScheduledRule(id)
 }
 
 // GetCount returns the number of rules.
 func (r Rules) GetCount() int {
-	return r.byID.Len()
+	return r.byID.Len() + r.wide.CountScheduled()
 }
 
-// Iterate yields the rules in id order.
+// Iterate yields the wide rules, and then the others in id order.
 func (r Rules) Iterate() iter.Seq[*wire.Rule] {
 	return func(yield func(*wire.Rule) bool) {
+		for rule := range r.wide.IterateScheduled() {
+			if !yield(rule) {
+				return
+			}
+		}
 		r.byID.Scan(func(_ string, rule *wire.Rule) bool { return yield(rule) })
 	}
 }

@@ -12,7 +12,8 @@ type Effects struct {
 	// DirectoryChanged reports that BuildDirectory may have a new result.
 	DirectoryChanged bool
 
-	sessions []sessionOutput
+	sessions    []sessionOutput
+	wideUpdates []*wire.WideRuleUpdate
 }
 
 type sessionOutput struct {
@@ -21,7 +22,7 @@ type sessionOutput struct {
 }
 
 // GetSessionUpdate returns the entry's incremental update for a controller, or
-// nil if the entry changed none of its depots. A stream gets it only if it has
+// nil if the entry changed none of its depots and no wide rule. A stream gets it only if it has
 // had its complete update before the entry.
 func (e *Effects) GetSessionUpdate(id ControllerID) *wire.SessionUpdate {
 	for _, output := range e.sessions {
@@ -37,12 +38,17 @@ func (e *Effects) addDepotUpdate(owner *controller, update *wire.DepotUpdate) {
 	if owner == nil {
 		return
 	}
-	sessionUpdate := e.GetSessionUpdate(owner.id)
-	if sessionUpdate == nil {
-		sessionUpdate = &wire.SessionUpdate{}
-		e.sessions = append(e.sessions, sessionOutput{owner.id, sessionUpdate})
-	}
+	sessionUpdate := e.getOrAddSessionUpdate(owner.id)
 	sessionUpdate.Depots = append(sessionUpdate.Depots, update)
+}
+
+func (e *Effects) getOrAddSessionUpdate(id ControllerID) *wire.SessionUpdate {
+	update := e.GetSessionUpdate(id)
+	if update == nil {
+		update = &wire.SessionUpdate{}
+		e.sessions = append(e.sessions, sessionOutput{id, update})
+	}
+	return update
 }
 
 // recordRuleChange returns the update that holds the depot's rule changes of the
@@ -86,7 +92,7 @@ func (s *State) BuildCompleteUpdate(open *wire.SessionOpen) *wire.SessionUpdate 
 	if owner == nil {
 		return nil
 	}
-	complete := &wire.SessionUpdate{Revision: s.revision, Complete: true}
+	complete := &wire.SessionUpdate{Revision: s.revision, Complete: true, WideUpdates: []*wire.WideRuleUpdate{s.buildCompleteWideUpdate()}}
 	for _, depot := range s.sortedDepots {
 		if depot.owner == owner {
 			complete.Depots = append(complete.Depots, s.buildCatchUpUpdate(depot, open.Revision))
@@ -109,7 +115,7 @@ func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.Dep
 		update.Assignment.IsUnconfirmed = s.recovery != nil
 	}
 	update.ReplaceRules = true
-	for _, rule := range s.listDepotRules(layout) {
+	for _, rule := range s.listOwnRules(layout, classAny) {
 		if phase := s.clock.getRulePhase(rule, depot); phase != phaseAbsent {
 			addRuleToUpdate(update, rule, phase)
 		}

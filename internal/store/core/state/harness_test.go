@@ -13,6 +13,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -39,12 +41,15 @@ type controllerView struct {
 	isConnected bool
 	revision    uint64
 	depots      map[string]*depotView
+	wide        *policy.WideRules
 }
 
 type depotView struct {
 	epoch, revision, writeNumber uint64
 	assignment                   *wire.Assignment
-	rules, scheduledRules        map[string]*wire.Rule
+	// ownRules and ownScheduledRules come from the depot's updates. The other two add the wide rules.
+	ownRules, ownScheduledRules map[string]*wire.Rule
+	rules, scheduledRules       map[string]*wire.Rule
 }
 
 // newHarness creates a token for each role, with the role as its id.
@@ -167,6 +172,10 @@ func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
 		}
 		depot.applyUpdate(t, change)
 	}
+	v.wide = v.wide.ApplySession(update, func(*wire.DepotUpdate, *policy.WideRules) {})
+	for _, depot := range v.depots {
+		depot.addWideRules(t, v.wide)
+	}
 	v.revision = update.Revision
 }
 
@@ -174,22 +183,42 @@ func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	require.GreaterOrEqual(t, change.Revision, max(d.revision, d.epoch))
 	d.revision, d.writeNumber = change.Revision, max(d.writeNumber, change.CommittedWriteNumber)
 	if change.ReplaceRules {
-		d.rules, d.scheduledRules = map[string]*wire.Rule{}, map[string]*wire.Rule{}
+		d.ownRules, d.ownScheduledRules = map[string]*wire.Rule{}, map[string]*wire.Rule{}
 	}
 	for _, rule := range change.PutRules {
 		require.LessOrEqual(t, rule.Version, change.Revision)
-		d.rules[rule.Id] = rule
-		delete(d.scheduledRules, rule.Id)
+		d.ownRules[rule.Id] = rule
+		delete(d.ownScheduledRules, rule.Id)
 	}
 	for _, rule := range change.ScheduledRules {
 		require.LessOrEqual(t, rule.Version, change.Revision)
-		d.scheduledRules[rule.Id] = rule
-		delete(d.rules, rule.Id)
+		d.ownScheduledRules[rule.Id] = rule
+		delete(d.ownRules, rule.Id)
 	}
 	for _, id := range change.DeletedRuleIds {
-		require.NotNil(t, cmp.Or(d.rules[id], d.scheduledRules[id]), "deleted rule %s is unknown", id)
-		delete(d.rules, id)
-		delete(d.scheduledRules, id)
+		require.NotNil(t, cmp.Or(d.ownRules[id], d.ownScheduledRules[id]), "deleted rule %s is unknown", id)
+		delete(d.ownRules, id)
+		delete(d.ownScheduledRules, id)
+	}
+}
+
+func (d *depotView) addWideRules(t testingT, wide *policy.WideRules) {
+	d.rules, d.scheduledRules = maps.Clone(d.ownRules), maps.Clone(d.ownScheduledRules)
+	config := d.assignment.Depot
+	if len(config.Circuits) == 0 {
+		return
+	}
+	selection, active := wide.Select(config.Labels, config.TimeZone), policy.New(layout.New(&wire.Depot{}, nil), nil)
+	active.SetWideRules(selection)
+	addRule := func(rules map[string]*wire.Rule, rule *wire.Rule) {
+		require.Nil(t, cmp.Or(d.rules[rule.Id], d.scheduledRules[rule.Id]), "rule %s has two scopes", rule.Id)
+		rules[rule.Id] = rule
+	}
+	for _, rule := range active.ListRules() {
+		addRule(d.rules, rule)
+	}
+	for rule := range selection.IterateScheduled() {
+		addRule(d.scheduledRules, rule)
 	}
 }
 

@@ -143,7 +143,7 @@ func (c *looseningCheck) checkEdit(plan *topologyPlan, edit *depotEdit) {
 // checkChargerRules checks the rules that name the charger. They follow it to its
 // destination, which is nil if it is removed.
 func (c *looseningCheck) checkChargerRules(charger *wire.Charger, source, destination *depotEdit) {
-	for _, rule := range c.state.rules.appendTargetRules(nil, getChargerTarget(charger.Id)) {
+	for _, rule := range c.state.rules.appendTargetRules(nil, getChargerTarget(charger.Id), classGuarded) {
 		c.checkRule(rule, func() string {
 			switch {
 			case destination == nil:

@@ -38,3 +38,14 @@ func TestEndedRulesDoNotDisplaceThoseOfAnotherTier(t *testing.T) {
 	assert.Equal(t, []string{"curtail"}, h.readRuleIDs("viewer", &wire.RuleFilter{Tier: "utility"}))
 	assert.Equal(t, state.MaxEndedRuleCount+1, h.state.GetCounts().RuleCount)
 }
+
+func TestManyEndedRulesAreDeletedOverSeveralEntries(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newNumberedBatch("operator", "cap", state.MaxEndedRuleCount+2_500, h.newEndingRule("operator", northScope, time.Second)))
+	h.setTime("2027-01-07T12:00:01Z")
+	assert.Greater(t, h.state.GetCounts().RuleCount, state.MaxEndedRuleCount)
+	for h.state.IsScheduleDue(h.now.UnixMicro()) {
+		h.applyEntry(&wire.Entry{})
+	}
+	assert.Equal(t, state.MaxEndedRuleCount, h.state.GetCounts().RuleCount)
+}

@@ -32,7 +32,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
-		return &wire.WriteResult{Previews: s.previewRuleBatch(edits)}
+		return s.previewRuleBatch(edits)
 	}
 	s.revision++
 	for index := range edits {
@@ -115,7 +115,7 @@ func (s *State) checkScopeTarget(scope *wire.Scope, charger chargerLocation) *wi
 			return refuse(code, "scope.circuit", scope.Circuit, "depot %s has no such circuit", scope.Depot)
 		}
 	case !scope.Fleet:
-		if !slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool { return depot.summary.isInScope(scope) }) {
+		if !s.hasLabeledDepot(scope.Labels) {
 			return refuse(code, "scope.labels", formatLabels(scope.Labels), "no depot has these labels")
 		}
 	}
@@ -134,6 +134,7 @@ func formatLabels(labels map[string]string) string {
 // applyRuleEdit also records the change for each depot in which either rule is active or scheduled.
 func (s *State) applyRuleEdit(edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule, edit.newRule
+	s.recordWideEdit(oldRule.rule, newRule.rule)
 	var oldBuffer, newBuffer [1]*depot
 	newDepots := s.appendInformedDepots(newBuffer[:0], newRule)
 	for _, depot := range subtractDepots(s.appendInformedDepots(oldBuffer[:0], oldRule), newDepots) {
@@ -168,26 +169,4 @@ func subtractDepots(depots, excluded []*depot) []*depot {
 		})
 		return isExcluded
 	})
-}
-
-func (s *State) previewRuleBatch(edits []ruleEdit) []*wire.DepotPreview {
-	previews := map[string]*wire.DepotPreview{}
-	getPreview := func(depot *depot) *wire.DepotPreview {
-		if previews[depot.id] == nil {
-			previews[depot.id] = &wire.DepotPreview{DepotId: depot.id}
-		}
-		return previews[depot.id]
-	}
-	for _, edit := range edits {
-		newDepots := s.appendTargetDepots(nil, edit.newRule)
-		for _, depot := range subtractDepots(s.appendActiveDepots(nil, edit.oldRule), newDepots) {
-			preview := getPreview(depot)
-			preview.DeletedRuleIds = append(preview.DeletedRuleIds, edit.oldRule.rule.Id)
-		}
-		for _, depot := range newDepots {
-			preview := getPreview(depot)
-			preview.PutRules = append(preview.PutRules, edit.newRule.rule)
-		}
-	}
-	return getSortedValues(previews)
 }

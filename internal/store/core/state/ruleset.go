@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/tidwall/btree"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
@@ -22,9 +23,31 @@ func getTargetKey(rule *wire.Rule) string {
 	return string(getDepotTarget(rule.Scope.Depot)) + rule.Id
 }
 
+// ruleClass is a bit of a rule's value in ruleSet.byTarget. With it, a change of a
+// depot decodes only the rules that it concerns, and not each of an operator's.
+type ruleClass byte
+
+const (
+	classAny ruleClass = 1 << iota
+	// classGuarded has the safety and utility rules.
+	classGuarded
+	classDaily
+)
+
+func getRuleClasses(rule *wire.Rule) ruleClass {
+	classes := classAny
+	if rule.Tier != string(rules.TierOperator) {
+		classes |= classGuarded
+	}
+	if rule.Daily != nil {
+		classes |= classDaily
+	}
+	return classes
+}
+
 // ruleSet holds the saved rules.
 type ruleSet struct {
-	// byID has an encodedRule for each id. The values of byTarget are empty.
+	// byID has an encodedRule for each id. The values of byTarget are one byte of classes.
 	byID, byTarget packed.Map
 	// wide has the rules with a fleet or label scope by id, decoded, since every
 	// depot's list of rules reads all of them.
@@ -42,13 +65,15 @@ func (r *ruleSet) getRule(id string) *wire.Rule {
 	return decodeRule(data)
 }
 
-// appendTargetRules appends the rules whose scope names target, in id order.
-func (r *ruleSet) appendTargetRules(list []*wire.Rule, target ruleTarget) []*wire.Rule {
-	for key := range r.byTarget.Ascend(string(target)) {
+// appendTargetRules appends the rules of a class whose scope names target, in id order.
+func (r *ruleSet) appendTargetRules(list []*wire.Rule, target ruleTarget, class ruleClass) []*wire.Rule {
+	for key, classes := range r.byTarget.Ascend(string(target)) {
 		if len(key) < len(target) || ruleTarget(key[:len(target)]) != target {
 			break
 		}
-		list = append(list, r.getRule(string(key[len(target):])))
+		if ruleClass(classes[0])&class != 0 {
+			list = append(list, r.getRule(string(key[len(target):])))
+		}
 	}
 	return list
 }
@@ -58,7 +83,7 @@ func (r *ruleSet) addRule(rule *wire.Rule, encoded encodedRule) {
 	r.updateRule(rule, encoded)
 	r.counts.addRule(rule, 1)
 	if !rule.IsWide() {
-		r.byTarget.Put(getTargetKey(rule), "")
+		r.byTarget.Put(getTargetKey(rule), string([]byte{byte(getRuleClasses(rule))}))
 	}
 }
 
@@ -72,7 +97,7 @@ func (r *ruleSet) removeRule(rule *wire.Rule) {
 	}
 }
 
-// updateRule replaces a rule by one with the same tier and scope.
+// updateRule replaces a rule by one with the same identity.
 func (r *ruleSet) updateRule(rule *wire.Rule, encoded encodedRule) {
 	r.byID.Put(rule.Id, string(encoded))
 	if rule.IsWide() {

@@ -20,6 +20,8 @@ const (
 	// MaxEndedRuleCount is how many rules past their end_time each tier keeps. Those
 	// that ended first are deleted first.
 	MaxEndedRuleCount = 10_000
+	// maxExpiryCount bounds the ended rules that one entry deletes, to about 3 ms of work.
+	maxExpiryCount = 1_000
 
 	never = rules.Never
 )
@@ -146,7 +148,9 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 	case rule.EndUnixMicros != nil && !s.clock.hasRuleEnded(rule):
 		next = *rule.EndUnixMicros
 	}
-	if rule.Daily != nil {
+	if rule.Daily != nil && rule.IsWide() {
+		next = min(next, s.clock.getNextWideBoundary(rule))
+	} else if rule.Daily != nil {
 		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
 			next = min(next, s.clock.getNextWindowBoundary(rule, depot))
 		}
@@ -159,10 +163,10 @@ func (s *State) scheduleRule(rule *wire.Rule) {
 }
 
 // scheduleDepotRules advances the timers of the daily rules of a depot whose time
-// zone, labels or chargers may have changed.
+// zone, circuits or chargers may have changed.
 func (s *State) scheduleDepotRules(layout *depotLayout) {
-	for _, rule := range s.listDepotRules(layout) {
-		if rule.Daily != nil {
+	for _, rule := range s.listOwnRules(layout, classDaily) {
+		if !s.clock.hasRuleEnded(rule) {
 			s.timers.setTimer(rule, min(s.timers.dueMicros[rule.Id], s.clock.getNextWindowBoundary(rule, layout.depot)))
 		}
 	}
@@ -182,18 +186,27 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	}
 	activationRevision := s.revision + 1
 	for _, rule := range s.timers.listDueRules(dueMicros) {
-		for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
-			phase, previousPhase := s.clock.getRulePhase(rule, depot), previous.getRulePhase(rule, depot)
-			if phase == previousPhase {
-				continue
-			}
-			if !s.IsVersionAtLeast(Version2) && phase != phaseActive && previousPhase != phaseActive {
-				continue
-			}
+		if !s.isKeptOnce(rule) {
+			s.switchRuleInDepots(rule, &previous, activationRevision)
+		} else if s.clock.hasWidePhaseChanged(rule, &previous) {
 			s.revision = activationRevision
-			addRuleToUpdate(s.recordRuleChange(depot), rule, phase)
+			s.recordWideChange(rule, !s.clock.hasRuleEnded(rule))
 		}
 		s.scheduleRule(rule)
+	}
+}
+
+func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationRevision uint64) {
+	for _, depot := range s.appendTargetDepots(nil, s.resolveRule(rule)) {
+		phase, previousPhase := s.clock.getRulePhase(rule, depot), previous.getRulePhase(rule, depot)
+		if phase == previousPhase {
+			continue
+		}
+		if !s.IsVersionAtLeast(Version2) && phase != phaseActive && previousPhase != phaseActive {
+			continue
+		}
+		s.revision = activationRevision
+		addRuleToUpdate(s.recordRuleChange(depot), rule, phase)
 	}
 }
 
@@ -220,7 +233,11 @@ func (s *State) deleteEndedRules() {
 	if s.findExcessEndedRule() != nil {
 		s.revision++
 	}
-	for oldest := s.findExcessEndedRule(); oldest != nil; oldest = s.findExcessEndedRule() {
+	for count := 0; count < maxExpiryCount || !s.IsVersionAtLeast(Version2); count++ {
+		oldest := s.findExcessEndedRule()
+		if oldest == nil {
+			return
+		}
 		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.Id})
 		s.recordRuleAudit("", actionExpireRule, &edit)
 		s.applyRuleEdit(&edit)
@@ -246,12 +263,12 @@ func (s *State) findExcessEndedRule() *wire.Rule {
 	return oldest.rule
 }
 
-// IsScheduleDue reports whether an entry with this time may start or end a rule.
+// IsScheduleDue reports whether an entry with this time may start, end or expire a rule.
 // The leader then proposes one, even if it is empty. It also proposes one whenever
 // a UTC offset may have changed. IsScheduleDue is read-only.
 func (s *State) IsScheduleDue(unixMicros int64) bool {
 	next, exists := s.timers.pending.Min()
-	return exists && next.unixMicros <= unixMicros
+	return exists && next.unixMicros <= unixMicros || s.findExcessEndedRule() != nil
 }
 
 // GetUnixMicros returns the time by which schedules are judged. It is read-only.

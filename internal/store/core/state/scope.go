@@ -78,13 +78,13 @@ func (s *State) appendActiveDepots(depots []*depot, resolved resolvedRule) []*de
 	})
 }
 
-// appendInformedDepots is appendTargetDepots for a rule that is active or scheduled.
-// Version1 tells owners of active rules only.
+// appendInformedDepots appends the depots whose own updates carry the rule: it is
+// active or scheduled, and not wide. In Version1 they carry all active rules.
 func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*depot {
 	if !s.IsVersionAtLeast(Version2) {
 		return s.appendActiveDepots(depots, resolved)
 	}
-	if resolved.rule == nil || s.clock.hasRuleEnded(resolved.rule) {
+	if resolved.rule == nil || resolved.rule.IsWide() || s.clock.hasRuleEnded(resolved.rule) {
 		return depots
 	}
 	return s.appendTargetDepots(depots, resolved)
@@ -92,18 +92,41 @@ func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*
 
 // listDepotRules is the inverse of appendTargetDepots, in rule id order.
 func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
+	return sortRules(s.appendWideRules(s.listOwnRules(layout, classAny), layout.depot.summary))
+}
+
+// listOwnRules returns a depot's rules of a class, without the wide ones.
+func (s *State) listOwnRules(layout *depotLayout, class ruleClass) []*wire.Rule {
 	if layout.config == nil {
 		return nil
 	}
-	list := s.listSharedRules(layout.depot.summary)
+	list := s.listDepotScopeRules(layout.depot.summary, class)
 	for _, slot := range layout.slots {
-		list = s.rules.appendTargetRules(list, getChargerTarget(slot.charger.Id))
+		list = s.rules.appendTargetRules(list, getChargerTarget(slot.charger.Id), class)
 	}
-	return sortRules(list)
+	return list
 }
 
-// listSharedRules returns the rules of a depot that do not name a charger.
-func (s *State) listSharedRules(summary *configSummary) []*wire.Rule {
-	list := s.rules.appendTargetRules(s.rules.wide.Values(), getDepotTarget(summary.id))
+// listDepotScopeRules returns the rules of a class that name the depot or one of its circuits.
+func (s *State) listDepotScopeRules(summary *configSummary, class ruleClass) []*wire.Rule {
+	list := s.rules.appendTargetRules(nil, getDepotTarget(summary.id), class)
 	return slices.DeleteFunc(list, func(rule *wire.Rule) bool { return !summary.isInScope(rule.Scope) })
+}
+
+// appendWideRules accepts a nil summary.
+func (s *State) appendWideRules(list []*wire.Rule, summary *configSummary) []*wire.Rule {
+	s.rules.wide.Scan(func(_ string, rule *wire.Rule) bool {
+		if summary.isInScope(rule.Scope) {
+			list = append(list, rule)
+		}
+		return true
+	})
+	return list
+}
+
+// listSharedRules returns the rules of a depot that do not name a charger and that may
+// restrict a change of its topology.
+func (s *State) listSharedRules(summary *configSummary) []*wire.Rule {
+	list := slices.DeleteFunc(s.appendWideRules(nil, summary), func(rule *wire.Rule) bool { return getRuleClasses(rule)&classGuarded == 0 })
+	return append(list, s.listDepotScopeRules(summary, classGuarded)...)
 }

@@ -28,6 +28,7 @@ type State struct {
 	// sortedDepots holds the values of depots in id order.
 	sortedDepots []*depot
 	chargers     chargerTable
+	labels       labelIndex
 	// removedBindings keeps, by charger id, the retired devices of removed chargers.
 	removedBindings map[string]*wire.DeviceBinding
 	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
@@ -105,6 +106,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
+	s.publishWideUpdates()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision
 	}

@@ -204,7 +204,7 @@ func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wi
 	})
 	for _, charger := range edit.oldConfig.Chargers {
 		if plan.findDestination(edit, charger.Id) == nil {
-			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id))
+			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id), classGuarded)
 		}
 	}
 	return sortRules(losing)

@@ -1,0 +1,29 @@
+package wire
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALargeSessionUpdateArrivesWholeInBoundedMessages(t *testing.T) {
+	var assembler SessionAssembler
+	for _, ruleCount := range []int{1, 30_000, 1, 10_000} {
+		sent := &SessionUpdate{Revision: 7, Complete: true, Depots: []*DepotUpdate{{DepotId: "north"}}}
+		for range ruleCount {
+			sent.Depots[0].PutRules = append(sent.Depots[0].PutRules, &Rule{Id: strings.Repeat("x", 128)})
+		}
+		var received []*SessionUpdate
+		require.NoError(t, sent.SendInFragments(func(message *SessionUpdate) error {
+			require.Less(t, message.SizeVT(), maxSessionMessageBytes+100)
+			update, err := assembler.AddMessage(message)
+			if update != nil {
+				received = append(received, update)
+			}
+			return err
+		}))
+		require.Len(t, received, 1)
+		require.True(t, sent.EqualVT(received[0]))
+	}
+}

@@ -1,0 +1,257 @@
+package policy
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// WideRules holds a controller's rules with a fleet or label scope, for all its depots.
+// It is immutable, and nil is empty. What a depot pays for a change depends on the
+// number of distinct scopes that cover it, and not on the number of rules.
+type WideRules struct {
+	revision  uint64
+	rulesByID map[string]*wire.Rule
+	groups    map[string]*wideGroup // by formatScope
+	// groupsByLabel lists each group under its lowest label, and the fleet's under none.
+	groupsByLabel map[label][]*wideGroup
+}
+
+type label struct {
+	key, value string
+}
+
+// wideGroup has the rules of one scope.
+type wideGroup struct {
+	scope *wire.Scope
+	// rules is in id order.
+	rules            []*wire.Rule
+	utcOffsetSeconds map[string]int32
+	// phases has one entry for each UTC offset, or only for 0 if no rule is daily.
+	phases map[int32]*widePhases
+}
+
+// widePhases divides a group's rules for one local time.
+type widePhases struct {
+	// firstRuleID orders the groups.
+	firstRuleID       string
+	active, scheduled []*wire.Rule
+	decisive          decisiveRules
+}
+
+// GetRevision returns the revision of the latest update.
+func (w *WideRules) GetRevision() uint64 {
+	if w == nil {
+		return 0
+	}
+	return w.revision
+}
+
+// Apply returns the rules after update. It rebuilds only the scopes that update changes.
+func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
+	next := &WideRules{revision: update.Revision, rulesByID: map[string]*wire.Rule{}, groups: map[string]*wideGroup{}}
+	if w != nil && !update.ReplaceRules {
+		next.rulesByID, next.groups = maps.Clone(w.rulesByID), maps.Clone(w.groups)
+	}
+	// candidates has the earlier and the new rules of each changed scope.
+	candidates := map[string][]*wire.Rule{}
+	markScope := func(rule *wire.Rule) string {
+		key := formatScope(rule.Scope)
+		if group := next.groups[key]; group != nil {
+			candidates[key] = slices.Clone(group.rules)
+			delete(next.groups, key)
+		}
+		return key
+	}
+	removeRule := func(id string) {
+		if removed := next.rulesByID[id]; removed != nil {
+			markScope(removed)
+			delete(next.rulesByID, id)
+		}
+	}
+	for _, id := range update.DeletedRuleIds {
+		removeRule(id)
+	}
+	for _, rule := range update.PutRules {
+		removeRule(rule.Id)
+		key := markScope(rule)
+		next.rulesByID[rule.Id], candidates[key] = rule, append(candidates[key], rule)
+	}
+	for key, list := range candidates {
+		if list = slices.DeleteFunc(list, func(rule *wire.Rule) bool { return next.rulesByID[rule.Id] != rule }); len(list) > 0 {
+			// A rule that is put again may be the same value.
+			next.groups[key] = newWideGroup(slices.Compact(sortRules(list)), update)
+		}
+	}
+	next.indexGroups()
+	return next
+}
+
+func (w *WideRules) indexGroups() {
+	w.groupsByLabel = make(map[label][]*wideGroup, len(w.groups))
+	for _, group := range w.groups {
+		var lowest label
+		for key, value := range group.scope.Labels {
+			if lowest.key == "" || key < lowest.key {
+				lowest = label{key, value}
+			}
+		}
+		w.groupsByLabel[lowest] = append(w.groupsByLabel[lowest], group)
+	}
+}
+
+func formatScope(scope *wire.Scope) string {
+	if len(scope.Labels) == 0 {
+		return ""
+	}
+	var text strings.Builder
+	for _, key := range slices.Sorted(maps.Keys(scope.Labels)) {
+		text.WriteString(key + strconv.Quote(scope.Labels[key]))
+	}
+	return text.String()
+}
+
+func compareRuleIDs(a, b *wire.Rule) int {
+	return cmp.Compare(a.Id, b.Id)
+}
+
+func sortRules(list []*wire.Rule) []*wire.Rule {
+	slices.SortFunc(list, compareRuleIDs)
+	return list
+}
+
+func newWideGroup(list []*wire.Rule, update *wire.WideRuleUpdate) *wideGroup {
+	group := &wideGroup{scope: list[0].Scope, rules: list, phases: map[int32]*widePhases{0: newWidePhases(list, update.UnixMicros, 0)}}
+	if !slices.ContainsFunc(list, func(rule *wire.Rule) bool { return rule.Daily != nil }) {
+		return group
+	}
+	group.utcOffsetSeconds = update.UtcOffsetSeconds
+	for _, offsetSeconds := range update.UtcOffsetSeconds {
+		if group.phases[offsetSeconds] == nil {
+			group.phases[offsetSeconds] = newWidePhases(list, update.UnixMicros, offsetSeconds)
+		}
+	}
+	return group
+}
+
+func newWidePhases(list []*wire.Rule, unixMicros int64, utcOffsetSeconds int32) *widePhases {
+	phases := &widePhases{firstRuleID: list[0].Id}
+	for _, rule := range list {
+		if rule.GetSchedule().IsActive(unixMicros, utcOffsetSeconds) {
+			phases.active = append(phases.active, rule)
+			phases.decisive.offerRule(rule)
+		} else {
+			phases.scheduled = append(phases.scheduled, rule)
+		}
+	}
+	return phases
+}
+
+// WideSelection is the part of WideRules that covers one depot. Its zero value is empty.
+type WideSelection struct {
+	groups []*widePhases
+}
+
+// Select returns the rules that cover a depot.
+func (w *WideRules) Select(labels map[string]string, timeZone string) (selection WideSelection) {
+	if w == nil {
+		return selection
+	}
+	addGroups := func(lowest label) {
+		for _, group := range w.groupsByLabel[lowest] {
+			if len(group.scope.Labels) <= 1 || (&rules.Scope{Labels: group.scope.Labels}).MatchesLabels(labels) {
+				selection.groups = append(selection.groups, group.phases[group.utcOffsetSeconds[timeZone]])
+			}
+		}
+	}
+	addGroups(label{})
+	for key, value := range labels {
+		addGroups(label{key, value})
+	}
+	slices.SortFunc(selection.groups, func(a, b *widePhases) int { return cmp.Compare(a.firstRuleID, b.firstRuleID) })
+	return selection
+}
+
+// IsEqual reports whether no update has changed a scope of either selection since the other.
+func (s WideSelection) IsEqual(other WideSelection) bool {
+	return slices.Equal(s.groups, other.groups)
+}
+
+// HasSameScheduledRules may report false for equal rules whose scopes have changed otherwise.
+func (s WideSelection) HasSameScheduledRules(other WideSelection) bool {
+	listGroups := func(selection WideSelection) []*widePhases {
+		return slices.DeleteFunc(slices.Clone(selection.groups), func(group *widePhases) bool { return len(group.scheduled) == 0 })
+	}
+	return slices.Equal(listGroups(s), listGroups(other))
+}
+
+func (s WideSelection) appendActive(list []*wire.Rule) []*wire.Rule {
+	for _, group := range s.groups {
+		list = append(list, group.active...)
+	}
+	return list
+}
+
+// CountScheduled returns the number of rules that are not active now.
+func (s WideSelection) CountScheduled() (count int) {
+	for _, group := range s.groups {
+		count += len(group.scheduled)
+	}
+	return count
+}
+
+// IterateScheduled yields the rules that are not active now.
+func (s WideSelection) IterateScheduled() iter.Seq[*wire.Rule] {
+	return func(yield func(*wire.Rule) bool) {
+		for _, group := range s.groups {
+			for _, rule := range group.scheduled {
+				if !yield(rule) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetScheduledRule returns nil unless the rule with this id is scheduled.
+func (s WideSelection) GetScheduledRule(id string) *wire.Rule {
+	return s.findRule(id, func(group *widePhases) []*wire.Rule { return group.scheduled })
+}
+
+func (s WideSelection) findRule(id string, getRules func(*widePhases) []*wire.Rule) *wire.Rule {
+	for _, group := range s.groups {
+		list := getRules(group)
+		if index, exists := slices.BinarySearchFunc(list, id, func(rule *wire.Rule, id string) int { return cmp.Compare(rule.Id, id) }); exists {
+			return list[index]
+		}
+	}
+	return nil
+}
+
+// ApplySession calls handle for each entry of update.Depots, with the wide rules as of
+// that entry, so that a batch which mixes scopes takes effect in a depot at once. It
+// returns the wide rules after update, which every depot must then be given.
+func (w *WideRules) ApplySession(update *wire.SessionUpdate, handle func(*wire.DepotUpdate, *WideRules)) *WideRules {
+	pending := update.WideUpdates
+	applyUpTo := func(revision uint64) {
+		for ; len(pending) > 0 && pending[0].Revision <= revision; pending = pending[1:] {
+			w = w.Apply(pending[0])
+		}
+	}
+	if update.Complete {
+		applyUpTo(math.MaxUint64)
+	}
+	for _, change := range update.Depots {
+		applyUpTo(change.Revision)
+		handle(change, w)
+	}
+	applyUpTo(math.MaxUint64)
+	return w
+}
