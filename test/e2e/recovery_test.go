@@ -161,7 +161,6 @@ func TestRestoreRaisesNothingAndTrustsNoTokenUntilItIsConfirmed(t *testing.T) {
 	c.waitForOutput("status", `north +restored(?s:.*)cluster confirm`)
 	load := circuitLoad{32, []string{"a", "b"}}
 	c.watchRating(load)
-	c.watchRating(load)
 	for _, commandLine := range []string{
 		"cluster confirm --confirm-current", "token create other --role admin", "cluster remove store-1", "rule set slow --tier operator --charger a --max-amps 8",
 	} {

@@ -1,0 +1,41 @@
+# Slow, late and silent chargers
+
+## Problem
+
+A charger was unresponsive from 1 s after a frame until it answered one on time. With an apply delay of 1.1 s it never did, and its van stayed at 0 A.
+The same second was too long on a fast link: a safety cap waited 1,036 ms for one silent charger, and a curtailment 3.1 s for 30% of them.
+
+## Telling slow from silent
+
+| Option | Verdict |
+|---|---|
+| A receipt field in `Status` | Doubles the frames of every slow grant, and does nothing for released firmware. |
+| A fixed timeout of 15 s | A curtailment that must pause vehicles for a silent charger waits that long. |
+| Learn each charger's answer time | Wrong the first time, which is when a neighbour would be stopped. |
+| **Repeat the same frame** | Released firmware discards it and answers at once, even while it applies the first copy. |
+
+The learned answer time is still used, to spare a known slow charger the repetitions. An answer after a repetition may include a loss, so the next
+one replaces it instead of being averaged with it.
+
+A link that suddenly takes seconds looks like silence until its first answer. No rule can tell them apart, so under a pending cap a neighbour can be paused for that long.
+
+## Covering
+
+A late charger keeps its target. Prompt neighbours are lowered for it only while a cap or an arriving vehicle waits, and only to their minimum unless a safety cap
+is exceeded. Lowering them for any waiting increase would take current from one vehicle to give it to another, at two grants each. Slow neighbours
+never cover, since their cuts would be no sooner.
+
+## Timeouts under a pending cap
+
+The timeout is six typical round trips, at least 60 ms. The risk is a fleet-wide cut, in which one gateway's queue is 100 ms behind the others and
+all its chargers look silent. So the short timeout needs an answer to a later frame through the same gateway; without one it is 150 ms, or 500 ms in a congested depot.
+
+The 3.1 s were a cascade: each round of pauses met another silent charger. Now the first late charger makes the owner probe all others under that cap.
+
+| Scenario, 10 ms steps | `f5d0639` | First version | Now |
+|---|---|---|---|
+| Safety cap, one of three silent | 1,036 ms on processes | 70 ms | 70 ms |
+| Curtailment, three of ten silent | 3.1 s on processes | 390 ms | 150 ms |
+
+The first version restarted a probed charger's timers when it then got a cut. It also made a new slow charger wait 20 s instead of 11 s for its first current,
+because it extended no lease while the previous extension was over 1 s old.

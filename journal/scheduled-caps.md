@@ -1,0 +1,30 @@
+# Scheduled caps as steps
+
+## Problem
+
+The store sent a scheduled cap at its start. A charger that was cut off 4 s before drew 32 A against 10 A for another 18 s, and fallbacks could exceed the cap for good.
+
+## What must fit the future cap
+
+A grant carries steps that only go down. The open point was which numbers are added up against a cap that has not started.
+
+| Option | Verdict |
+|---|---|
+| The grants' steps, in a second ledger | A successor knows only ceilings. Raising a real step of 0 A to its ceiling of 10 A would pass for a cut, and the fence's answer does not list steps. |
+| The same, with steps in `Status` | Larger frames, and `secured` is unknown after each takeover until all chargers answer. |
+| **The stored step ceilings** | A successor inherits exactly the sums that made the cap secured. Moving a budget takes two commits, which no present limit waits for. |
+
+## Budgets
+
+Budgets that follow demand for 24 h would double each allocation and add a write to each plug event, in every depot with a daily tariff. Beyond a lease only fallbacks
+matter, so until 45 s before the start they are divided in id order, and a roomy cap adds no step to any grant. From then on the budgets are the targets under
+the rules of that instant, and limit ceilings are raised to them, so the increases at the start wait for no write.
+
+## Clocks
+
+The first sketch released a step when the store's clock reached it. A leader whose clock jumps ahead would then overdraw a *rating*. Steps are therefore released
+by the owner's monotonic clock, and inherited steps never. The cost: after a takeover, a charger that stays cut off through the start counts at its old fallback for
+increases, although it causes no cut.
+
+With a margin of 1%, the ledger could release a step only about 190 ms after the start, which is the whole budget of the `schedule` workload. Within a lease the margin is therefore 2%.
+A renewal in the last moment would raise a charger that has just stepped, so from 0.5 s before the start a grant has the step as its limit.
