@@ -83,6 +83,7 @@ type ScopeKind = keyof Scope;
 interface RuleEffects {
   max_amps?: number;
   max_percent?: number;
+  max_watts?: number;
   charger_max_amps?: number;
   priority?: number;
   floor_amps?: number;

@@ -16,8 +16,8 @@ type effect struct {
 
 func listEffects(rule *client.Rule) []effect {
 	return []effect{
-		{"max_amps", rule.MaxAmps}, {"max_percent", rule.MaxPercent}, {"charger_max_amps", rule.ChargerMaxAmps},
-		{"priority", rule.Priority}, {"floor_amps", rule.FloorAmps},
+		{"max_amps", rule.MaxAmps}, {"max_percent", rule.MaxPercent}, {"max_watts", rule.MaxWatts},
+		{"charger_max_amps", rule.ChargerMaxAmps}, {"priority", rule.Priority}, {"floor_amps", rule.FloorAmps},
 	}
 }
 

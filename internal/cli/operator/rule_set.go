@@ -53,7 +53,7 @@ func newRuleSetCommand() *cobra.Command {
 one of another scope or tier needs --replace, or --loosen-safety for a safety rule.
 
 SCOPE is --fleet, --labels, --depot, --depot with --circuit, or --charger.
-EFFECT is --max-amps, --max-percent, --charger-max-amps, --priority or --floor-amps.
+EFFECT is --max-amps, --max-percent, --max-watts, --charger-max-amps, --priority or --floor-amps.
 SCHEDULE is any of --daily, --weekdays, --start-time and --end-time.`,
 		Example: `  ampgrant rule set hot-panel --tier safety --depot north --circuit panel-1 --max-amps 120 --wait
   ampgrant rule set day-tariff --tier utility --fleet --max-percent 40 --daily 06:00-22:00 --weekdays mon-fri --dry-run
@@ -117,6 +117,7 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	flags.Func("charger", "apply to the charger with this `id`", newIDSetter(&rule.Scope.Charger))
 	addEffectFlag(command, &rule.MaxAmps, document.RoundDown, "max-amps", "cap the sum in the scope at these `amps` on each phase")
 	addEffectFlag(command, &rule.MaxPercent, document.RoundDown, "max-percent", "cap the sum in the scope at this `percentage` of the rating")
+	addEffectFlag(command, &rule.MaxWatts, document.RoundDown, "max-watts", "cap the sum in the scope at these `watts` over three phases")
 	addEffectFlag(command, &rule.ChargerMaxAmps, document.RoundDown, "charger-max-amps", "cap each charger at these `amps`")
 	addEffectFlag(command, &rule.Priority, document.RoundNever, "priority", "`priority` from -100 to 100; the highest is served first")
 	addEffectFlag(command, &rule.FloorAmps, document.RoundDown, "floor-amps", "give each charger these `amps` before any is filled")

@@ -429,6 +429,9 @@ type Rule struct {
 	EndUnixMicros   *int64       `protobuf:"varint,11,opt,name=end_unix_micros,json=endUnixMicros,proto3,oneof" json:"end_unix_micros,omitempty"`
 	Daily           *DailyWindow `protobuf:"bytes,12,opt,name=daily,proto3" json:"daily,omitempty"`
 	Reason          string       `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
+	MaxWatts        *int32       `protobuf:"varint,14,opt,name=max_watts,json=maxWatts,proto3,oneof" json:"max_watts,omitempty"`
+	TotalMaxAmps    *int32       `protobuf:"varint,15,opt,name=total_max_amps,json=totalMaxAmps,proto3,oneof" json:"total_max_amps,omitempty"`
+	TotalMaxWatts   *int32       `protobuf:"varint,16,opt,name=total_max_watts,json=totalMaxWatts,proto3,oneof" json:"total_max_watts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -552,6 +555,27 @@ func (x *Rule) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Rule) GetMaxWatts() int32 {
+	if x != nil && x.MaxWatts != nil {
+		return *x.MaxWatts
+	}
+	return 0
+}
+
+func (x *Rule) GetTotalMaxAmps() int32 {
+	if x != nil && x.TotalMaxAmps != nil {
+		return *x.TotalMaxAmps
+	}
+	return 0
+}
+
+func (x *Rule) GetTotalMaxWatts() int32 {
+	if x != nil && x.TotalMaxWatts != nil {
+		return *x.TotalMaxWatts
+	}
+	return 0
 }
 
 type Scope struct {
@@ -828,7 +852,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"connectors\x12\x1d\n" +
 	"\n" +
 	"limit_mode\x18\a \x01(\tR\tlimitMode\x12)\n" +
-	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\"\xd0\x04\n" +
+	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\"\xff\x05\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -845,14 +869,21 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	" \x01(\x03H\x05R\x0fstartUnixMicros\x88\x01\x01\x12+\n" +
 	"\x0fend_unix_micros\x18\v \x01(\x03H\x06R\rendUnixMicros\x88\x01\x01\x123\n" +
 	"\x05daily\x18\f \x01(\v2\x1d.ampgrant.wire.v1.DailyWindowR\x05daily\x12\x16\n" +
-	"\x06reason\x18\r \x01(\tR\x06reasonB\v\n" +
+	"\x06reason\x18\r \x01(\tR\x06reason\x12 \n" +
+	"\tmax_watts\x18\x0e \x01(\x05H\aR\bmaxWatts\x88\x01\x01\x12)\n" +
+	"\x0etotal_max_amps\x18\x0f \x01(\x05H\bR\ftotalMaxAmps\x88\x01\x01\x12+\n" +
+	"\x0ftotal_max_watts\x18\x10 \x01(\x05H\tR\rtotalMaxWatts\x88\x01\x01B\v\n" +
 	"\t_max_ampsB\x0e\n" +
 	"\f_max_percentB\x13\n" +
 	"\x11_charger_max_ampsB\v\n" +
 	"\t_priorityB\r\n" +
 	"\v_floor_ampsB\x14\n" +
 	"\x12_start_unix_microsB\x12\n" +
-	"\x10_end_unix_micros\"\xdf\x01\n" +
+	"\x10_end_unix_microsB\f\n" +
+	"\n" +
+	"_max_wattsB\x11\n" +
+	"\x0f_total_max_ampsB\x12\n" +
+	"\x10_total_max_watts\"\xdf\x01\n" +
 	"\x05Scope\x12\x14\n" +
 	"\x05fleet\x18\x01 \x01(\bR\x05fleet\x12;\n" +
 	"\x06labels\x18\x02 \x03(\v2#.ampgrant.wire.v1.Scope.LabelsEntryR\x06labels\x12\x14\n" +

@@ -170,6 +170,18 @@ func (m *Rule) CloneVT() *Rule {
 		tmpVal := *rhs
 		r.EndUnixMicros = &tmpVal
 	}
+	if rhs := m.MaxWatts; rhs != nil {
+		tmpVal := *rhs
+		r.MaxWatts = &tmpVal
+	}
+	if rhs := m.TotalMaxAmps; rhs != nil {
+		tmpVal := *rhs
+		r.TotalMaxAmps = &tmpVal
+	}
+	if rhs := m.TotalMaxWatts; rhs != nil {
+		tmpVal := *rhs
+		r.TotalMaxWatts = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -503,6 +515,15 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		return false
 	}
 	if this.Reason != that.Reason {
+		return false
+	}
+	if p, q := this.MaxWatts, that.MaxWatts; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.TotalMaxAmps, that.TotalMaxAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.TotalMaxWatts, that.TotalMaxWatts; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1025,6 +1046,23 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TotalMaxWatts != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TotalMaxWatts))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.TotalMaxAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TotalMaxAmps))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.MaxWatts != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxWatts))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.Reason) > 0 {
 		i -= len(m.Reason)
 		copy(dAtA[i:], m.Reason)
@@ -1541,6 +1579,15 @@ func (m *Rule) SizeVT() (n int) {
 	l = len(m.Reason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxWatts != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxWatts))
+	}
+	if m.TotalMaxAmps != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TotalMaxAmps))
+	}
+	if m.TotalMaxWatts != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TotalMaxWatts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3071,6 +3118,66 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWatts", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxWatts = &v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalMaxAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TotalMaxAmps = &v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalMaxWatts", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TotalMaxWatts = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -280,6 +280,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.Number = m.Number
 	r.LayoutRevision = m.LayoutRevision
 	r.EnforcedRevision = m.EnforcedRevision
+	r.BudgetReport = m.BudgetReport.CloneVT()
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
 		for k, v := range rhs {
@@ -772,6 +773,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 		return false
 	}
 	if this.EnforcedRevision != that.EnforcedRevision {
+		return false
+	}
+	if !this.BudgetReport.EqualVT(that.BudgetReport) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1515,6 +1519,18 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BudgetReport != nil {
+		size, err := m.BudgetReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.EnforcedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
 		i--
@@ -1916,6 +1932,10 @@ func (m *DepotWrite) SizeVT() (n int) {
 	}
 	if m.EnforcedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	}
+	if m.BudgetReport != nil {
+		l = m.BudgetReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3815,6 +3835,42 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BudgetReport == nil {
+				m.BudgetReport = &BudgetReport{}
+			}
+			if err := m.BudgetReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

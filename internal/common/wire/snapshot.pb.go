@@ -60,6 +60,7 @@ type Snapshot struct {
 	Recovery *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The retired devices of chargers that count in no depot, in charger id order.
 	RemovedBindings []*DeviceBinding `protobuf:"bytes,31,rep,name=removed_bindings,json=removedBindings,proto3" json:"removed_bindings,omitempty"`
+	Totals          *StoredTotals    `protobuf:"bytes,50,opt,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -262,6 +263,13 @@ func (x *Snapshot) GetRemovedBindings() []*DeviceBinding {
 	return nil
 }
 
+func (x *Snapshot) GetTotals() *StoredTotals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
 type StoredDepot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -282,8 +290,10 @@ type StoredDepot struct {
 	// These two are as in an Assignment.
 	EditRevision     uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
 	EnforcedRevision uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As last reported. Only a depot with budgets has it.
+	Demand        *DepotDemand `protobuf:"bytes,50,opt,name=demand,proto3" json:"demand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredDepot) Reset() {
@@ -407,6 +417,13 @@ func (x *StoredDepot) GetEnforcedRevision() uint64 {
 	return 0
 }
 
+func (x *StoredDepot) GetDemand() *DepotDemand {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
 type StoredClient struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Id                    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -524,7 +541,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\"\xc3\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfb\n" +
 	"\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -554,7 +571,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\tfragments\x18* \x03(\v2\x1a.ampgrant.wire.v1.FragmentR\tfragments\x12&\n" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
 	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12J\n" +
-	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\"\x90\x04\n" +
+	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\x126\n" +
+	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xc7\x04\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -569,7 +587,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
 	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x12#\n" +
 	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12+\n" +
-	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\"\x90\x01\n" +
+	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x125\n" +
+	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x128\n" +
@@ -607,10 +626,12 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Fragment)(nil),        // 12: ampgrant.wire.v1.Fragment
 	(*Recovery)(nil),        // 13: ampgrant.wire.v1.Recovery
 	(*DeviceBinding)(nil),   // 14: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),           // 15: ampgrant.wire.v1.Depot
-	(*DrainingCharger)(nil), // 16: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),   // 17: ampgrant.wire.v1.ChargerRecord
-	(*WriteResult)(nil),     // 18: ampgrant.wire.v1.WriteResult
+	(*StoredTotals)(nil),    // 15: ampgrant.wire.v1.StoredTotals
+	(*Depot)(nil),           // 16: ampgrant.wire.v1.Depot
+	(*DrainingCharger)(nil), // 17: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),   // 18: ampgrant.wire.v1.ChargerRecord
+	(*DepotDemand)(nil),     // 19: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),     // 20: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -628,16 +649,18 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	12, // 12: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
 	13, // 13: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
 	14, // 14: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	15, // 15: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	16, // 16: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	17, // 17: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	3,  // 18: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	18, // 19: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 15: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	16, // 16: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	17, // 17: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	18, // 18: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	19, // 19: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	3,  // 20: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	20, // 21: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -649,6 +672,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()
+	file_ampgrant_wire_v1_total_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

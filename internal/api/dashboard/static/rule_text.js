@@ -45,6 +45,10 @@ export const effects = [
     describe: (value, scope) => `at most ${value}% of the rating${describeSum(scope)}`,
   },
   {
+    field: "max_watts", label: "Cap the power", unit: "W", minimum: 0, maximum: 2_000_000_000, isCap: true,
+    describe: (value, scope) => `at most ${value} W${describeSum(scope)}`,
+  },
+  {
     field: "charger_max_amps", label: "Cap each charger", unit: "A", minimum: 0, maximum: 1000, isCap: true,
     describe: (value) => `at most ${value} A for each charger`,
   },

@@ -23,6 +23,8 @@ type Rule struct {
 	MaxAmps *int32 `json:"max_amps,omitempty" round:"down"`
 	// MaxPercent is like MaxAmps, as a share of the rating, rounded down.
 	MaxPercent *int32 `json:"max_percent,omitempty" round:"down"`
+	// MaxWatts is like MaxAmps, over three phases at the depot's voltage.
+	MaxWatts *int32 `json:"max_watts,omitempty" round:"down"`
 	// ChargerMaxAmps caps each charger in the scope.
 	ChargerMaxAmps *int32 `json:"charger_max_amps,omitempty" round:"down"`
 	// Priority, from -100 to 100, orders the chargers. Operator tier only.
@@ -57,4 +59,9 @@ func (s *Scope) MatchesLabels(labels map[string]string) bool {
 		}
 	}
 	return len(s.Labels) > 0
+}
+
+// GetWattsPerAmp returns the power of 1 A on each of three phases, for a voltage between phase and neutral.
+func GetWattsPerAmp(voltage int32) int32 {
+	return 3 * voltage
 }

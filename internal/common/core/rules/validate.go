@@ -11,6 +11,8 @@ import (
 const (
 	// MaxPriority is the highest priority, and its negation is the lowest.
 	MaxPriority = 100
+	// MaxWatts is the highest cap in watts.
+	MaxWatts = 2_000_000_000
 	// MaxReasonBytes is the size limit of a rule's reason.
 	MaxReasonBytes = 1024
 )
@@ -61,6 +63,7 @@ func (r *Rule) validateEffects() error {
 	}{
 		{"max_amps", r.MaxAmps, 0, topology.MaxCircuitAmps, false},
 		{"max_percent", r.MaxPercent, 0, 100, false},
+		{"max_watts", r.MaxWatts, 0, MaxWatts, false},
 		{"charger_max_amps", r.ChargerMaxAmps, 0, topology.MaxChargerAmps, false},
 		{"priority", r.Priority, -MaxPriority, MaxPriority, true},
 		{"floor_amps", r.FloorAmps, 0, topology.MaxChargerAmps, true},
@@ -79,7 +82,7 @@ func (r *Rule) validateEffects() error {
 		errs.Add(invalid.CheckRange(effect.field, *effect.value, effect.minimum, effect.maximum))
 	}
 	if effectCount == 0 {
-		return invalid.Errorf("max_amps", "", "a rule needs at least one of max_amps, max_percent, charger_max_amps, priority and floor_amps")
+		return invalid.Errorf("max_amps", "", "a rule needs at least one of max_amps, max_percent, max_watts, charger_max_amps, priority and floor_amps")
 	}
 	return errs.Err()
 }

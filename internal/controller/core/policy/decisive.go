@@ -3,15 +3,16 @@ package policy
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // decisiveRules reduces the rules of one scope width to those that set the lowest
 // value of an effect at some rating: for each kind of effect, the winner among
-// amperes, and for sum caps also the winner among percentages.
+// amperes, and for sum caps also the winners among percentages and among watts.
 type decisiveRules struct {
-	byEffect, byPercent [effectKindCount]decisiveRule
+	byEffect, byPercent, byWatts [effectKindCount]decisiveRule
 }
 
 type decisiveRule struct {
@@ -30,11 +31,13 @@ func (d *decisiveRule) offer(offered decisiveRule) {
 func (d *decisiveRules) offerRule(rule *wire.Rule) {
 	offerEffects := func(winners *[effectKindCount]decisiveRule, part *wire.Rule) {
 		// At a rating of 100 A, a cap in amperes is its percentage.
-		for kind, value := range getEffects(part, 100) {
+		for kind, value := range getEffects(part, 100, topology.DefaultVoltage) {
 			winners[kind].offer(decisiveRule{value, rule})
 		}
 	}
 	offerEffects(&d.byPercent, &wire.Rule{Tier: rule.Tier, Scope: rule.Scope, MaxPercent: rule.MaxPercent})
+	// Watts are compared as they are, since two that round to the same current at one voltage may not at another.
+	offerEffects(&d.byWatts, &wire.Rule{Tier: rule.Tier, Scope: rule.Scope, MaxAmps: rule.MaxWatts})
 	offerEffects(&d.byEffect, &wire.Rule{
 		Tier: rule.Tier, Scope: rule.Scope,
 		MaxAmps: rule.MaxAmps, ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps,
@@ -45,12 +48,13 @@ func (d *decisiveRules) merge(other *decisiveRules) {
 	for kind := range effectKindCount {
 		d.byEffect[kind].offer(other.byEffect[kind])
 		d.byPercent[kind].offer(other.byPercent[kind])
+		d.byWatts[kind].offer(other.byWatts[kind])
 	}
 }
 
 func (d *decisiveRules) appendRules(list []*wire.Rule) []*wire.Rule {
 	for kind := range effectKindCount {
-		for _, rule := range [...]*wire.Rule{d.byEffect[kind].rule, d.byPercent[kind].rule} {
+		for _, rule := range [...]*wire.Rule{d.byEffect[kind].rule, d.byPercent[kind].rule, d.byWatts[kind].rule} {
 			if rule != nil && !slices.Contains(list, rule) {
 				list = append(list, rule)
 			}

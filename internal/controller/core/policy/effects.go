@@ -3,6 +3,7 @@ package policy
 import (
 	"math"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -29,11 +30,11 @@ type effects [effectKindCount]int32
 var noEffects = effects{NoCap, NoCap, NoCap, NoCap, NoCap, NoCap}
 
 // getEffects takes the rating of the rule's circuit, or the maximum of its charger.
-func getEffects(rule *wire.Rule, ratingAmps int32) effects {
+func getEffects(rule *wire.Rule, ratingAmps, voltage int32) effects {
 	result := noEffects
-	result[chargerCap] = GetChargerCap(rule, ratingAmps)
+	result[chargerCap] = GetChargerCap(rule, ratingAmps, voltage)
 	if rule.Scope.Charger == "" {
-		result[sumCap] = GetSumCap(rule, ratingAmps)
+		result[sumCap] = GetSumCap(rule, ratingAmps, voltage)
 	}
 	if rule.IsSafety() {
 		result[safetySumCap], result[safetyChargerCap] = result[sumCap], result[chargerCap]
@@ -65,7 +66,7 @@ func (e *effects) getNegatedValue(kind effectKind) int32 {
 }
 
 // GetSumCap returns the rule's cap on the sum in a scope with this rating, or NoCap.
-func GetSumCap(rule *wire.Rule, ratingAmps int32) int32 {
+func GetSumCap(rule *wire.Rule, ratingAmps, voltage int32) int32 {
 	amps := int32(NoCap)
 	if rule.MaxAmps != nil {
 		amps = *rule.MaxAmps
@@ -73,14 +74,17 @@ func GetSumCap(rule *wire.Rule, ratingAmps int32) int32 {
 	if rule.MaxPercent != nil {
 		amps = min(amps, ratingAmps**rule.MaxPercent/100)
 	}
+	if rule.MaxWatts != nil {
+		amps = min(amps, *rule.MaxWatts/rules.GetWattsPerAmp(voltage))
+	}
 	return amps
 }
 
 // GetChargerCap returns the rule's cap on a covered charger with this maximum, or NoCap.
-func GetChargerCap(rule *wire.Rule, maxAmps int32) int32 {
+func GetChargerCap(rule *wire.Rule, maxAmps, voltage int32) int32 {
 	amps := int32(NoCap)
 	if rule.Scope.Charger != "" {
-		amps = GetSumCap(rule, maxAmps)
+		amps = GetSumCap(rule, maxAmps, voltage)
 	}
 	if rule.ChargerMaxAmps != nil {
 		amps = min(amps, *rule.ChargerMaxAmps)

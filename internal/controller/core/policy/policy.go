@@ -106,7 +106,7 @@ func (p *Policy) changeIndex(rule *wire.Rule, change func(site int, ruleID strin
 		return
 	}
 	before := p.index.lowest[site]
-	change(site, rule.Id, getEffects(rule, p.getSiteRating(site)))
+	change(site, rule.Id, getEffects(rule, p.getSiteRating(site), p.layout.Voltage))
 	if p.index.lowest[site] != before {
 		p.previous = append(p.previous, siteEffects{site, before})
 	}

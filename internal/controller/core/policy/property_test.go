@@ -35,6 +35,7 @@ func drawRule(t *rapid.T, id string, scopes []*wire.Scope) *wire.Rule {
 	return &wire.Rule{
 		Id: id, Tier: rapid.SampledFrom([]string{"safety", "operator"}).Draw(t, "tier"), Scope: rapid.SampledFrom(scopes).Draw(t, "scope"),
 		MaxAmps: drawValue("max_amps"), MaxPercent: drawValue("max_percent"), ChargerMaxAmps: drawValue("charger_max_amps"),
+		MaxWatts: rapid.Ptr(rapid.SampledFrom([]int32{0, 10_900, 14_400}), true).Draw(t, "max_watts"),
 		Priority: drawValue("priority"), FloorAmps: drawValue("floor_amps"),
 	}
 }
@@ -48,9 +49,9 @@ func computeCharger(rules map[string]*wire.Rule, scopes []*wire.Scope, maxAmps i
 			if rule.Scope != scope {
 				continue
 			}
-			expected.CapAmps = min(expected.CapAmps, policy.GetChargerCap(rule, maxAmps))
+			expected.CapAmps = min(expected.CapAmps, policy.GetChargerCap(rule, maxAmps, modelLayout.Voltage))
 			if rule.IsSafety() {
-				expected.SafetyCapAmps = min(expected.SafetyCapAmps, policy.GetChargerCap(rule, maxAmps))
+				expected.SafetyCapAmps = min(expected.SafetyCapAmps, policy.GetChargerCap(rule, maxAmps, modelLayout.Voltage))
 			}
 			if rule.Priority != nil {
 				priorities = append(priorities, *rule.Priority)
@@ -74,7 +75,7 @@ func requireEffects(t *rapid.T, rules map[string]*wire.Rule, actual *policy.Poli
 			if !slices.Contains(scopes, rules[id].Scope) {
 				continue
 			}
-			amps := policy.GetSumCap(rules[id], ratingAmps)
+			amps := policy.GetSumCap(rules[id], ratingAmps, modelLayout.Voltage)
 			if amps < capAmps {
 				capAmps, ruleID = amps, id
 			}
@@ -86,6 +87,14 @@ func requireEffects(t *rapid.T, rules map[string]*wire.Rule, actual *policy.Poli
 		require.Equal(t, []any{capAmps, safetyCapAmps, ruleID}, []any{actual.Caps[circuit], actual.SafetyCaps[circuit], actualID})
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Values(rules)), actual.ListRules())
+}
+
+func TestWattsAreRoundedDownAtTheDepotsVoltage(t *testing.T) {
+	for voltage, expectedAmps := range map[int32]int32{0: 144, 120: 277, 277: 120} {
+		depot := layout.New(&wire.Depot{Voltage: voltage, Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 400}}}, nil)
+		subject := policy.New(depot, []*wire.Rule{{Id: "r", Scope: &wire.Scope{Depot: "north"}, MaxWatts: new(int32(100_000))}})
+		require.Equal(t, expectedAmps, subject.Caps[0], "voltage %d", voltage)
+	}
 }
 
 func TestBatchesMatchAScanAndLeaveClonesUnchanged(t *testing.T) {

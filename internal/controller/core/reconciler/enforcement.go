@@ -33,13 +33,13 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 func (s *Snapshot) findExcess(rule *wire.Rule, counters layout.Counters, chargers []unit.Amps) (excessAmps unit.Amps, overCap []int) {
 	coverage := s.policy.GetCoverage(rule)
 	for _, index := range coverage.Chargers {
-		if amps := chargers[index] - policy.GetChargerCap(rule, s.layout.Chargers[index].MaxAmps); amps > 0 {
+		if amps := chargers[index] - policy.GetChargerCap(rule, s.layout.Chargers[index].MaxAmps, s.layout.Voltage); amps > 0 {
 			excessAmps += amps
 			overCap = append(overCap, index)
 		}
 	}
 	if circuit := coverage.Circuit; circuit != layout.NoCircuit {
-		if amps := s.getCircuitAmps(counters, circuit) - policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps); amps > 0 {
+		if amps := s.getCircuitAmps(counters, circuit) - policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps, s.layout.Voltage); amps > 0 {
 			excessAmps, overCap = max(excessAmps, amps), coverage.Chargers
 		}
 	}

@@ -45,13 +45,13 @@ func (b *capBuilder) add(rule *wire.Rule) (isBinding bool) {
 	}
 	switch coverage := b.scopes.GetCoverage(rule); {
 	case coverage.Circuit != layout.NoCircuit:
-		lower(&b.sumCaps[coverage.Circuit], policy.GetSumCap(rule, b.layout.Circuits[coverage.Circuit].RatingAmps))
-		if amps := policy.GetChargerCap(rule, b.highestMaxAmps); amps < b.highestMaxAmps {
+		lower(&b.sumCaps[coverage.Circuit], policy.GetSumCap(rule, b.layout.Circuits[coverage.Circuit].RatingAmps, b.layout.Voltage))
+		if amps := policy.GetChargerCap(rule, b.highestMaxAmps, b.layout.Voltage); amps < b.highestMaxAmps {
 			lower(&b.coveringCaps[coverage.Circuit], amps)
 		}
 	case len(coverage.Chargers) > 0:
 		index := coverage.Chargers[0]
-		lower(&b.chargerCaps[index], policy.GetChargerCap(rule, b.layout.Chargers[index].MaxAmps))
+		lower(&b.chargerCaps[index], policy.GetChargerCap(rule, b.layout.Chargers[index].MaxAmps, b.layout.Voltage))
 	}
 	return isBinding
 }

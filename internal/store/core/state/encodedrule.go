@@ -21,7 +21,8 @@ func encodeRule(rule *wire.Rule) (encoded encodedRule, identityBytes int) {
 		StartUnixMicros: rule.StartUnixMicros, EndUnixMicros: rule.EndUnixMicros, Daily: rule.Daily,
 	}
 	value := wire.Rule{
-		Version: rule.Version, MaxAmps: rule.MaxAmps, MaxPercent: rule.MaxPercent,
+		Version: rule.Version, MaxAmps: rule.MaxAmps, MaxPercent: rule.MaxPercent, MaxWatts: rule.MaxWatts,
+		TotalMaxAmps: rule.TotalMaxAmps, TotalMaxWatts: rule.TotalMaxWatts,
 		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps, Reason: rule.Reason,
 	}
 	identityBytes = identity.SizeVT()

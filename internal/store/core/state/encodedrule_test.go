@@ -12,7 +12,8 @@ import (
 func TestEncodedRuleKeepsEveryField(t *testing.T) {
 	rule := &wire.Rule{
 		Id: "id", Version: 1, Tier: "safety", Scope: &wire.Scope{Fleet: true}, Reason: "hot panel", Daily: &wire.DailyWindow{Start: "22:00"},
-		MaxAmps: new(int32(0)), MaxPercent: new(int32(2)), ChargerMaxAmps: new(int32(3)), Priority: new(int32(-4)), FloorAmps: new(int32(5)),
+		MaxAmps: new(int32(0)), MaxPercent: new(int32(2)), MaxWatts: new(int32(11)), TotalMaxAmps: new(int32(12)), TotalMaxWatts: new(int32(13)),
+		ChargerMaxAmps: new(int32(3)), Priority: new(int32(-4)), FloorAmps: new(int32(5)),
 		StartUnixMicros: new(int64(6)), EndUnixMicros: new(int64(7)),
 	}
 	fields := rule.ProtoReflect().Descriptor().Fields()

@@ -206,12 +206,15 @@ func findSiteLoosening(rule *wire.Rule, before, after *wire.Depot) string {
 	if rule.Daily != nil && cmp.Or(before.TimeZone, "UTC") != cmp.Or(after.TimeZone, "UTC") {
 		return "its daily window shifts with the time_zone of depot " + after.Id
 	}
+	if isInWatts := rule.MaxWatts != nil || rule.TotalMaxWatts != nil; isInWatts && after.ResolveVoltage() < before.ResolveVoltage() {
+		return "it is in watts, which allow more current at the lower voltage of depot " + after.Id
+	}
 	return ""
 }
 
 // capsSum reports whether the rule limits the sum over a depot or a circuit.
 func capsSum(rule *wire.Rule) bool {
-	return rule.MaxAmps != nil || rule.MaxPercent != nil
+	return rule.MaxAmps != nil || rule.MaxPercent != nil || rule.MaxWatts != nil
 }
 
 // raisesPercentage reports whether the rule's cap is higher for newAmps than for oldAmps.

@@ -23,6 +23,7 @@ func TestTopologyChangeLoosensNoRuleUnlessConfirmed(t *testing.T) {
 	boundedPercentage.MaxAmps = new(int32(100))
 	daily.Daily = &wire.DailyWindow{Start: "22:00", End: "06:00"}
 	ended.EndUnixMicros = new(int64(1_700_000_000_000_000))
+	inWatts := &wire.Rule{Scope: depot, MaxWatts: new(int32(50_000))}
 	editNorth := func(edit func(*wire.Depot)) *wire.Write {
 		write := parseChange(north)
 		edit(write.GetTopology().PutDepots[0])
@@ -50,6 +51,9 @@ func TestTopologyChangeLoosensNoRuleUnlessConfirmed(t *testing.T) {
 		"higher circuit rating":     {newPercentage(circuit), raiseCircuit, "rating of circuit x"},
 		"higher max_amps":           {newPercentage(charger), editNorth(func(depot *wire.Depot) { depot.Chargers[0].MaxAmps = 63 }), "max_amps"},
 		"other time zone":           {daily, editNorth(func(depot *wire.Depot) { depot.TimeZone = "Asia/Kolkata" }), "time_zone"},
+		"lower voltage":             {inWatts, editNorth(func(depot *wire.Depot) { depot.Voltage = 120 }), "voltage"},
+		"higher voltage":            {inWatts, editNorth(func(depot *wire.Depot) { depot.Voltage = 240 }), ""},
+		"voltage under amperes":     {newCap(depot), editNorth(func(depot *wire.Depot) { depot.Voltage = 120 }), ""},
 		"same time zone":            {daily, editNorth(func(depot *wire.Depot) { depot.TimeZone = "UTC" }), ""},
 		"rating under a fixed cap":  {newCap(depot), raiseRoot, ""},
 		"rating of another circuit": {newPercentage(depot), raiseCircuit, ""},

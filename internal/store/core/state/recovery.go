@@ -49,15 +49,21 @@ func tightensSafety(stored, requested *wire.Rule) bool {
 	if stored == nil {
 		return true
 	}
-	isNoHigher := func(before, after *int32) bool { return before == nil || after != nil && *after <= *before }
-	if !isNoHigher(stored.MaxAmps, requested.MaxAmps) || !isNoHigher(stored.MaxPercent, requested.MaxPercent) ||
-		!isNoHigher(stored.ChargerMaxAmps, requested.ChargerMaxAmps) {
-		return false
-	}
 	rest := requested.CloneVT()
-	rest.MaxAmps, rest.MaxPercent, rest.ChargerMaxAmps = stored.MaxAmps, stored.MaxPercent, stored.ChargerMaxAmps
+	storedCaps := listCapFields(stored)
+	for index, field := range listCapFields(rest) {
+		before, after := *storedCaps[index], *field
+		if before != nil && (after == nil || *after > *before) {
+			return false
+		}
+		*field = before
+	}
 	rest.Version, rest.Reason = stored.Version, stored.Reason
 	return rest.EqualVT(stored)
+}
+
+func listCapFields(rule *wire.Rule) []**int32 {
+	return []**int32{&rule.MaxAmps, &rule.MaxPercent, &rule.MaxWatts, &rule.TotalMaxAmps, &rule.TotalMaxWatts, &rule.ChargerMaxAmps}
 }
 
 // trustLaterToken exempts a token that is created now from the restrictions.

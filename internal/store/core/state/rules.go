@@ -72,6 +72,9 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 		if refusal := s.authorizeRule(token, operation.Rule); refusal != nil {
 			return refusal
 		}
+		if refusal := s.checkEffectVersion(operation.Rule); refusal != nil {
+			return refusal
+		}
 		if refusal := s.checkScopeTarget(operation.Rule.Scope, edit.newRule.charger); refusal != nil {
 			return refusal
 		}
@@ -97,6 +100,14 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 		return refuse(wire.Refusal_CODE_NOT_FOUND, "id", operation.Id, "no such rule")
 	}
 	return nil
+}
+
+// checkEffectVersion refuses a cap that a node of Version1 would ignore.
+func (s *State) checkEffectVersion(rule *wire.Rule) *wire.Refusal {
+	if s.IsVersionAtLeast(Version2) || rule.MaxWatts == nil && rule.TotalMaxAmps == nil && rule.TotalMaxWatts == nil {
+		return nil
+	}
+	return refuse(wire.Refusal_CODE_CONFLICT, "id", rule.Id, "caps in watts and totals need cluster version %d; upgrade all nodes first", Version2)
 }
 
 func (s *State) checkScopeTarget(scope *wire.Scope, charger chargerLocation) *wire.Refusal {
