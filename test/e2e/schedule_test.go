@@ -19,15 +19,19 @@ func TestScheduledRuleStartsAndEndsAcrossALeaderKill(t *testing.T) {
 	for _, boundary := range []struct {
 		flag     string
 		expected limits
-	}{{"--start-time", limits{"a": 8, "b": 8}}, {"--end-time", limits{"a": 32, "b": 32}}} {
+		// margin is how early the limits may change. Chargers step down ahead of a start.
+		margin time.Duration
+	}{{"--start-time", limits{"a": 8, "b": 8}, 700 * time.Millisecond}, {"--end-time", limits{"a": 32, "b": 32}, 0}} {
 		leader, err := c.FindStoreLeader(newWaitContext(t))
 		require.NoError(t, err)
 		boundaryTime := time.Now().Add(3 * time.Second).Truncate(time.Second)
 		c.runCLI(setRule, boundary.flag, boundaryTime.Format(time.RFC3339))
-		time.Sleep(time.Until(boundaryTime) - 5*time.Millisecond)
-		if err := c.checkLimits(boundary.expected); time.Now().Before(boundaryTime) {
+		earliestTime := boundaryTime.Add(-boundary.margin)
+		time.Sleep(time.Until(earliestTime) - 5*time.Millisecond)
+		if err := c.checkLimits(boundary.expected); time.Now().Before(earliestTime) {
 			require.Error(t, err, "the limits changed before %s", boundary.flag)
 		}
+		time.Sleep(time.Until(boundaryTime) - 5*time.Millisecond)
 		require.NoError(t, leader.Kill())
 		c.waitForLimits(boundary.expected)
 		require.NoError(t, leader.Start())

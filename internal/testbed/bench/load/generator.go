@@ -21,7 +21,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
-	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -71,12 +70,9 @@ type Generator struct {
 	simulators   []endpoint
 	// simulatorIndexes maps a charger id to its index in simulators. Prepare fills it.
 	simulatorIndexes map[string]int
-	// delayPatches has the setup's apply delays. They are due when the warm-up
-	// starts, because by then every generator has finished Prepare.
-	delayPatches []sim.BatchItem
-	keyPrefix    string
-	keyCount     atomic.Uint64
-	recorder     statisticsRecorder
+	keyPrefix        string
+	keyCount         atomic.Uint64
+	recorder         statisticsRecorder
 }
 
 // NewGenerator checks config and opens no connection.

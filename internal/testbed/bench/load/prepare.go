@@ -24,7 +24,6 @@ const (
 )
 
 // Prepare applies the workload's setup and waits until the fleet has converged.
-// It leaves apply delays to Run, since a charger that answers late is never responsive.
 func (g *Generator) Prepare(ctx context.Context) error {
 	g.config.Progress.Print("applying the setup and waiting for the fleet to converge")
 	if err := g.ensureTopology(ctx); err != nil {
@@ -36,13 +35,7 @@ func (g *Generator) Prepare(ctx context.Context) error {
 	var patches []sim.BatchItem
 	for _, event := range g.config.Workload.Setup {
 		if event.Charger != nil {
-			patch := *event.Charger
-			if patch.ApplyDelayMs != nil {
-				g.delayPatches = append(g.delayPatches, sim.BatchItem{ID: patch.ID, ChargerPatch: sim.ChargerPatch{ApplyDelayMs: patch.ApplyDelayMs}})
-				// An earlier run on the same cluster may have left its delay.
-				patch.ApplyDelayMs = new(0.0)
-			}
-			patches = append(patches, patch)
+			patches = append(patches, *event.Charger)
 		} else if g.isCoordinator() {
 			if err := g.WriteRule(ctx, event, ""); err != nil {
 				return err

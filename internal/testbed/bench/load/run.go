@@ -130,18 +130,8 @@ func (s *Sender) recordMarkerAt(ctx context.Context, at time.Time, kind string) 
 	return err
 }
 
-// iterateEvents yields delayPatches and then the workload's timed events.
-func (g *Generator) iterateEvents(yield func(workload.Event, error) bool) {
-	for _, patch := range g.delayPatches {
-		if !yield(workload.Event{OffsetMicros: -g.config.Workload.WarmUpMicros, Charger: &patch}, nil) {
-			return
-		}
-	}
-	g.config.Workload.Events(yield)
-}
-
 func (s *Sender) encodeEvents(ctx context.Context, actions chan<- action) error {
-	for event, err := range s.generator.iterateEvents {
+	for event, err := range s.generator.config.Workload.Events {
 		if err != nil {
 			return err
 		}
