@@ -47,6 +47,10 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	}
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
 	r.policy.SetWideRules(selection)
+	// A wide rule changes without the depot's revision.
+	update = &wire.DepotUpdate{
+		DepotId: update.DepotId, Epoch: update.Epoch, Revision: uint64(r.shared.Revision), Assignment: assignment, CommittedWriteNumber: update.CommittedWriteNumber,
+	}
 	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
 	if previous.authority == nil || r.failure != nil {
@@ -54,7 +58,6 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	} else {
 		r.authority, previousIndexes = previous.authority.Edit(now, epoch)
 	}
-	r.authority.HandleRuleChange(now, r.shared.Revision, false)
 	r.shared.Layout, r.shared.Authority, r.shared.Unanchored = depot, r.authority, layout.NewChargerList(count)
 	r.assignChargers(now, &previous, previousIndexes)
 }

@@ -177,12 +177,21 @@ func (d *depot) getLayoutRevision() uint64 {
 	return max(d.epoch, d.editRevision)
 }
 
-// publishEdit gives an edited depot to owner.
+// publishEdit gives an edited depot to owner. The present owner keeps its epoch, and with
+// it all that it knows of the chargers.
 func (s *State) publishEdit(depot *depot, owner *controller) {
-	if s.IsVersionAtLeast(Version2) {
-		depot.editRevision = s.revision
+	if !s.IsVersionAtLeast(Version2) {
+		s.startEpoch(depot, owner)
+		return
 	}
-	s.startEpoch(depot, owner)
+	depot.editRevision = s.revision
+	if owner == nil || owner != depot.owner {
+		s.startEpoch(depot, owner)
+		return
+	}
+	depot.revision, depot.latestRuleUpdate = s.revision, nil
+	s.effects.DirectoryChanged = true
+	s.effects.addDepotUpdate(owner, s.buildCatchUpUpdate(depot, 0))
 }
 
 func (s *State) revokeDepot(depot *depot) {

@@ -110,7 +110,7 @@ func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.Dep
 		return update
 	}
 	layout := depot.decodeLayout()
-	if depot.epoch > knownRevision {
+	if depot.getLayoutRevision() > knownRevision {
 		update.Assignment = layout.buildAssignment()
 		update.Assignment.IsUnconfirmed = s.recovery != nil
 	}

@@ -159,12 +159,17 @@ func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
 	}
 	for _, change := range update.Depots {
 		depot := v.depots[change.DepotId]
-		require.Equal(t, depot == nil || depot.epoch != change.Epoch, change.Assignment != nil, "assignment if and only if the epoch is new")
-		if change.Assignment != nil {
+		if depot == nil || depot.epoch != change.Epoch {
+			require.NotNil(t, change.Assignment, "a new epoch has an assignment")
 			require.Greater(t, change.Epoch, v.revision, "S10: an epoch is assigned once")
-			require.True(t, change.ReplaceRules)
-			depot = &depotView{epoch: change.Epoch, assignment: change.Assignment.CloneVT()}
+			depot = &depotView{epoch: change.Epoch}
 			v.depots[change.DepotId] = depot
+		} else if change.Assignment != nil {
+			require.Greater(t, change.Assignment.EditRevision, depot.getLayoutRevision(), "only an edit repeats the assignment")
+		}
+		if change.Assignment != nil {
+			require.True(t, change.ReplaceRules)
+			depot.assignment = change.Assignment.CloneVT()
 		}
 		if change.Revoked {
 			delete(v.depots, change.DepotId)
@@ -177,6 +182,10 @@ func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
 		depot.addWideRules(t, v.wide)
 	}
 	v.revision = update.Revision
+}
+
+func (d *depotView) getLayoutRevision() uint64 {
+	return max(d.epoch, d.assignment.EditRevision)
 }
 
 func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
@@ -321,7 +330,7 @@ func (h *harness) writeCeilings(depotID, chargerID string, limitAmps, fallbackAm
 	h.t.Helper()
 	depot := h.getDepot(depotID)
 	number := depot.writeNumber + 1
-	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{DepotId: depotID, Epoch: depot.epoch, Number: number, Records: []*wire.ChargerRecord{{
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{DepotId: depotID, Epoch: depot.epoch, LayoutRevision: depot.getLayoutRevision(), Number: number, Records: []*wire.ChargerRecord{{
 		Index: depot.getRecord(chargerID).Index, LimitCeilingAmps: limitAmps, FallbackCeilingAmps: fallbackAmps, DeviceId: []byte(deviceID),
 	}}}}})
 	return depot.writeNumber == number

@@ -20,7 +20,7 @@ func TestUnchangedDepotKeepsItsEpoch(t *testing.T) {
 	h.putDepots(north, newDepot("south", "s1"))
 
 	assert.Equal(t, southEpoch, h.getDepot("south").epoch)
-	assert.Greater(t, h.getDepot("north").epoch, northEpoch)
+	assert.Greater(t, h.getDepot("north").getLayoutRevision(), northEpoch)
 	assert.Empty(t, h.getDepot("north").listDrainingIDs(), "a new rating or fallback needs no drain")
 	record := h.getDepot("north").getRecord("n1")
 	assert.Equal(t, []int32{32, 6}, []int32{record.LimitCeilingAmps, record.FallbackCeilingAmps})
@@ -69,7 +69,7 @@ func TestMoveBetweenDepotsCarriesDeviceAndRules(t *testing.T) {
 	h.writeCeilings("north", "n1", 0, 0, "")
 
 	south := h.getDepot("south")
-	assert.Greater(t, south.epoch, drainEpoch)
+	assert.Greater(t, south.getLayoutRevision(), drainEpoch)
 	assert.Equal(t, "device-1", string(south.getRecord("n1").DeviceId))
 	assert.Equal(t, []string{"cap"}, south.listRuleIDs())
 	assert.Empty(t, h.getDepot("north").listRuleIDs())
