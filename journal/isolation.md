@@ -39,13 +39,16 @@ then lock its dashboards out. A token is charged only for the time that it holds
 and for the size of its large writes. It waits rather than gets 429, since a script that loads
 several large files should only be slower.
 
+**A large batch on four threads.** Its checks are read-only, and its audit entries are independent of
+its changes. 100,000 operations take 59 to 66 ms instead of 112 to 137, in alternating runs.
+
 **A queue for a busy depot.** The receiver of the store's stream hands an event to a goroutine if the
 depot is locked or the update is large, so that it never waits for one depot.
 
 ## What remains
 
-The store applies an entry at once, and a safety write behind it waits. That is 1.4, 14 and 138 ms for
-batches of 1,000, 10,000 and 100,000 operations, and 43 ms for an edit of 10,000 chargers, or 122 ms if
+The store applies an entry at once, and a safety write behind it waits. That is 60 ms for the
+largest batch, and 43 ms for an edit of 10,000 chargers, or 122 ms if
 the depot has 100,000 rules, which an edit sends again. With one of each every few seconds, more than
 1% of the cuts wait longer than 25 ms. Three ways out were considered and not built:
 

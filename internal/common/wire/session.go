@@ -11,14 +11,14 @@ const maxSessionMessageBytes = 1 << 20
 // SendInFragments passes the update to send, as fragments if it is large. A complete
 // update grows with the fleet and its rules, so no single message could hold every one.
 func (u *SessionUpdate) SendInFragments(send func(*SessionUpdate) error) error {
-	if u.SizeVT() <= maxSessionMessageBytes {
+	remainingBytes := u.SizeVT()
+	if remainingBytes <= maxSessionMessageBytes {
 		return send(u)
 	}
-	data, err := u.MarshalVT()
-	if err != nil {
+	data := make([]byte, remainingBytes)
+	if _, err := u.MarshalToSizedBufferVT(data); err != nil {
 		return fmt.Errorf("encode session update: %w", err)
 	}
-	remainingBytes := len(data)
 	for fragment := range slices.Chunk(data, maxSessionMessageBytes) {
 		remainingBytes -= len(fragment)
 		if err := send(&SessionUpdate{Fragment: fragment, RemainingBytes: uint64(remainingBytes)}); err != nil {

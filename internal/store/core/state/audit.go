@@ -75,7 +75,7 @@ func (s *State) recordAudit(tokenID, action, subjectID string) {
 }
 
 // recordRuleAudit records the new rule and the one that it replaces, or else the
-// deleted one. Call it before the edit is applied.
+// deleted one.
 func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
 	entry := wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: newRule.GetId()}
@@ -86,7 +86,7 @@ func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
 		entry.SubjectId = oldRule.Id
 		rule, _ = encodeRule(oldRule)
 	case oldRule != nil && s.IsVersionAtLeast(Version2):
-		previous, _ = s.rules.byID.Get(oldRule.Id)
+		previous = edit.replaced
 	}
 	s.appendAuditEntry(wire.GetAuditTier(oldRule, newRule), &entry, rule, previous)
 }

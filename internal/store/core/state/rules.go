@@ -14,36 +14,11 @@ type ruleEdit struct {
 	// oldVersion is 0, or encoded is empty, for the absent one.
 	oldVersion uint64
 	encoded    encodedRule
+	// replaced is a copy of the saved rule if both exist.
+	replaced []byte
 	// isUpdate is set if only effects change, as in most writes. No check reads
 	// effects, so oldRule is then newRule, and the saved rule is not decoded.
 	isUpdate bool
-}
-
-func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
-	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))
-	for index, operation := range operations {
-		edits = append(edits, s.resolveOperation(operation))
-		if refusal := s.checkRuleOperation(token, operation, &edits[index]); refusal != nil {
-			refusal.OperationIndex = uint32(index)
-			return &wire.WriteResult{Refusal: refusal}
-		}
-	}
-	if refusal := s.checkRuleCounts(edits); refusal != nil {
-		return &wire.WriteResult{Refusal: refusal}
-	}
-	if write.DryRun {
-		return s.previewRuleBatch(edits)
-	}
-	s.revision++
-	for index := range edits {
-		edit, action := &edits[index], actionPutRule
-		if edit.newRule.rule == nil {
-			action = actionDeleteRule
-		}
-		s.recordRuleAudit(token.Id, action, edit)
-		s.applyRuleEdit(edit)
-	}
-	return &wire.WriteResult{Version: s.revision}
 }
 
 // resolveOperation gives the operation's rule the next revision as its version.
@@ -54,6 +29,7 @@ func (s *State) resolveOperation(operation *wire.RuleOperation) ruleEdit {
 		rule.Version = s.revision + 1
 		encoded, identityBytes := encodeRule(rule)
 		edit.encoded, edit.oldVersion = encoded, readVersion(saved, encoded[:identityBytes])
+		edit.replaced = slices.Clone(saved)
 		// Several labels are encoded in random order, on which the state must not depend.
 		edit.isUpdate = edit.oldVersion != 0 && len(rule.Scope.Labels) <= 1
 	}

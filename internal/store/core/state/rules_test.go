@@ -168,3 +168,14 @@ func TestRulesAreFilteredAndPaged(t *testing.T) {
 		assert.Equal(t, expected, result.Truncated)
 	}
 }
+
+func TestALargeBatchIsRefusedAtItsFirstInvalidOperation(t *testing.T) {
+	h := newFleetHarness(t)
+	write := newNumberedBatch("utility", "cap", 10_000, newRule("utility", northScope))
+	operations := write.GetRules().Operations
+	operations[9_000].Rule = newRule("safety", northScope)
+	for index := 3_000; index < 6_000; index += 100 {
+		operations[index].Rule = newRule("utility", &wire.Scope{Labels: map[string]string{"site": "absent"}})
+	}
+	assert.EqualValues(t, 3_000, h.requireRefused(write, wire.Refusal_CODE_INVALID, "scope.labels").OperationIndex)
+}

@@ -107,17 +107,22 @@ type labelIndex struct {
 	summaries        map[[2]string][]*configSummary
 }
 
+func (s *State) updateLabelIndex() {
+	if s.labels.summaries != nil && s.labels.topologyRevision == s.topologyRevision {
+		return
+	}
+	s.labels = labelIndex{s.topologyRevision, map[[2]string][]*configSummary{}}
+	for _, depot := range s.sortedDepots {
+		for key, value := range depot.summary.getLabels() {
+			s.labels.summaries[[2]string{key, value}] = append(s.labels.summaries[[2]string{key, value}], depot.summary)
+		}
+	}
+}
+
 // iterateLabeledDepots yields the depots that have all the labels. It is not read-only:
 // it rebuilds the index after a change of the topology.
 func (s *State) iterateLabeledDepots(labels map[string]string) iter.Seq[*configSummary] {
-	if s.labels.summaries == nil || s.labels.topologyRevision != s.topologyRevision {
-		s.labels = labelIndex{s.topologyRevision, map[[2]string][]*configSummary{}}
-		for _, depot := range s.sortedDepots {
-			for key, value := range depot.summary.getLabels() {
-				s.labels.summaries[[2]string{key, value}] = append(s.labels.summaries[[2]string{key, value}], depot.summary)
-			}
-		}
-	}
+	s.updateLabelIndex()
 	var candidates []*configSummary
 	for key, value := range labels {
 		labeled := s.labels.summaries[[2]string{key, value}]

@@ -1,0 +1,92 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// Every safety write waits while a batch is applied, so the independent parts of a large
+// one run in parallel. The result is the same as in order.
+const (
+	minParallelOperationCount = 2_000
+	checkWorkerCount          = 4
+)
+
+func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
+	if len(operations) >= minParallelOperationCount && !write.DryRun {
+		return s.applyLargeRuleBatch(token, operations)
+	}
+	// The edit of a single write stays on the stack.
+	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))[:len(operations)]
+	if refusal := s.findBatchRefusal(edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	if write.DryRun {
+		return s.previewRuleBatch(edits)
+	}
+	s.revision++
+	s.recordBatchAudit(token.Id, edits)
+	s.applyRuleEdits(edits)
+	return &wire.WriteResult{Version: s.revision}
+}
+
+func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
+	s.updateLabelIndex()
+	edits := make([]ruleEdit, len(operations))
+	var refusals [checkWorkerCount]*wire.Refusal
+	var workers sync.WaitGroup
+	for worker := range checkWorkerCount {
+		start, end := worker*len(edits)/checkWorkerCount, (worker+1)*len(edits)/checkWorkerCount
+		workers.Go(func() { refusals[worker] = s.resolveOperations(token, operations[:end], edits, start) })
+	}
+	workers.Wait()
+	if refusal := s.findBatchRefusal(edits, cmp.Or(refusals[:]...)); refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	s.revision++
+	workers.Go(func() { s.recordBatchAudit(token.Id, edits) })
+	s.applyRuleEdits(edits)
+	workers.Wait()
+	return &wire.WriteResult{Version: s.revision}
+}
+
+// resolveOperations fills edits from firstIndex on, up to the first refused operation.
+// It is read-only while the label index is current.
+func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int) *wire.Refusal {
+	for index := firstIndex; index < len(operations); index++ {
+		edits[index] = s.resolveOperation(operations[index])
+		if refusal := s.checkRuleOperation(token, operations[index], &edits[index]); refusal != nil {
+			refusal.OperationIndex = uint32(index)
+			return refusal
+		}
+	}
+	return nil
+}
+
+// findBatchRefusal returns the refusal of an operation, or else of the batch as a whole.
+func (s *State) findBatchRefusal(edits []ruleEdit, operationRefusal *wire.Refusal) *wire.Refusal {
+	if operationRefusal != nil {
+		return operationRefusal
+	}
+	return s.checkRuleCounts(edits)
+}
+
+// recordBatchAudit changes only the audit trail, and reads no rule but those in edits.
+func (s *State) recordBatchAudit(tokenID string, edits []ruleEdit) {
+	for index := range edits {
+		action := actionPutRule
+		if edits[index].newRule.rule == nil {
+			action = actionDeleteRule
+		}
+		s.recordRuleAudit(tokenID, action, &edits[index])
+	}
+}
+
+func (s *State) applyRuleEdits(edits []ruleEdit) {
+	for index := range edits {
+		s.applyRuleEdit(&edits[index])
+	}
+}
