@@ -54,7 +54,7 @@ func (s *ruleSet) applyStep(step ruleStep) {
 }
 
 func (s *ruleSet) updateNode(node int) {
-	s.capAmps[node] = s.depot.nodes[node].ratingAmps
+	s.capAmps[node] = s.depot.nodes[node].subtractBaseLoad(s.depot.nodes[node].ratingAmps)
 	for _, active := range s.activeByNode[node] {
 		s.capAmps[node] = min(s.capAmps[node], active.rule.getCap(s.depot, node))
 	}

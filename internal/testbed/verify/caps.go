@@ -98,7 +98,7 @@ func (c *capChecker) applyChange(change exposureChange) {
 	sums := make([]int32, len(changed.path))
 	for i, node := range changed.path {
 		sums[i] = c.sums.getHighestFor(changed, node)
-		if rating := c.depot.nodes[node].ratingAmps; c.countCheck(checkRatings, sums[i] > rating) {
+		if rating := c.depot.nodes[node].subtractBaseLoad(c.depot.nodes[node].ratingAmps); c.countCheck(checkRatings, sums[i] > rating) {
 			c.addViolation(checkRatings, change.time, "%s has an exposure of %v A by phase, above its rating of %d A, after charger %s rose to %d A",
 				c.depot.formatNode(node), c.sums[node], rating, changed.id, change.amps)
 		}

@@ -31,6 +31,8 @@ type circuitJSON struct {
 	ID         string `json:"id"`
 	Parent     string `json:"parent"`
 	RatingAmps int32  `json:"rating_amps"`
+
+	MaxBaseLoadAmps int32 `json:"max_base_load_amps"`
 }
 
 type chargerJSON struct {
@@ -71,6 +73,8 @@ type node struct {
 	// name is "circuit ID" or "charger ID".
 	name       string
 	ratingAmps int32
+	// maxBaseLoadAmps includes the circuits below the node.
+	maxBaseLoadAmps int32
 	// path lists the node itself and then its ancestors.
 	path []int
 	// chargers lists the chargers at or below the node.
@@ -170,6 +174,7 @@ func (d *depot) addCircuits(circuits []circuitJSON, firstNode int) error {
 	if rootCount != 1 {
 		return fmt.Errorf("%d root circuits, expected 1", rootCount)
 	}
+	d.addMaxBaseLoads(circuits)
 	return nil
 }
 

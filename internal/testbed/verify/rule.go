@@ -182,7 +182,7 @@ func (r *rule) getCap(d *depot, node int) int32 {
 	if d.isCharger(node) && slices.Contains(d.nodes[node].path, scope) {
 		amps = min(amps, r.chargerMaxAmps)
 	}
-	return amps
+	return d.nodes[node].subtractBaseLoad(amps)
 }
 
 type nodeCap struct {

@@ -244,16 +244,34 @@ func (d *Depot) validateFallbackSums(circuitIndexes map[string]int, parents []in
 		}
 	}
 	var errs invalid.List
+	baseLoads := d.sumMaxBaseLoads(parents)
 	for index, circuit := range d.Circuits {
 		if circuit.validate() == nil {
-			errs.AddElement("circuits", index, d.validateFallbackSum(&circuit, sums[index]))
+			errs.AddElement("circuits", index, d.validateFallbackSum(&circuit, sums[index], baseLoads[index]))
 		}
 	}
 	return errs.Err()
 }
 
+// sumMaxBaseLoads returns each circuit's max_base_load_amps, or the sum over its children
+// if that is more, since their load flows through it.
+func (d *Depot) sumMaxBaseLoads(parents []int) []int32 {
+	totals, childSums := make([]int32, len(parents)), make([]int32, len(parents))
+	for range MaxDepth {
+		for index, circuit := range d.Circuits {
+			totals[index], childSums[index] = max(min(circuit.MaxBaseLoadAmps, circuit.RatingAmps), childSums[index]), 0
+		}
+		for index, parent := range parents {
+			if parent != noParent {
+				childSums[parent] += totals[index]
+			}
+		}
+	}
+	return totals
+}
+
 // validateFallbackSum takes the sum of each phase, and names the highest.
-func (d *Depot) validateFallbackSum(c *Circuit, sums [PhaseCount]int32) error {
+func (d *Depot) validateFallbackSum(c *Circuit, sums [PhaseCount]int32, baseLoadAmps int32) error {
 	sum := slices.Max(sums[:])
 	phase := slices.Index(sums[:], sum) + 1
 	if sum > c.RatingAmps {
@@ -263,6 +281,10 @@ func (d *Depot) validateFallbackSum(c *Circuit, sums [PhaseCount]int32) error {
 	if sum+c.MaxBaseLoadAmps > c.RatingAmps {
 		return invalid.Errorf("max_base_load_amps", c.MaxBaseLoadAmps, "leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d%s",
 			c.RatingAmps-c.MaxBaseLoadAmps, c.ID, sum, phase, d.describeUncontrolled())
+	}
+	if sum+baseLoadAmps > c.RatingAmps {
+		return invalid.Errorf("rating_amps", c.RatingAmps, "is below the %d A of max_base_load_amps and %d A of fallback_amps under circuit %s on phase %d%s",
+			baseLoadAmps, sum, c.ID, phase, d.describeUncontrolled())
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ type Layout struct {
 	Voltage int32
 
 	countersPerCircuit int
+	childrenFirst      []int
 	circuitIndexes     map[string]int
 	chargerIndexes     map[string]int
 }
@@ -89,6 +90,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 			l.Root = index
 		}
 	}
+	l.childrenFirst = l.orderChildrenFirst()
 	for _, charger := range depot.Chargers {
 		l.addCharger(charger, l.findAncestors(charger.Circuit), false)
 	}

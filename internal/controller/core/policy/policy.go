@@ -14,8 +14,10 @@ import (
 
 // Policy is the combined effect of the rules. Callers only read its fields.
 type Policy struct {
-	// Caps is the least of each circuit's rating and caps.
+	// Caps is the least of each circuit's rating and caps, less its base load.
 	Caps layout.Counters
+	// BaseLoad is what loads other than chargers draw. It is replaced, never modified.
+	BaseLoad layout.Counters
 	// SafetyCaps is like Caps, for the safety tier alone.
 	SafetyCaps layout.Counters
 	Chargers   []Charger
@@ -50,6 +52,7 @@ func New(depot *layout.Layout, activeRules []*wire.Rule) *Policy {
 	p := &Policy{
 		Caps:       depot.NewCounters(),
 		SafetyCaps: depot.NewCounters(),
+		BaseLoad:   depot.SumMaxBaseLoad(),
 		Chargers:   make([]Charger, len(depot.Chargers)),
 		layout:     depot,
 		rulesByID:  &btree.Map[string, *wire.Rule]{},
@@ -147,9 +150,10 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 	ratingAmps := p.layout.Circuits[circuit].RatingAmps
 	capAmps, safetyCapAmps := min(ratingAmps, combined[sumCap]), min(ratingAmps, combined[safetySumCap])
 	caps, safetyCaps := p.layout.GetPhases(p.Caps, circuit), p.layout.GetPhases(p.SafetyCaps, circuit)
-	changed = caps[0] != capAmps || safetyCaps[0] != safetyCapAmps
-	for phase := range caps {
-		caps[phase], safetyCaps[phase] = capAmps, safetyCapAmps
+	for phase, baseLoadAmps := range p.layout.GetPhases(p.BaseLoad, circuit) {
+		amps, safetyAmps := SubtractBaseLoad(capAmps, baseLoadAmps), SubtractBaseLoad(safetyCapAmps, baseLoadAmps)
+		changed = changed || caps[phase] != amps || safetyCaps[phase] != safetyAmps
+		caps[phase], safetyCaps[phase] = amps, safetyAmps
 	}
 	return changed
 }

@@ -23,14 +23,14 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	if active == nil || active.Version != rule.Version {
 		return result
 	}
-	excessAmps, overCap := s.findExcess(active, s.counterBounds, s.chargerBounds)
+	excessAmps, overCap := s.findExcess(active, s.policy.BaseLoad, s.counterBounds, s.chargerBounds)
 	result.Applied, result.Enforced, result.ExcessAmps = true, excessAmps == 0, int32(excessAmps)
 	result.Blockers = s.findBlockers(overCap, func(index int) unit.Amps { return min(s.chargers[index].shareAmps, s.chargers[index].targetAmps) })
 	return result
 }
 
 // findExcess returns by how much the given currents exceed the rule's caps, and the chargers under those caps.
-func (s *Snapshot) findExcess(rule *wire.Rule, counters layout.Counters, chargers []unit.Amps) (excessAmps unit.Amps, overCap []int) {
+func (s *Snapshot) findExcess(rule *wire.Rule, baseLoad, counters layout.Counters, chargers []unit.Amps) (excessAmps unit.Amps, overCap []int) {
 	coverage := s.policy.GetCoverage(rule)
 	for _, index := range coverage.Chargers {
 		if amps := chargers[index] - policy.GetChargerCap(rule, s.layout.Chargers[index].MaxAmps, s.layout.Voltage); amps > 0 {
@@ -39,11 +39,19 @@ func (s *Snapshot) findExcess(rule *wire.Rule, counters layout.Counters, charger
 		}
 	}
 	if circuit := coverage.Circuit; circuit != layout.NoCircuit {
-		if amps := s.getCircuitAmps(counters, circuit) - policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps, s.layout.Voltage); amps > 0 {
+		if amps := s.getCircuitExcess(circuit, baseLoad, counters, policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps, s.layout.Voltage)); amps > 0 {
 			excessAmps, overCap = max(excessAmps, amps), coverage.Chargers
 		}
 	}
 	return excessAmps, overCap
+}
+
+// getCircuitExcess returns the most by which counters exceeds what baseLoad leaves of capAmps on any phase.
+func (s *Snapshot) getCircuitExcess(circuit int, baseLoad, counters layout.Counters, capAmps unit.Amps) (excessAmps unit.Amps) {
+	for phase, amps := range s.layout.GetPhases(counters, circuit) {
+		excessAmps = max(excessAmps, amps-policy.SubtractBaseLoad(capAmps, s.layout.GetPhases(baseLoad, circuit)[phase]))
+	}
+	return excessAmps
 }
 
 func (s *Snapshot) checkScheduledCaps(rule *wire.Rule) (isSecured bool, unconfirmedIDs []string) {
@@ -57,7 +65,7 @@ func (s *Snapshot) checkScheduledCaps(rule *wire.Rule) (isSecured bool, unconfir
 		return !schedule.IsBinding(s.layout, s.policy, rule), nil
 	}
 	h := &s.horizons[count-1]
-	excessAmps, overCap := s.findExcess(rule, h.sums, h.ceilings)
+	excessAmps, overCap := s.findExcess(rule, s.layout.SumMaxBaseLoad(), h.sums, h.ceilings)
 	for _, index := range overCap {
 		cannotStep := s.loads[index].condition == silent || s.chargers[index].lacksSteps
 		if h.ceilings[index] > h.budgets[index] || cannotStep && h.ceilings[index] > 0 {

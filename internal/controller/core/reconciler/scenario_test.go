@@ -105,6 +105,7 @@ func (s *scenario) runCommand(c command) {
 	case "fuse":
 		s.fixture = newEmptyFixture(s.t, reconciler.DefaultConfig, s.parseAmps(c.arguments[0]))
 		s.usesFleetRules = s.hasFleetScope
+		s.assignment.Depot.Circuits[0].MaxBaseLoadAmps = s.parseAmps(cmp.Or(c.options["base"], "0"))
 	case "chargers":
 		s.addChargers(c)
 	case "start":

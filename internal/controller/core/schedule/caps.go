@@ -61,6 +61,10 @@ func (b *capBuilder) build() (caps layout.Counters, chargerCaps []unit.Amps) {
 	for circuit, amps := range b.sumCaps {
 		b.layout.SetPhases(caps, circuit, amps)
 	}
+	// No meter's reading is known to last until a start.
+	for counter, baseLoadAmps := range b.layout.SumMaxBaseLoad() {
+		caps[counter] = policy.SubtractBaseLoad(caps[counter], baseLoadAmps)
+	}
 	for index := range chargerCaps {
 		for _, circuit := range b.layout.Chargers[index].Path {
 			chargerCaps[index] = min(chargerCaps[index], b.coveringCaps[circuit])

@@ -1,0 +1,27 @@
+package policy
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// SubtractBaseLoad returns what a rating or a cap on a circuit leaves for chargers.
+// Both bound all current on the circuit, as a fuse and a utility's meter see it.
+func SubtractBaseLoad(capAmps, baseLoadAmps unit.Amps) unit.Amps {
+	return max(capAmps-baseLoadAmps, 0)
+}
+
+// SetBaseLoad replaces BaseLoad, and reports whether Caps or SafetyCaps changed.
+// The caller must not modify baseLoad afterwards.
+func (p *Policy) SetBaseLoad(baseLoad layout.Counters) (changed bool) {
+	previous := p.BaseLoad
+	p.BaseLoad = baseLoad
+	for circuit := range p.layout.Circuits {
+		if !slices.Equal(p.layout.GetPhases(previous, circuit), p.layout.GetPhases(baseLoad, circuit)) {
+			changed = p.updateCircuit(circuit) || changed
+		}
+	}
+	return changed
+}
