@@ -798,7 +798,8 @@ type DepotWrite struct {
 	// belong to that layout.
 	LayoutRevision uint64 `protobuf:"varint,5,opt,name=layout_revision,json=layoutRevision,proto3" json:"layout_revision,omitempty"`
 	// Every cap that the depot had at this revision has been enforced.
-	EnforcedRevision uint64 `protobuf:"varint,6,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	EnforcedRevision uint64     `protobuf:"varint,6,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	CapReport        *CapReport `protobuf:"bytes,15,opt,name=cap_report,json=capReport,proto3" json:"cap_report,omitempty"`
 	// Set if the depot has budgets.
 	BudgetReport  *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -877,6 +878,13 @@ func (x *DepotWrite) GetEnforcedRevision() uint64 {
 	return 0
 }
 
+func (x *DepotWrite) GetCapReport() *CapReport {
+	if x != nil {
+		return x.CapReport
+	}
+	return nil
+}
+
 func (x *DepotWrite) GetBudgetReport() *BudgetReport {
 	if x != nil {
 		return x.BudgetReport
@@ -952,7 +960,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc0\x01\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc0\x01\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -1023,7 +1031,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\ahold_ms\x18\f \x01(\rR\x06holdMs\"M\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
-	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xab\x02\n" +
+	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xe7\x02\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1031,7 +1039,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
 	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12'\n" +
 	"\x0flayout_revision\x18\x05 \x01(\x04R\x0elayoutRevision\x12+\n" +
-	"\x11enforced_revision\x18\x06 \x01(\x04R\x10enforcedRevision\x12C\n" +
+	"\x11enforced_revision\x18\x06 \x01(\x04R\x10enforcedRevision\x12:\n" +
+	"\n" +
+	"cap_report\x18\x0f \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\tcapReport\x12C\n" +
 	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
@@ -1068,7 +1078,8 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*Rule)(nil),            // 11: ampgrant.wire.v1.Rule
 	(*Depot)(nil),           // 12: ampgrant.wire.v1.Depot
 	(*Charger)(nil),         // 13: ampgrant.wire.v1.Charger
-	(*BudgetReport)(nil),    // 14: ampgrant.wire.v1.BudgetReport
+	(*CapReport)(nil),       // 14: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 15: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
@@ -1085,12 +1096,13 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	9,  // 11: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
 	7,  // 12: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
 	6,  // 13: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	14, // 14: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 14: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	15, // 15: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1098,6 +1110,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 	if File_ampgrant_wire_v1_session_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	type x struct{}

@@ -280,6 +280,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.Number = m.Number
 	r.LayoutRevision = m.LayoutRevision
 	r.EnforcedRevision = m.EnforcedRevision
+	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
@@ -773,6 +774,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 		return false
 	}
 	if this.EnforcedRevision != that.EnforcedRevision {
+		return false
+	}
+	if !this.CapReport.EqualVT(that.CapReport) {
 		return false
 	}
 	if !this.BudgetReport.EqualVT(that.BudgetReport) {
@@ -1531,6 +1535,16 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.CapReport != nil {
+		size, err := m.CapReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.EnforcedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
 		i--
@@ -1932,6 +1946,10 @@ func (m *DepotWrite) SizeVT() (n int) {
 	}
 	if m.EnforcedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	}
+	if m.CapReport != nil {
+		l = m.CapReport.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BudgetReport != nil {
 		l = m.BudgetReport.SizeVT()
@@ -3835,6 +3853,42 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CapReport == nil {
+				m.CapReport = &CapReport{}
+			}
+			if err := m.CapReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BudgetReport", wireType)

@@ -59,10 +59,15 @@ type Snapshot struct {
 	// Set from a restore or override until its confirmation.
 	Recovery *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The retired devices of chargers that count in no depot, in charger id order.
-	RemovedBindings []*DeviceBinding `protobuf:"bytes,31,rep,name=removed_bindings,json=removedBindings,proto3" json:"removed_bindings,omitempty"`
-	Totals          *StoredTotals    `protobuf:"bytes,50,opt,name=totals,proto3" json:"totals,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RemovedBindings []*DeviceBinding  `protobuf:"bytes,31,rep,name=removed_bindings,json=removedBindings,proto3" json:"removed_bindings,omitempty"`
+	CapHistory      *StoredCapHistory `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
+	// In rule id order.
+	OpenCapPeriods []*OpenCapPeriod `protobuf:"bytes,71,rep,name=open_cap_periods,json=openCapPeriods,proto3" json:"open_cap_periods,omitempty"`
+	// Those of each log in turn, oldest first.
+	CapRecords    []*CapRecord  `protobuf:"bytes,72,rep,name=cap_records,json=capRecords,proto3" json:"cap_records,omitempty"`
+	Totals        *StoredTotals `protobuf:"bytes,50,opt,name=totals,proto3" json:"totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -259,6 +264,27 @@ func (x *Snapshot) GetRecovery() *Recovery {
 func (x *Snapshot) GetRemovedBindings() []*DeviceBinding {
 	if x != nil {
 		return x.RemovedBindings
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCapHistory() *StoredCapHistory {
+	if x != nil {
+		return x.CapHistory
+	}
+	return nil
+}
+
+func (x *Snapshot) GetOpenCapPeriods() []*OpenCapPeriod {
+	if x != nil {
+		return x.OpenCapPeriods
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCapRecords() []*CapRecord {
+	if x != nil {
+		return x.CapRecords
 	}
 	return nil
 }
@@ -541,8 +567,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfb\n" +
-	"\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc9\f\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -571,7 +596,12 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\tfragments\x18* \x03(\v2\x1a.ampgrant.wire.v1.FragmentR\tfragments\x12&\n" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
 	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12J\n" +
-	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\x126\n" +
+	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\x12C\n" +
+	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.StoredCapHistoryR\n" +
+	"capHistory\x12I\n" +
+	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
+	"\vcap_records\x18H \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\n" +
+	"capRecords\x126\n" +
 	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xc7\x04\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
@@ -611,27 +641,30 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 
 var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),        // 0: ampgrant.wire.v1.Snapshot
-	(*StoredDepot)(nil),     // 1: ampgrant.wire.v1.StoredDepot
-	(*StoredClient)(nil),    // 2: ampgrant.wire.v1.StoredClient
-	(*ClientResult)(nil),    // 3: ampgrant.wire.v1.ClientResult
-	(*ZoneOffset)(nil),      // 4: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),            // 5: ampgrant.wire.v1.Rule
-	(*Token)(nil),           // 6: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil), // 7: ampgrant.wire.v1.ControllerEntry
-	(*AuditEntry)(nil),      // 8: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),        // 9: ampgrant.wire.v1.AuditGap
-	(*ExpectedNode)(nil),    // 10: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),       // 11: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),        // 12: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),        // 13: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),   // 14: ampgrant.wire.v1.DeviceBinding
-	(*StoredTotals)(nil),    // 15: ampgrant.wire.v1.StoredTotals
-	(*Depot)(nil),           // 16: ampgrant.wire.v1.Depot
-	(*DrainingCharger)(nil), // 17: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),   // 18: ampgrant.wire.v1.ChargerRecord
-	(*DepotDemand)(nil),     // 19: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),     // 20: ampgrant.wire.v1.WriteResult
+	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
+	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
+	(*StoredClient)(nil),     // 2: ampgrant.wire.v1.StoredClient
+	(*ClientResult)(nil),     // 3: ampgrant.wire.v1.ClientResult
+	(*ZoneOffset)(nil),       // 4: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 5: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 6: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 7: ampgrant.wire.v1.ControllerEntry
+	(*AuditEntry)(nil),       // 8: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 9: ampgrant.wire.v1.AuditGap
+	(*ExpectedNode)(nil),     // 10: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 11: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 12: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 13: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 14: ampgrant.wire.v1.DeviceBinding
+	(*StoredCapHistory)(nil), // 15: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 16: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 17: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 18: ampgrant.wire.v1.StoredTotals
+	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
+	(*DrainingCharger)(nil),  // 20: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 21: ampgrant.wire.v1.ChargerRecord
+	(*DepotDemand)(nil),      // 22: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 23: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -649,18 +682,21 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	12, // 12: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
 	13, // 13: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
 	14, // 14: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	15, // 15: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	16, // 16: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	17, // 17: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	18, // 18: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	19, // 19: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	3,  // 20: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	20, // 21: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 15: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	16, // 16: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	17, // 17: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	18, // 18: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	19, // 19: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	20, // 20: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	21, // 21: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	22, // 22: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	3,  // 23: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	23, // 24: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -668,6 +704,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	if File_ampgrant_wire_v1_snapshot_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_entry_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()

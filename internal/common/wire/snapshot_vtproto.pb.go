@@ -31,6 +31,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.AuditNumber = m.AuditNumber
 	r.DepotWork = m.DepotWork.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
+	r.CapHistory = m.CapHistory.CloneVT()
 	r.Totals = m.Totals.CloneVT()
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
@@ -146,6 +147,20 @@ func (m *Snapshot) CloneVT() *Snapshot {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RemovedBindings = tmpContainer
+	}
+	if rhs := m.OpenCapPeriods; rhs != nil {
+		tmpContainer := make([]*OpenCapPeriod, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OpenCapPeriods = tmpContainer
+	}
+	if rhs := m.CapRecords; rhs != nil {
+		tmpContainer := make([]*CapRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.CapRecords = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -524,6 +539,43 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 	if !this.Totals.EqualVT(that.Totals) {
 		return false
 	}
+	if !this.CapHistory.EqualVT(that.CapHistory) {
+		return false
+	}
+	if len(this.OpenCapPeriods) != len(that.OpenCapPeriods) {
+		return false
+	}
+	for i, vx := range this.OpenCapPeriods {
+		vy := that.OpenCapPeriods[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OpenCapPeriod{}
+			}
+			if q == nil {
+				q = &OpenCapPeriod{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.CapRecords) != len(that.CapRecords) {
+		return false
+	}
+	for i, vx := range this.CapRecords {
+		vy := that.CapRecords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CapRecord{}
+			}
+			if q == nil {
+				q = &CapRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -728,6 +780,46 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CapRecords) > 0 {
+		for iNdEx := len(m.CapRecords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CapRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
+	if len(m.OpenCapPeriods) > 0 {
+		for iNdEx := len(m.OpenCapPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OpenCapPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.CapHistory != nil {
+		size, err := m.CapHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Totals != nil {
 		size, err := m.Totals.MarshalToSizedBufferVT(dAtA[:i])
@@ -1382,6 +1474,22 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.Totals != nil {
 		l = m.Totals.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CapHistory != nil {
+		l = m.CapHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OpenCapPeriods) > 0 {
+		for _, e := range m.OpenCapPeriods {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.CapRecords) > 0 {
+		for _, e := range m.CapRecords {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2303,6 +2411,110 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				m.Totals = &StoredTotals{}
 			}
 			if err := m.Totals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CapHistory == nil {
+				m.CapHistory = &StoredCapHistory{}
+			}
+			if err := m.CapHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenCapPeriods", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenCapPeriods = append(m.OpenCapPeriods, &OpenCapPeriod{})
+			if err := m.OpenCapPeriods[len(m.OpenCapPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CapRecords = append(m.CapRecords, &CapRecord{})
+			if err := m.CapRecords[len(m.CapRecords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

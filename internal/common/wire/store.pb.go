@@ -958,6 +958,8 @@ type Read struct {
 	//	*Read_ChargerId
 	//	*Read_DryRun
 	//	*Read_Devices
+	//	*Read_CapHistory
+	//	*Read_Shortfalls
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1070,6 +1072,24 @@ func (x *Read) GetDevices() *DeviceFilter {
 	return nil
 }
 
+func (x *Read) GetCapHistory() *CapHistoryFilter {
+	if x != nil {
+		if x, ok := x.Query.(*Read_CapHistory); ok {
+			return x.CapHistory
+		}
+	}
+	return nil
+}
+
+func (x *Read) GetShortfalls() *ShortfallFilter {
+	if x != nil {
+		if x, ok := x.Query.(*Read_Shortfalls); ok {
+			return x.Shortfalls
+		}
+	}
+	return nil
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -1104,6 +1124,14 @@ type Read_Devices struct {
 	Devices *DeviceFilter `protobuf:"bytes,20,opt,name=devices,proto3,oneof"`
 }
 
+type Read_CapHistory struct {
+	CapHistory *CapHistoryFilter `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3,oneof"`
+}
+
+type Read_Shortfalls struct {
+	Shortfalls *ShortfallFilter `protobuf:"bytes,71,opt,name=shortfalls,proto3,oneof"`
+}
+
 func (*Read_RuleId) isRead_Query() {}
 
 func (*Read_Rules) isRead_Query() {}
@@ -1117,6 +1145,10 @@ func (*Read_ChargerId) isRead_Query() {}
 func (*Read_DryRun) isRead_Query() {}
 
 func (*Read_Devices) isRead_Query() {}
+
+func (*Read_CapHistory) isRead_Query() {}
+
+func (*Read_Shortfalls) isRead_Query() {}
 
 type RuleFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1480,11 +1512,13 @@ type ReadResult struct {
 	// The limit cut the result short.
 	Truncated bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// For a charger_id query: the depot that counts the charger now.
-	ChargerDepotId    string           `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
-	DryRunResult      *WriteResult     `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
-	AuditGaps         []*AuditGap      `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
-	LatestAuditNumber uint64           `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
-	Devices           []*DeviceBinding `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
+	ChargerDepotId    string             `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	DryRunResult      *WriteResult       `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
+	AuditGaps         []*AuditGap        `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
+	LatestAuditNumber uint64             `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
+	Devices           []*DeviceBinding   `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
+	CapHistory        *CapHistoryResult  `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
+	Shortfalls        []*DepotShortfalls `protobuf:"bytes,71,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
 	// For a rule_id query: the depots in which the rule's next start is ahead.
 	ScheduledDepotIds []string `protobuf:"bytes,11,rep,name=scheduled_depot_ids,json=scheduledDepotIds,proto3" json:"scheduled_depot_ids,omitempty"`
 	// For a rule_id query of a rule with a total that has not ended.
@@ -1617,6 +1651,20 @@ func (x *ReadResult) GetLatestAuditNumber() uint64 {
 func (x *ReadResult) GetDevices() []*DeviceBinding {
 	if x != nil {
 		return x.Devices
+	}
+	return nil
+}
+
+func (x *ReadResult) GetCapHistory() *CapHistoryResult {
+	if x != nil {
+		return x.CapHistory
+	}
+	return nil
+}
+
+func (x *ReadResult) GetShortfalls() []*DepotShortfalls {
+	if x != nil {
+		return x.Shortfalls
 	}
 	return nil
 }
@@ -2128,7 +2176,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x89\x05\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x89\x05\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -2207,7 +2255,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x83\x03\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x8f\x04\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x19\n" +
 	"\arule_id\x18\x02 \x01(\tH\x00R\x06ruleId\x124\n" +
@@ -2218,7 +2266,12 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"charger_id\x18\x06 \x01(\tH\x00R\tchargerId\x122\n" +
 	"\adry_run\x18\n" +
 	" \x01(\v2\x17.ampgrant.wire.v1.WriteH\x00R\x06dryRun\x12:\n" +
-	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevicesB\a\n" +
+	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevices\x12E\n" +
+	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.CapHistoryFilterH\x00R\n" +
+	"capHistory\x12C\n" +
+	"\n" +
+	"shortfalls\x18G \x01(\v2!.ampgrant.wire.v1.ShortfallFilterH\x00R\n" +
+	"shortfallsB\a\n" +
 	"\x05query\"\xa8\x01\n" +
 	"\n" +
 	"RuleFilter\x12\x12\n" +
@@ -2249,7 +2302,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xa0\x06\n" +
+	"\r_after_number\"\xa8\a\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -2267,7 +2320,12 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"audit_gaps\x18\x10 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12.\n" +
 	"\x13latest_audit_number\x18\x11 \x01(\x04R\x11latestAuditNumber\x129\n" +
-	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\x12.\n" +
+	"\adevices\x18\x14 \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\adevices\x12C\n" +
+	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.CapHistoryResultR\n" +
+	"capHistory\x12A\n" +
+	"\n" +
+	"shortfalls\x18G \x03(\v2!.ampgrant.wire.v1.DepotShortfallsR\n" +
+	"shortfalls\x12.\n" +
 	"\x13scheduled_depot_ids\x18\v \x03(\tR\x11scheduledDepotIds\x123\n" +
 	"\x05total\x182 \x01(\v2\x1d.ampgrant.wire.v1.TotalStatusR\x05total\"\xbd\x03\n" +
 	"\n" +
@@ -2337,37 +2395,41 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
-	(Priority)(0),           // 0: ampgrant.wire.v1.Priority
-	(Refusal_Code)(0),       // 1: ampgrant.wire.v1.Refusal.Code
-	(*Write)(nil),           // 2: ampgrant.wire.v1.Write
-	(*RuleBatch)(nil),       // 3: ampgrant.wire.v1.RuleBatch
-	(*RuleOperation)(nil),   // 4: ampgrant.wire.v1.RuleOperation
-	(*Precondition)(nil),    // 5: ampgrant.wire.v1.Precondition
-	(*VersionSet)(nil),      // 6: ampgrant.wire.v1.VersionSet
-	(*TopologyChange)(nil),  // 7: ampgrant.wire.v1.TopologyChange
-	(*Token)(nil),           // 8: ampgrant.wire.v1.Token
-	(*WriteResult)(nil),     // 9: ampgrant.wire.v1.WriteResult
-	(*Refusal)(nil),         // 10: ampgrant.wire.v1.Refusal
-	(*Read)(nil),            // 11: ampgrant.wire.v1.Read
-	(*RuleFilter)(nil),      // 12: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),  // 13: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),    // 14: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),   // 15: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),     // 16: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),      // 17: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),      // 18: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),        // 19: ampgrant.wire.v1.AuditGap
-	(*Directory)(nil),       // 20: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil), // 21: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),      // 22: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),        // 23: ampgrant.wire.v1.Recovery
-	nil,                     // 24: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                     // 25: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Rule)(nil),            // 26: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 27: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),    // 28: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),  // 29: ampgrant.wire.v1.WideRuleUpdate
-	(*TotalStatus)(nil),     // 30: ampgrant.wire.v1.TotalStatus
+	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
+	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
+	(*Write)(nil),            // 2: ampgrant.wire.v1.Write
+	(*RuleBatch)(nil),        // 3: ampgrant.wire.v1.RuleBatch
+	(*RuleOperation)(nil),    // 4: ampgrant.wire.v1.RuleOperation
+	(*Precondition)(nil),     // 5: ampgrant.wire.v1.Precondition
+	(*VersionSet)(nil),       // 6: ampgrant.wire.v1.VersionSet
+	(*TopologyChange)(nil),   // 7: ampgrant.wire.v1.TopologyChange
+	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
+	(*WriteResult)(nil),      // 9: ampgrant.wire.v1.WriteResult
+	(*Refusal)(nil),          // 10: ampgrant.wire.v1.Refusal
+	(*Read)(nil),             // 11: ampgrant.wire.v1.Read
+	(*RuleFilter)(nil),       // 12: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),   // 13: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),     // 14: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),    // 15: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),      // 16: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),       // 17: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),       // 18: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 19: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),        // 20: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil),  // 21: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),       // 22: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),         // 23: ampgrant.wire.v1.Recovery
+	nil,                      // 24: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                      // 25: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Rule)(nil),             // 26: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 27: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 28: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 29: ampgrant.wire.v1.WideRuleUpdate
+	(*CapHistoryFilter)(nil), // 30: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 31: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 32: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 33: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 34: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
@@ -2391,28 +2453,32 @@ var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	16, // 18: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
 	2,  // 19: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
 	14, // 20: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	10, // 21: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	26, // 22: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	27, // 23: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	18, // 24: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 25: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	19, // 26: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	15, // 27: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	30, // 28: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	26, // 29: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	26, // 30: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	27, // 31: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	27, // 32: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	21, // 33: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	22, // 34: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 35: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	23, // 36: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	25, // 37: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	30, // 21: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	31, // 22: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	10, // 23: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	26, // 24: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	27, // 25: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	18, // 26: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 27: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	19, // 28: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	15, // 29: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	32, // 30: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	33, // 31: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	34, // 32: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	26, // 33: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	26, // 34: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	27, // 35: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	27, // 36: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	21, // 37: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	22, // 38: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 39: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	23, // 40: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	25, // 41: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -2420,6 +2486,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	if File_ampgrant_wire_v1_store_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_inspect_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
@@ -2444,6 +2511,8 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_ChargerId)(nil),
 		(*Read_DryRun)(nil),
 		(*Read_Devices)(nil),
+		(*Read_CapHistory)(nil),
+		(*Read_Shortfalls)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

@@ -425,6 +425,24 @@ func (m *Read_Devices) CloneVT() isRead_Query {
 	return r
 }
 
+func (m *Read_CapHistory) CloneVT() isRead_Query {
+	if m == nil {
+		return (*Read_CapHistory)(nil)
+	}
+	r := new(Read_CapHistory)
+	r.CapHistory = m.CapHistory.CloneVT()
+	return r
+}
+
+func (m *Read_Shortfalls) CloneVT() isRead_Query {
+	if m == nil {
+		return (*Read_Shortfalls)(nil)
+	}
+	r := new(Read_Shortfalls)
+	r.Shortfalls = m.Shortfalls.CloneVT()
+	return r
+}
+
 func (m *RuleFilter) CloneVT() *RuleFilter {
 	if m == nil {
 		return (*RuleFilter)(nil)
@@ -556,6 +574,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.ChargerDepotId = m.ChargerDepotId
 	r.DryRunResult = m.DryRunResult.CloneVT()
 	r.LatestAuditNumber = m.LatestAuditNumber
+	r.CapHistory = m.CapHistory.CloneVT()
 	r.Total = m.Total.CloneVT()
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
@@ -601,6 +620,13 @@ func (m *ReadResult) CloneVT() *ReadResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Devices = tmpContainer
+	}
+	if rhs := m.Shortfalls; rhs != nil {
+		tmpContainer := make([]*DepotShortfalls, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Shortfalls = tmpContainer
 	}
 	if rhs := m.ScheduledDepotIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -1487,6 +1513,56 @@ func (this *Read_Devices) EqualVT(thatIface isRead_Query) bool {
 	return true
 }
 
+func (this *Read_CapHistory) EqualVT(thatIface isRead_Query) bool {
+	that, ok := thatIface.(*Read_CapHistory)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.CapHistory, that.CapHistory; p != q {
+		if p == nil {
+			p = &CapHistoryFilter{}
+		}
+		if q == nil {
+			q = &CapHistoryFilter{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Read_Shortfalls) EqualVT(thatIface isRead_Query) bool {
+	that, ok := thatIface.(*Read_Shortfalls)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Shortfalls, that.Shortfalls; p != q {
+		if p == nil {
+			p = &ShortfallFilter{}
+		}
+		if q == nil {
+			q = &ShortfallFilter{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RuleFilter) EqualVT(that *RuleFilter) bool {
 	if this == that {
 		return true
@@ -1780,6 +1856,26 @@ func (this *ReadResult) EqualVT(that *ReadResult) bool {
 	}
 	if !this.Total.EqualVT(that.Total) {
 		return false
+	}
+	if !this.CapHistory.EqualVT(that.CapHistory) {
+		return false
+	}
+	if len(this.Shortfalls) != len(that.Shortfalls) {
+		return false
+	}
+	for i, vx := range this.Shortfalls {
+		vy := that.Shortfalls[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DepotShortfalls{}
+			}
+			if q == nil {
+				q = &DepotShortfalls{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3002,6 +3098,48 @@ func (m *Read_Devices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Read_CapHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_CapHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CapHistory != nil {
+		size, err := m.CapHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Read_Shortfalls) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Read_Shortfalls) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Shortfalls != nil {
+		size, err := m.Shortfalls.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *RuleFilter) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3332,6 +3470,32 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Shortfalls) > 0 {
+		for iNdEx := len(m.Shortfalls) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Shortfalls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.CapHistory != nil {
+		size, err := m.CapHistory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Total != nil {
 		size, err := m.Total.MarshalToSizedBufferVT(dAtA[:i])
@@ -4386,6 +4550,30 @@ func (m *Read_Devices) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Read_CapHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CapHistory != nil {
+		l = m.CapHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Read_Shortfalls) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Shortfalls != nil {
+		l = m.Shortfalls.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RuleFilter) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4597,6 +4785,16 @@ func (m *ReadResult) SizeVT() (n int) {
 	if m.Total != nil {
 		l = m.Total.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CapHistory != nil {
+		l = m.CapHistory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Shortfalls) > 0 {
+		for _, e := range m.Shortfalls {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7096,6 +7294,88 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				m.Query = &Read_Devices{Devices: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Query.(*Read_CapHistory); ok {
+				if err := oneof.CapHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CapHistoryFilter{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Query = &Read_CapHistory{CapHistory: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortfalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Query.(*Read_Shortfalls); ok {
+				if err := oneof.Shortfalls.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ShortfallFilter{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Query = &Read_Shortfalls{Shortfalls: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8473,6 +8753,76 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				m.Total = &TotalStatus{}
 			}
 			if err := m.Total.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CapHistory == nil {
+				m.CapHistory = &CapHistoryResult{}
+			}
+			if err := m.CapHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortfalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Shortfalls = append(m.Shortfalls, &DepotShortfalls{})
+			if err := m.Shortfalls[len(m.Shortfalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
