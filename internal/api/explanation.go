@@ -10,9 +10,24 @@ import (
 // maxNamedBlockers keeps the sentence short. The document lists them all.
 const maxNamedBlockers = 3
 
-// explainStatus says in one sentence what binds a charger's target, and why its
+// explainStatus starts with what is wrong with a charger, if anything is.
+func explainStatus(status *client.ChargerStatus) (text string) {
+	if status.Fault != "" {
+		text = fmt.Sprintf("%s %s. ", status.ID, status.Fault)
+	}
+	if status.UncontrolledReason == "" {
+		return text + explainLimit(status)
+	}
+	text += fmt.Sprintf("%s is uncontrolled and counts as %d A, because %s.", status.ID, status.ExposureAmps, status.UncontrolledReason)
+	if status.Connected {
+		text += fmt.Sprintf(" It is asked to keep to %d A, but nothing relies on that.", status.TargetAmps)
+	}
+	return text
+}
+
+// explainLimit says in one sentence what binds a charger's target, and why its
 // limit differs from the target if it does.
-func explainStatus(status *client.ChargerStatus) string {
+func explainLimit(status *client.ChargerStatus) string {
 	subject := fmt.Sprintf("%s has a limit of %d A", status.ID, status.LimitAmps)
 	if !status.Connected && status.LimitAmps < status.ExposureAmps {
 		// A new owner has had no report from it, so LimitAmps is 0 whatever it draws.

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"cmp"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -28,6 +31,8 @@ func convertFigures(summary *wire.DepotSummary) client.DepotFigures {
 		DrainingCount:     summary.DrainingCount,
 		NoFallbackCount:   summary.NoFallbackCount,
 		OverCapCount:      summary.OverCapCount,
+		UncontrolledCount: summary.UncontrolledCount,
+		FaultyCount:       summary.FaultyCount,
 		ConfirmationAgeMS: summary.ConfirmationAgeMs,
 	}
 }
@@ -82,7 +87,10 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 			Circuit: charger.Constraint.GetCircuitId(),
 			Rule:    charger.Constraint.GetRuleId(),
 		},
-		PendingIncrease: convertPendingIncrease(charger.PendingIncrease),
+		Protocol:           cmp.Or(charger.Protocol, string(topology.ProtocolNative)),
+		UncontrolledReason: charger.UncontrolledReason,
+		Fault:              charger.Fault,
+		PendingIncrease:    convertPendingIncrease(charger.PendingIncrease),
 	}
 	status.Explanation = explainStatus(&status)
 	return status

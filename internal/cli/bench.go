@@ -104,8 +104,12 @@ func (o *benchOptions) loadWorkload() (err error) {
 	} else {
 		o.run.Workload, err = workload.Generate(o.workload)
 	}
-	if err != nil || o.newTraceDirectory == "" {
+	if err != nil {
 		return err
+	}
+	o.run.Workload.UseProtocol(o.cluster.Protocol)
+	if o.newTraceDirectory == "" {
+		return nil
 	}
 	return o.run.Workload.WriteTrace(o.newTraceDirectory)
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/fleetfile"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
 type devOptions struct {
@@ -58,6 +60,9 @@ func runDev(command *cobra.Command, options devOptions) error {
 	if config.Fleet, err = loadDevFleet(options); err != nil {
 		return err
 	}
+	if err := checkFleetProtocol(config.Fleet, config.Protocol); err != nil {
+		return err
+	}
 	config.Churn = !options.isIdle
 	config.OnUnexpectedExit = func(node *localcluster.Node, err error) {
 		command.PrintErrf("%s exited (%v) and is not restarted; its log is %s\n", node.Name, err, node.LogFile)
@@ -82,9 +87,23 @@ func loadDevFleet(options devOptions) (*topology.Fleet, error) {
 	}
 	fleet, err := fleetfile.Read(filepath.Join(options.cluster.Directory, localcluster.TopologyFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return localcluster.NewDemoFleet(), nil
+		fleet = localcluster.NewDemoFleet()
+		for _, charger := range workload.SelectOCPPChargers(fleet, options.cluster.Protocol) {
+			charger.Protocol, charger.OCPP = topology.ProtocolOCPP, &topology.OCPPModel{Trust: topology.TrustLeased}
+		}
+		return fleet, nil
 	}
 	return fleet, err
+}
+
+// checkFleetProtocol keeps --protocol from having no effect on the fleet of a file or a previous run.
+func checkFleetProtocol(fleet *topology.Fleet, protocol string) error {
+	isOCPP := func(charger *topology.Charger) bool { return charger.Protocol == topology.ProtocolOCPP }
+	hasOCPP := slices.ContainsFunc(workload.SelectOCPPChargers(fleet, workload.ProtocolOCPP16), isOCPP)
+	if protocol != "" && hasOCPP != workload.HasOCPP(protocol) {
+		return fmt.Errorf("--protocol %s converts only the demo fleet of a new --data-dir; in a topology, set each charger's protocol", protocol)
+	}
+	return nil
 }
 
 // printDevSummary names the token files instead of printing secrets.
@@ -95,6 +114,7 @@ func printDevSummary(output io.Writer, cluster *localcluster.Cluster, config loc
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", node.Name, node.GetPID(), node.Address, node.MetricsURL)
 	}
 	fmt.Fprintf(table, "\nDashboard:\t%s/\n", cluster.APIURL)
+	fmt.Fprintf(table, "OCPP chargers:\twss://%s/CHARGER\n", cluster.GetNodes(localcluster.RoleGateway)[0].OCPPAddress)
 	fmt.Fprintf(table, "Admin token:\t%s\n", cluster.GetTokenPath(token.RoleAdmin))
 	fmt.Fprintf(table, "Tokens and nodes:\t%s\n", cluster.GetManifestPath())
 	fmt.Fprintf(table, "Logs:\t%s\n", filepath.Dir(cluster.GetNodes()[0].LogFile))

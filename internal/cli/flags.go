@@ -62,5 +62,9 @@ func addNodeCountAndNetworkFlags(flags *pflag.FlagSet, config *localcluster.Conf
 	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size, at least 2)")
 	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: 1 for dev, 2 for chaos, by workload and rate for bench)")
 	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")
+	flags.Func("protocol", "`name` of what the simulated chargers speak: "+strings.Join(workload.Protocols, ", ")+" (default native)", func(value string) error {
+		config.Protocol = value
+		return workload.CheckProtocol(value)
+	})
 	flags.StringVar(&config.Network, "network", "none", "`profile` of the chargers' links: none, cellular or lossy")
 }

@@ -16,6 +16,7 @@ type gatewayOptions struct {
 	storeAddresses []string
 	maxConnections int
 	failureDomain  string
+	ocpp           ocppOptions
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -35,6 +36,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&options.failureDomain, "failure-domain", "", "`name` shared by gateways that can fail together, such as a rack (default: this machine)")
 	addStoresFlag(command, &options.storeAddresses)
 	flags.IntVar(&options.maxConnections, "max-connections", 0, "most connections of chargers (default: just under the open-file limit)")
+	options.ocpp.addFlags(command)
 	requireFlags(command, "listen")
 	return command
 }
@@ -50,9 +52,15 @@ func runGateway(ctx context.Context, options gatewayOptions) error {
 		return err
 	}
 	defer store.Close()
+	ocppConfig, err := options.ocpp.load(ctx, localNode)
+	if err != nil {
+		return err
+	}
 	listener, err := gateway.Listen(ctx, options.listenAddress)
 	if err != nil {
 		return err
 	}
-	return gateway.Run(ctx, gateway.Config{Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections, FailureDomain: options.failureDomain})
+	return gateway.Run(ctx, gateway.Config{
+		Node: localNode, Listener: listener, Directory: store, MaxConnections: options.maxConnections, FailureDomain: options.failureDomain, OCPP: ocppConfig,
+	})
 }

@@ -56,7 +56,7 @@ store that has lost its disk starts with an empty directory and --peers.`,
 	addValidityFlag(command, &options)
 	addGatewayHostsFlag(command, &options)
 	command.AddCommand(newInitNodeCommand(&directory), newInitChargerCommand(&directory), newInitChargersCommand(&directory),
-		newInitRenewCommand(&directory), newInitRotateCommand(&directory))
+		newInitChargerPasswordCommand(&directory), newInitRenewCommand(&directory), newInitRotateCommand(&directory))
 	return command
 }
 

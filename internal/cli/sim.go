@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/fleetfile"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -40,6 +39,8 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&options.topologyPath, "topology", "", "topology `file` (YAML or JSON)")
 	flags.StringVar(&options.shard, "shard", "0/1", "run part `INDEX/COUNT` of the fleet; INDEX starts at 0")
 	flags.StringSliceVar(&options.config.GatewayAddresses, "gateways", nil, "`addresses` of the gateways")
+	flags.StringSliceVar(&options.config.OCPPGatewayAddresses, "ocpp-gateways", nil, "`addresses` of the gateways' --ocpp-listen")
+	flags.StringVar((*string)(&options.config.OCPPVersion), "ocpp-version", "", "`version` of the OCPP chargers: ocpp1.6 or ocpp2.0.1 (default: half each)")
 	flags.StringVar(&options.config.ListenAddress, "listen", "", "loopback `address` of the control API")
 	flags.StringVar(&options.tokenPath, "token-file", "", "`file` with the bearer token of the control API")
 	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "`directory` of the chargers' keys, boot ids and fallbacks")
@@ -54,7 +55,7 @@ func newSimCommand() *cobra.Command {
 
 func runSim(ctx context.Context, options simOptions) (err error) {
 	config := options.config
-	if config.Chargers, err = loadShard(options.topologyPath, options.shard); err != nil {
+	if err := loadShard(&config, options.topologyPath, options.shard); err != nil {
 		return err
 	}
 	if config.Network, err = sim.GetNetworkProfile(options.network); err != nil {
@@ -75,14 +76,22 @@ func runSim(ctx context.Context, options simOptions) (err error) {
 	return sim.Run(ctx, config)
 }
 
-func loadShard(topologyPath, shardText string) ([]topology.Charger, error) {
+func loadShard(config *sim.Config, topologyPath, shardText string) error {
 	index, count, err := parseShard(shardText)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	fleet, err := fleetfile.Read(topologyPath)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return sim.Shard{Index: index, Count: count}.SelectChargers(fleet), nil
+	config.Chargers, config.VoltagesByCharger = sim.Shard{Index: index, Count: count}.SelectChargers(fleet), map[string]int32{}
+	for _, depot := range fleet.Depots {
+		for _, charger := range depot.Chargers {
+			if depot.Voltage != nil {
+				config.VoltagesByCharger[charger.ID] = *depot.Voltage
+			}
+		}
+	}
+	return nil
 }

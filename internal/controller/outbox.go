@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -104,7 +105,7 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	deliveries := make([]wire.Delivery, min(o.frames.Len(), maxBatchSize))
-	batch := &wire.RelayDownlink{Deliveries: make([]*wire.Delivery, len(deliveries))}
+	batch := &wire.RelayDownlink{Deliveries: make([]*wire.Delivery, len(deliveries)), UnixMicros: time.Now().UnixMicro()}
 	for _, claim := range o.claims {
 		batch.Claims = append(batch.Claims, claim)
 	}

@@ -59,16 +59,20 @@ type acceptor struct {
 	tlsConfig  *tls.Config
 	ticketKeys ticketKeyRotator
 	admission  *admission
+	// takeOver runs the handshake. If it succeeds, the connection keeps its share of socketPermits.
+	takeOver func(*net.TCPConn) error
 }
 
 func newAcceptor(g *gateway) *acceptor {
 	tlsConfig := g.node.Credentials.ServerConfig(pki.RoleCharger)
-	return &acceptor{
+	a := &acceptor{
 		gateway:    g,
 		tlsConfig:  tlsConfig,
 		ticketKeys: ticketKeyRotator{tlsConfig: tlsConfig},
 		admission:  newAdmission(getWorkerCount(1)),
 	}
+	a.takeOver = a.authenticate
+	return a
 }
 
 // run accepts connections until ctx ends, and returns once no handshake is left.
@@ -95,7 +99,7 @@ func (a *acceptor) run(ctx context.Context, listener *net.TCPListener) {
 
 func (a *acceptor) serve(ctx context.Context, tcpConnection *net.TCPConn) {
 	defer context.AfterFunc(ctx, func() { tcpConnection.Close() })()
-	if err := a.authenticate(tcpConnection); err != nil {
+	if err := a.takeOver(tcpConnection); err != nil {
 		tcpConnection.Close()
 		a.gateway.socketPermits.Release(1)
 		a.gateway.metrics.failedHandshakes.Inc()
@@ -126,11 +130,15 @@ func (a *acceptor) authenticate(tcpConnection *net.TCPConn) error {
 	if err := c.socket.Detach(tcpConnection); err != nil {
 		return err
 	}
+	a.countHandshake(state)
+	a.gateway.addTLSConnection(c, peer)
+	return nil
+}
+
+func (a *acceptor) countHandshake(state tls.ConnectionState) {
 	if state.DidResume {
 		a.gateway.metrics.resumedHandshakes.Inc()
 	} else {
 		a.gateway.metrics.fullHandshakes.Inc()
 	}
-	a.gateway.addTLSConnection(c, peer)
-	return nil
 }

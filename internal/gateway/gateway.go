@@ -24,6 +24,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
 )
 
 const (
@@ -55,6 +56,8 @@ type Config struct {
 	// FailureDomain is equal for gateways that can fail together. By default,
 	// those are the gateways of one machine.
 	FailureDomain string
+	// OCPP is nil to accept only native chargers.
+	OCPP *OCPPConfig
 }
 
 type gateway struct {
@@ -64,6 +67,8 @@ type gateway struct {
 	metrics   *metrics
 	poller    *socket.Poller
 	standby   *standbyServer
+	// ocppServer is nil without Config.OCPP.
+	ocppServer *ocppserver.Server
 	// socketPermits has one permit for each socket that may still be accepted.
 	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
@@ -122,7 +127,13 @@ func Run(ctx context.Context, config Config) error {
 	g.node.SetReadinessCheck(g.checkReadiness)
 	g.logger.Info("gateway started", "address", config.Listener.Addr().String(), "max_connections", connectionLimit)
 
-	newAcceptor(g).run(ctx, config.Listener)
+	native := newAcceptor(g)
+	var acceptors sync.WaitGroup
+	if config.OCPP != nil {
+		acceptors.Go(func() { g.runOCPPAcceptor(ctx, config.OCPP, native.admission) })
+	}
+	native.run(ctx, config.Listener)
+	acceptors.Wait()
 	g.startDrain()
 	// Every permit is free once the last socket is closed.
 	err = g.socketPermits.Acquire(relayCtx, connectionLimit)
@@ -150,6 +161,9 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 		router:                  routing.New(),
 		connectionsByID:         make(map[routing.ConnectionID]*connection),
 		connectionsByDescriptor: make(map[int]*tlsConnection),
+	}
+	if config.OCPP != nil {
+		g.ocppServer = ocppserver.New(config.OCPP.Server, g.node, ocppRouter{g})
 	}
 	g.metrics = registerMetrics(config.Node.Registry, g)
 	return g, nil

@@ -132,6 +132,9 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		if err != nil {
 			return err
 		}
+		if g.ocppServer != nil {
+			g.ocppServer.ObserveControllerTime(time.UnixMicro(message.UnixMicros))
+		}
 		g.mutex.Lock()
 		g.router.HandleDownlink(stream.routed, message)
 		queuedCount := g.router.GetQueuedFrameCount()

@@ -271,8 +271,10 @@ type OcppStatus struct {
 	IsSetUp bool `protobuf:"varint,12,opt,name=is_set_up,json=isSetUp,proto3" json:"is_set_up,omitempty"`
 	// How far the charger's clock was ahead of the gateway's at the latest reading.
 	ClockOffsetSeconds int64 `protobuf:"varint,13,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of the last accepted grant.
+	ExpiresAt     int64 `protobuf:"varint,14,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -396,6 +398,13 @@ func (x *OcppStatus) GetClockOffsetSeconds() int64 {
 	return 0
 }
 
+func (x *OcppStatus) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
 type OcppRefusal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -482,7 +491,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\adivisor\x18\x02 \x01(\x05R\adivisor\x128\n" +
 	"\x18uses_transaction_default\x18\x03 \x01(\bR\x16usesTransactionDefault\x124\n" +
 	"\x16reading_period_seconds\x18\x04 \x01(\x05R\x14readingPeriodSeconds\x12'\n" +
-	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\"\xa4\x04\n" +
+	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\"\xc3\x04\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -500,7 +509,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vmeasured_at\x18\v \x01(\x03R\n" +
 	"measuredAt\x12\x1a\n" +
 	"\tis_set_up\x18\f \x01(\bR\aisSetUp\x120\n" +
-	"\x14clock_offset_seconds\x18\r \x01(\x03R\x12clockOffsetSecondsB\x10\n" +
+	"\x14clock_offset_seconds\x18\r \x01(\x03R\x12clockOffsetSeconds\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x0e \x01(\x03R\texpiresAtB\x10\n" +
 	"\x0e_measured_amps\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +

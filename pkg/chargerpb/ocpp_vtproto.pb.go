@@ -78,6 +78,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.MeasuredAt = m.MeasuredAt
 	r.IsSetUp = m.IsSetUp
 	r.ClockOffsetSeconds = m.ClockOffsetSeconds
+	r.ExpiresAt = m.ExpiresAt
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -218,6 +219,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.ClockOffsetSeconds != that.ClockOffsetSeconds {
+		return false
+	}
+	if this.ExpiresAt != that.ExpiresAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -418,6 +422,11 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiresAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAt))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ClockOffsetSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockOffsetSeconds))
@@ -669,6 +678,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	}
 	if m.ClockOffsetSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetSeconds))
+	}
+	if m.ExpiresAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1327,6 +1339,25 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockOffsetSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAt", wireType)
+			}
+			m.ExpiresAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiresAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -92,6 +92,10 @@ type DepotFigures struct {
 	NoFallbackCount int32 `json:"no_fallback_count" required:"false"`
 	// OverCapCount counts circuits and chargers whose exposure exceeds their cap.
 	OverCapCount int32 `json:"over_cap_count" required:"false"`
+	// UncontrolledCount counts OCPP chargers that count at their hardware maximum.
+	UncontrolledCount int32 `json:"uncontrolled_count" required:"false"`
+	// FaultyCount counts chargers that have a Fault.
+	FaultyCount int32 `json:"faulty_count" required:"false"`
 	// ConfirmationAgeMS is the time since the store last confirmed the owner.
 	ConfirmationAgeMS int64 `json:"confirmation_age_ms" required:"false"`
 }
@@ -151,6 +155,12 @@ type ChargerStatus struct {
 	Constraint      Constraint `json:"constraint"`
 	// PendingIncrease is set while the exposure is below the target.
 	PendingIncrease *PendingIncrease `json:"pending_increase,omitempty"`
+	// Protocol is "native", or "ocpp" until a version such as "ocpp1.6" has been negotiated.
+	Protocol string `json:"protocol"`
+	// UncontrolledReason says why an OCPP charger counts at its hardware maximum, if it does.
+	UncontrolledReason string `json:"uncontrolled_reason,omitempty"`
+	// Fault says what the charger does wrong, such as "rejects profiles".
+	Fault string `json:"fault,omitempty"`
 	// Explanation says the same in one sentence.
 	Explanation string `json:"explanation"`
 }

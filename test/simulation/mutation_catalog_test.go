@@ -50,7 +50,7 @@ var mutations = []mutation{
 		{chargerFile, "c.persistent.BootID, c.inForce.Limit)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros).Limit)"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
-		{grantFile, "FallbackAmps, limitAmps, usable.fallbackAmps)", "FallbackAmps)"},
+		{grantFile, "]), limitAmps, usable.fallbackAmps)", "]))"},
 		{chargerFile, " && grant.FallbackAmps <= grant.LimitAmps", ""},
 		removeAssertions,
 	}},
@@ -86,7 +86,7 @@ var mutations = []mutation{
 		{"internal/controller/core/reconciler/reconciler.go", "ExpireLeases()", "ExpireLeases(now)"},
 	}},
 	{"S7 grant exceeds the stored ceiling", []edit{
-		{grantFile, "return a.writer.records[index].usable.limitAmps", "return unit.Unlimited"},
+		{grantFile, "return usable.limitAmps", "return unit.Unlimited"},
 		removeAssertions,
 	}},
 	{"S7 write with an unknown outcome is disregarded", []edit{

@@ -110,6 +110,11 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 		r.addRow(depot.ID, depot.Condition, formatAmps(depot.ExposureAmps), formatAmps(depot.CapAmps), formatAmps(depot.RatingAmps),
 			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, formatChargingCount(&depot), depot.PausedCount, depot.WaitingCount, depot.Owner)
 	}
+	for _, depot := range depots {
+		if depot.UncontrolledCount > 0 || depot.FaultyCount > 0 {
+			r.addLine("Chargers of %s: %d uncontrolled and counted at their hardware maximum, %d faulty.", depot.ID, depot.UncontrolledCount, depot.FaultyCount)
+		}
+	}
 	if slices.ContainsFunc(depots, func(depot client.DepotSummary) bool { return depot.Condition == client.ConditionRestored }) {
 		r.addLine("The store was restored. No limit rises until 'ampgrant cluster confirm' is run.")
 	}
@@ -129,11 +134,16 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatAmps(charger.DemandMaxAmps), formatAmps(charger.TargetAmps),
 			formatLimit(&charger), formatAmps(charger.FallbackAmps), formatConstraint(charger.Constraint))
 	}
+	for _, charger := range status.Chargers {
+		if charger.Fault != "" {
+			r.addLine("%s %s.", charger.ID, charger.Fault)
+		}
+	}
 }
 
 // formatLimit gives only a bound for a disconnected charger, whose last report may be old or missing.
 func formatLimit(charger *client.ChargerStatus) string {
-	if !charger.Connected && charger.ExposureAmps > 0 {
+	if (!charger.Connected || charger.UncontrolledReason != "") && charger.ExposureAmps > 0 {
 		return "up to " + formatAmps(charger.ExposureAmps)
 	}
 	return formatAmps(charger.LimitAmps)
@@ -153,6 +163,10 @@ func formatChargerState(charger *client.ChargerStatus) string {
 		return "draining"
 	case !charger.Connected:
 		return "disconnected"
+	case charger.UncontrolledReason != "":
+		return "uncontrolled"
+	case charger.Fault != "":
+		return "faulty"
 	case !charger.Responsive:
 		return "unresponsive"
 	case charger.DemandMaxAmps == 0:
@@ -198,6 +212,7 @@ func (r *report) addExplanation(charger *client.ChargerStatus) {
 	r.addLine("%s", charger.Explanation)
 	r.startTable("Charger", fmt.Sprintf("%s on circuit %s/%s, up to %d A", charger.ID, charger.Depot, charger.Circuit, charger.MaxAmps))
 	r.addRow("State", formatChargerState(charger))
+	r.addRow("Protocol", charger.Protocol)
 	r.addRow("Vehicle", fmt.Sprintf("%d to %d A, %d Wh so far, priority %d",
 		charger.DemandMinAmps, charger.DemandMaxAmps, charger.SessionEnergyWh, charger.Priority))
 	r.addRow("Target", formatAmps(charger.TargetAmps))

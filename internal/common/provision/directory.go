@@ -12,10 +12,11 @@ const (
 	authorityName     = "authority"
 	chargerIssuerName = "charger-issuer"
 	tokensName        = "tokens"
+	ocppPasswordsName = "ocpp-passwords"
 )
 
-// reservedNames are the subdirectories that do not belong to a node.
-var reservedNames = []string{authorityName, chargerIssuerName, tokensName}
+// reservedNames are the entries that do not belong to a node.
+var reservedNames = []string{authorityName, chargerIssuerName, tokensName, ocppPasswordsName}
 
 // Directory is the path of a cluster's files. It has a subdirectory for each node.
 type Directory string
@@ -28,6 +29,11 @@ func (d Directory) GetAuthorityPath() string {
 // GetChargerIssuerPath returns the directory for pki.LoadChargerIssuer.
 func (d Directory) GetChargerIssuerPath() string {
 	return filepath.Join(string(d), chargerIssuerName)
+}
+
+// GetOCPPPasswordsPath returns the gateways' value of --ocpp-passwords.
+func (d Directory) GetOCPPPasswordsPath() string {
+	return filepath.Join(string(d), ocppPasswordsName)
 }
 
 // GetTokensPath returns the directory of the first tokens.

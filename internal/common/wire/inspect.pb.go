@@ -137,9 +137,12 @@ type DepotSummary struct {
 	// If set, the check that has failed and has stopped the depot's grants.
 	AssertionFailure string `protobuf:"bytes,32,opt,name=assertion_failure,json=assertionFailure,proto3" json:"assertion_failure,omitempty"`
 	// Chargers to which a device is bound.
-	BoundCount    int32 `protobuf:"varint,33,opt,name=bound_count,json=boundCount,proto3" json:"bound_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BoundCount int32 `protobuf:"varint,33,opt,name=bound_count,json=boundCount,proto3" json:"bound_count,omitempty"`
+	// Chargers with an uncontrolled_reason, and with a fault.
+	UncontrolledCount int32 `protobuf:"varint,50,opt,name=uncontrolled_count,json=uncontrolledCount,proto3" json:"uncontrolled_count,omitempty"`
+	FaultyCount       int32 `protobuf:"varint,51,opt,name=faulty_count,json=faultyCount,proto3" json:"faulty_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DepotSummary) Reset() {
@@ -322,6 +325,20 @@ func (x *DepotSummary) GetAssertionFailure() string {
 func (x *DepotSummary) GetBoundCount() int32 {
 	if x != nil {
 		return x.BoundCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetUncontrolledCount() int32 {
+	if x != nil {
+		return x.UncontrolledCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetFaultyCount() int32 {
+	if x != nil {
+		return x.FaultyCount
 	}
 	return 0
 }
@@ -626,9 +643,13 @@ type ChargerReport struct {
 	// Set while the exposure is below the target.
 	PendingIncrease *PendingIncrease `protobuf:"bytes,17,opt,name=pending_increase,json=pendingIncrease,proto3" json:"pending_increase,omitempty"`
 	// The charger answers, but takes over a second to put a limit in force.
-	Slow          bool `protobuf:"varint,40,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow bool `protobuf:"varint,40,opt,name=slow,proto3" json:"slow,omitempty"`
+	// These are as in delivery.Description.
+	Protocol           string `protobuf:"bytes,50,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	UncontrolledReason string `protobuf:"bytes,51,opt,name=uncontrolled_reason,json=uncontrolledReason,proto3" json:"uncontrolled_reason,omitempty"`
+	Fault              string `protobuf:"bytes,52,opt,name=fault,proto3" json:"fault,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChargerReport) Reset() {
@@ -785,6 +806,27 @@ func (x *ChargerReport) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *ChargerReport) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *ChargerReport) GetUncontrolledReason() string {
+	if x != nil {
+		return x.UncontrolledReason
+	}
+	return ""
+}
+
+func (x *ChargerReport) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
 }
 
 // Constraint is what keeps a charger's target from being higher.
@@ -1448,7 +1490,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\x95\a\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xe7\a\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1474,7 +1516,9 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x14unsecured_rule_count\x18\x1f \x01(\x05R\x12unsecuredRuleCount\x12+\n" +
 	"\x11assertion_failure\x18  \x01(\tR\x10assertionFailure\x12\x1f\n" +
 	"\vbound_count\x18! \x01(\x05R\n" +
-	"boundCount\x1a9\n" +
+	"boundCount\x12-\n" +
+	"\x12uncontrolled_count\x182 \x01(\x05R\x11uncontrolledCount\x12!\n" +
+	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
@@ -1499,7 +1543,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"ratingAmps\x12\x19\n" +
 	"\bcap_amps\x18\x04 \x01(\x05R\acapAmps\x12\x1e\n" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
-	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\"\x93\x05\n" +
+	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\"\xf6\x05\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1525,7 +1569,10 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"constraint\x18\x10 \x01(\v2\x1c.ampgrant.wire.v1.ConstraintR\n" +
 	"constraint\x12L\n" +
 	"\x10pending_increase\x18\x11 \x01(\v2!.ampgrant.wire.v1.PendingIncreaseR\x0fpendingIncrease\x12\x12\n" +
-	"\x04slow\x18( \x01(\bR\x04slow\"l\n" +
+	"\x04slow\x18( \x01(\bR\x04slow\x12\x1a\n" +
+	"\bprotocol\x182 \x01(\tR\bprotocol\x12/\n" +
+	"\x13uncontrolled_reason\x183 \x01(\tR\x12uncontrolledReason\x12\x14\n" +
+	"\x05fault\x184 \x01(\tR\x05fault\"l\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +

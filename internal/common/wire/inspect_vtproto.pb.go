@@ -84,6 +84,8 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.UnsecuredRuleCount = m.UnsecuredRuleCount
 	r.AssertionFailure = m.AssertionFailure
 	r.BoundCount = m.BoundCount
+	r.UncontrolledCount = m.UncontrolledCount
+	r.FaultyCount = m.FaultyCount
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -229,6 +231,9 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Constraint = m.Constraint.CloneVT()
 	r.PendingIncrease = m.PendingIncrease.CloneVT()
 	r.Slow = m.Slow
+	r.Protocol = m.Protocol
+	r.UncontrolledReason = m.UncontrolledReason
+	r.Fault = m.Fault
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -612,6 +617,12 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 	if this.BoundCount != that.BoundCount {
 		return false
 	}
+	if this.UncontrolledCount != that.UncontrolledCount {
+		return false
+	}
+	if this.FaultyCount != that.FaultyCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -848,6 +859,15 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 		return false
 	}
 	if this.Slow != that.Slow {
+		return false
+	}
+	if this.Protocol != that.Protocol {
+		return false
+	}
+	if this.UncontrolledReason != that.UncontrolledReason {
+		return false
+	}
+	if this.Fault != that.Fault {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1332,6 +1352,20 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FaultyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FaultyCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.UncontrolledCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncontrolledCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.BoundCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundCount))
 		i--
@@ -1761,6 +1795,33 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Fault) > 0 {
+		i -= len(m.Fault)
+		copy(dAtA[i:], m.Fault)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Fault)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
+	if len(m.UncontrolledReason) > 0 {
+		i -= len(m.UncontrolledReason)
+		copy(dAtA[i:], m.UncontrolledReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncontrolledReason)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.Protocol) > 0 {
+		i -= len(m.Protocol)
+		copy(dAtA[i:], m.Protocol)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Protocol)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Slow {
 		i--
@@ -2615,6 +2676,12 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.BoundCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BoundCount))
 	}
+	if m.UncontrolledCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncontrolledCount))
+	}
+	if m.FaultyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FaultyCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2788,6 +2855,18 @@ func (m *ChargerReport) SizeVT() (n int) {
 	}
 	if m.Slow {
 		n += 3
+	}
+	l = len(m.Protocol)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UncontrolledReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Fault)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3747,6 +3826,44 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BoundCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncontrolledCount", wireType)
+			}
+			m.UncontrolledCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncontrolledCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FaultyCount", wireType)
+			}
+			m.FaultyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FaultyCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4858,6 +4975,102 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Protocol = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncontrolledReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncontrolledReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fault", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fault = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -298,8 +298,10 @@ type RelayDownlink struct {
 	// The chargers of these connections have lost their other path, and are to
 	// get a Heartbeat with requests_probes.
 	SoleConnectionIds []uint64 `protobuf:"varint,4,rep,packed,name=sole_connection_ids,json=soleConnectionIds,proto3" json:"sole_connection_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The controller's time of day. A gateway serves OCPP chargers only while its own agrees.
+	UnixMicros    int64 `protobuf:"varint,20,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayDownlink) Reset() {
@@ -358,6 +360,13 @@ func (x *RelayDownlink) GetSoleConnectionIds() []uint64 {
 		return x.SoleConnectionIds
 	}
 	return nil
+}
+
+func (x *RelayDownlink) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
 }
 
 // Claim says that the controller owns a depot. All current claims are sent
@@ -516,7 +525,7 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"is_standby\x18\x06 \x01(\bR\tisStandby\"i\n" +
 	"\rRelayedStatus\x12#\n" +
 	"\rconnection_id\x18\x01 \x01(\x04R\fconnectionId\x123\n" +
-	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xcd\x01\n" +
+	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\"\xee\x01\n" +
 	"\rRelayDownlink\x12/\n" +
 	"\x06claims\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.ClaimR\x06claims\x12:\n" +
 	"\n" +
@@ -524,7 +533,9 @@ const file_ampgrant_wire_v1_relay_proto_rawDesc = "" +
 	"deliveries\x12\x1f\n" +
 	"\vping_number\x18\x03 \x01(\x04R\n" +
 	"pingNumber\x12.\n" +
-	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\"u\n" +
+	"\x13sole_connection_ids\x18\x04 \x03(\x04R\x11soleConnectionIds\x12\x1f\n" +
+	"\vunix_micros\x18\x14 \x01(\x03R\n" +
+	"unixMicros\"u\n" +
 	"\x05Claim\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +

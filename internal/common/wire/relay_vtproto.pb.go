@@ -112,6 +112,7 @@ func (m *RelayDownlink) CloneVT() *RelayDownlink {
 	}
 	r := new(RelayDownlink)
 	r.PingNumber = m.PingNumber
+	r.UnixMicros = m.UnixMicros
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -364,6 +365,9 @@ func (this *RelayDownlink) EqualVT(that *RelayDownlink) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UnixMicros != that.UnixMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -686,6 +690,13 @@ func (m *RelayDownlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.SoleConnectionIds) > 0 {
 		var pksize2 int
 		for _, num := range m.SoleConnectionIds {
@@ -980,6 +991,9 @@ func (m *RelayDownlink) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1763,6 +1777,25 @@ func (m *RelayDownlink) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SoleConnectionIds", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMicros", wireType)
+			}
+			m.UnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,6 +1,7 @@
 package ocppserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -79,7 +80,7 @@ func readMessages(socket *websocket.Conn, handle func(message []byte)) error {
 func (c *Connection) Deliver(frame *chargerpb.Downlink) {
 	switch {
 	case frame.Grant != nil:
-		if toCharger, toUpstream := c.step(func(time.Time) { c.session.HandleGrant(frame.Grant) }); toCharger != nil || toUpstream != nil {
+		if toCharger, toUpstream := c.step(func(now time.Time) { c.session.HandleGrant(now, frame.Grant) }); toCharger != nil || toUpstream != nil {
 			go flushBoth(toCharger, toUpstream)
 		}
 	case frame.Close != nil:
@@ -109,14 +110,14 @@ func flushBoth(toCharger, toUpstream *sender) {
 func (c *Connection) step(change func(now time.Time)) (toCharger, toUpstream *sender) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed {
+	if c.isClosed || c.closeReason != "" {
 		return nil, nil
 	}
 	now := time.Now()
 	change(now)
 	output := c.session.Step(now)
-	if output.Failure != nil {
-		c.failLocked(output.Failure)
+	if err := cmp.Or(output.Failure, c.server.checkClock(now)); err != nil {
+		c.failLocked(err)
 		return nil, nil
 	}
 	if output.Status != nil {
@@ -133,9 +134,6 @@ func (c *Connection) step(change func(now time.Time)) (toCharger, toUpstream *se
 }
 
 func (c *Connection) failLocked(cause error) {
-	if c.closeReason != "" {
-		return
-	}
 	reason := getCloseReason(cause)
 	c.closeReason = reason.String() + ": " + cause.Error()
 	c.server.node.Logger.Debug("OCPP session failed", "charger", c.chargerID, "error", cause)
@@ -151,6 +149,8 @@ func getCloseReason(cause error) routing.CloseReason {
 		return routing.ReasonRateLimit
 	case errors.Is(cause, ocpp.ErrReplyTimeout):
 		return routing.ReasonReplyTimeout
+	case errors.Is(cause, ocpp.ErrClockMismatch):
+		return routing.ReasonClockMismatch
 	case errors.Is(cause, ocpp.ErrUpstreamUnavailable):
 		return routing.ReasonUpstreamUnavailable
 	}

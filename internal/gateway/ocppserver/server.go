@@ -60,13 +60,30 @@ type Server struct {
 	// lastConnectionID makes the ids of one gateway unique. They are the Unix
 	// microseconds of the upgrade, so those of different gateways differ too.
 	lastConnectionID atomic.Uint64
+	// startedAt is the origin of monotonic times.
+	startedAt time.Time
+	agreement atomic.Pointer[ocpp.Agreement]
 }
 
 // New returns a server. Serve starts it.
 func New(config Config, localNode *node.Node, router Router) *Server {
 	listener := handoffListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
-	return &Server{config: config, node: localNode, router: router, listener: listener}
+	s := &Server{config: config, node: localNode, router: router, listener: listener, startedAt: time.Now()}
+	s.agreement.Store(&ocpp.Agreement{})
+	return s
+}
+
+// ObserveControllerTime takes the time of day in a message that has just arrived from a controller.
+func (s *Server) ObserveControllerTime(controllerTime time.Time) {
+	now := time.Now()
+	if agreement, exists := ocpp.FindAgreement(controllerTime, now, now.Sub(s.startedAt)); exists {
+		s.agreement.Store(&agreement)
+	}
+}
+
+func (s *Server) checkClock(now time.Time) error {
+	return s.agreement.Load().Check(now, now.Sub(s.startedAt))
 }
 
 // Serve upgrades connections until ctx ends. Sessions last until the router closes them.
@@ -99,6 +116,11 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
 		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
 		http.Error(writer, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	if err := s.checkClock(time.Now()); err != nil {
+		s.node.LogHandshakeFailure(request.RemoteAddr, err)
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	c := &Connection{server: s, chargerID: peer.Name}

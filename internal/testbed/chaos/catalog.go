@@ -27,6 +27,7 @@ type faultKind struct {
 	isSingleFailure bool
 	// keepsLimits requires that no limit of the idle depots changes.
 	keepsLimits bool
+	needsOCPP   bool
 	needsRoot   bool
 }
 
@@ -65,6 +66,7 @@ var catalog = []faultKind{
 
 	{name: "charger-loss", summary: "lose, delay, duplicate and reorder chargers' messages", weight: 5, inject: (*injection).impairChargers},
 	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
+	{name: "ocpp-faults", summary: "make OCPP chargers reject or lose profiles, and step their clocks", weight: 5, inject: (*injection).breakOCPPChargers, needsOCPP: true},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
 }
 
@@ -80,10 +82,13 @@ func DescribeScenarios() string {
 
 // selectFaultKinds returns the kinds that scenario draws from, and the names of
 // those that the mix must leave out.
-func selectFaultKinds(scenario string) (kinds []faultKind, unavailableNames []string, err error) {
+func selectFaultKinds(scenario string, hasOCPP bool) (kinds []faultKind, unavailableNames []string, err error) {
 	for _, kind := range catalog {
 		switch {
 		case scenario != MixScenario && scenario != kind.name:
+		case kind.needsOCPP && !hasOCPP && scenario == kind.name:
+			return nil, nil, fmt.Errorf("scenario %q needs a --protocol with OCPP", scenario)
+		case kind.needsOCPP && !hasOCPP:
 		case kind.needsRoot && os.Geteuid() != 0:
 			unavailableNames = append(unavailableNames, kind.name)
 		default:

@@ -50,6 +50,7 @@ type run struct {
 	config bench.Config
 	// faultPeriod is how long after the start of the load new faults start.
 	faultPeriod  time.Duration
+	hasOCPP      bool
 	kinds        []faultKind
 	network      *proxy.Network
 	cluster      *localcluster.Cluster
@@ -68,7 +69,7 @@ type run struct {
 // Run injects the scenario's faults one after the other, at least one, and
 // verifies the history. A violation is part of the result, not an error.
 func Run(ctx context.Context, config Config) (*Result, error) {
-	kinds, unavailableNames, err := selectFaultKinds(config.Scenario)
+	kinds, unavailableNames, err := selectFaultKinds(config.Scenario, workload.HasOCPP(config.Cluster.Protocol))
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +79,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	r := &run{
 		config:       bench.Config{HistoryDirectory: config.Cluster.HistoryDirectory, Progress: config.Progress, FailsOverQuickly: true},
 		faultPeriod:  config.Workload.Duration,
+		hasOCPP:      workload.HasOCPP(config.Cluster.Protocol),
 		kinds:        kinds,
 		expectations: expectationLog{counts: make(map[string]verify.Counts), failures: []string{}},
 	}
@@ -86,6 +88,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if r.config.Workload, err = workload.Generate(config.Workload); err != nil {
 		return nil, err
 	}
+	r.config.Workload.UseProtocol(config.Cluster.Protocol)
 	// Writes must keep reaching the cluster while a fault stalls earlier ones.
 	r.config.ConnectionCount = min(minConnectionCount+connectionsPerDepot*len(r.getBusyDepots()), maxConnectionCount)
 	if err := r.runOnCluster(ctx, config.Cluster); err != nil {
@@ -198,7 +201,7 @@ func (r *run) evaluateHistory() (*Result, error) {
 	if report.SkippedEventCount > 0 {
 		return nil, fmt.Errorf("%d events were not verified, because a process still has its event file open", report.SkippedEventCount)
 	}
-	checkSingleFailures(r.faults, report.Outages, &r.expectations)
+	checkSingleFailures(r.faults, report.Outages, r.hasOCPP, &r.expectations)
 	report.ViolationCount += len(r.expectations.failures)
 	return &Result{
 		Seed: r.config.Workload.Seed, Report: *report, Load: r.generator.GetStatistics(),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
 )
 
@@ -56,6 +57,18 @@ func (i *injection) cutChargersOff(ctx context.Context) error {
 	})
 }
 
+// breakOCPPChargers keeps to the assumptions of docs/ocpp.md: a charger that accepts a
+// profile and ignores it would overdraw its circuit. Native chargers disregard the patches.
+func (i *injection) breakOCPPChargers(ctx context.Context) error {
+	faults := []ocppcharger.ProfileFault{ocppcharger.NoFault, ocppcharger.RejectsProfiles, ocppcharger.FailsWrites}
+	return i.patchChargersFor(ctx, i.drawDuration(time.Second, 2*maxBriefDuration), func() sim.ChargerPatch {
+		return sim.ChargerPatch{
+			ProfileFault: new(drawElement(faults, i.random)),
+			ClockStepMs:  new(drawElement([]float64{0, 0, 5_000, 3_600_000}, i.random)),
+		}
+	})
+}
+
 func (i *injection) drawDrift() *int32 {
 	return new(i.random.Int32N(2*maxDriftPPM+1) - maxDriftPPM)
 }
@@ -64,7 +77,7 @@ func (i *injection) patchChargersFor(ctx context.Context, duration time.Duration
 	zero := new(0.0)
 	healthy := sim.ChargerPatch{
 		UplinkLoss: zero, DownlinkLoss: zero, Duplicate: zero,
-		DelayMs: zero, JitterMs: zero, ApplyDelayMs: zero, ClockDriftPPM: new(int32(0)),
+		DelayMs: zero, JitterMs: zero, ApplyDelayMs: zero, ClockDriftPPM: new(int32(0)), ProfileFault: new(ocppcharger.NoFault),
 	}
 	var impairments, repairs []sim.BatchItem
 	for _, id := range i.drawChargers() {

@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
@@ -49,9 +52,11 @@ func (l *expectationLog) countCheck(expectation string, fault *FaultRecord, err 
 const maxConvergenceMs = 1000
 
 // checkSingleFailures checks P7. outages has one entry for each fault.
-func checkSingleFailures(faults []*FaultRecord, outages []verify.Outage, log *expectationLog) {
+func checkSingleFailures(faults []*FaultRecord, outages []verify.Outage, hasOCPP bool, log *expectationLog) {
 	for index, fault := range faults {
-		if !fault.kind.isSingleFailure {
+		// An OCPP charger has no second path, so P7 does not cover the failure of its gateway.
+		namesGateway := func(step string) bool { return strings.Contains(step, string(localcluster.RoleGateway)+"-") }
+		if !fault.kind.isSingleFailure || hasOCPP && slices.ContainsFunc(fault.Steps, namesGateway) {
 			continue
 		}
 		var err error

@@ -18,7 +18,7 @@ import (
 func TestChargerHistoryFailsOnlyWhatTheFaultDoesNotAllow(t *testing.T) {
 	var faults []*FaultRecord
 	for index, name := range []string{"takeover", "majority-loss", "charger-cutoff", "rolling-restart"} {
-		kinds, _, err := selectFaultKinds(name)
+		kinds, _, err := selectFaultKinds(name, true)
 		require.NoError(t, err)
 		faults = append(faults, &FaultRecord{Number: index + 1, Kind: name, Start: time.Unix(int64(10*(index+1)), 0), kind: kinds[0]})
 	}
@@ -62,7 +62,7 @@ func TestRefusalMustBeAPromptError(t *testing.T) {
 }
 
 func TestUnknownScenarioListsTheKnownOnes(t *testing.T) {
-	_, _, err := selectFaultKinds("flood")
+	_, _, err := selectFaultKinds("flood", true)
 	assert.ErrorContains(t, err, `scenario "flood" is not one of`)
 	assert.ErrorContains(t, err, "majority-loss")
 }

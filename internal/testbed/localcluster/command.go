@@ -46,7 +46,7 @@ func (c *Cluster) getRoleArguments(node *Node) []string {
 		return appendFlag(append(stores, "--advertise", node.Address), "--history-dir", c.config.HistoryDirectory)
 	case RoleGateway:
 		// Each node stands for a machine.
-		return append(stores, "--failure-domain", node.Name)
+		return append(stores, "--failure-domain", node.Name, "--ocpp-listen", node.OCPPAddress, "--ocpp-passwords", c.files.GetOCPPPasswordsPath())
 	case RoleAPI:
 		return append(stores, c.getHTTPSArguments()...)
 	case RoleSimulator:
@@ -66,6 +66,14 @@ func (c *Cluster) getSimulatorArguments(node *Node) []string {
 		"--data-dir", node.DataDirectory,
 		"--network", c.config.Network,
 		"--seed", strconv.FormatUint(c.config.Seed, 10),
+	}
+	var ocppAddresses []string
+	for _, gateway := range c.GetNodes(RoleGateway) {
+		ocppAddresses = append(ocppAddresses, gateway.OCPPAddress)
+	}
+	arguments = append(arguments, "--ocpp-gateways", strings.Join(ocppAddresses, ","))
+	if strings.HasPrefix(c.config.Protocol, "ocpp") {
+		arguments = append(arguments, "--ocpp-version", c.config.Protocol)
 	}
 	if c.config.Churn {
 		arguments = append(arguments, "--churn")

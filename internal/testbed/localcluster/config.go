@@ -63,6 +63,8 @@ type Config struct {
 	// UsesHTTPS makes the api nodes serve TLS, with a new self-signed certificate.
 	UsesHTTPS bool
 
+	// Protocol is a value of --protocol. It selects the version of Fleet's OCPP chargers.
+	Protocol string
 	// Network, Seed and Churn are the simulators' flags.
 	Network string
 	Seed    uint64

@@ -1,5 +1,7 @@
 package localcluster
 
+import "github.com/veltra-depots/ampgrant/internal/common/provision"
+
 // Manifest is the content of ManifestFileName.
 type Manifest struct {
 	APIURL        string            `json:"api_url"`
@@ -15,10 +17,11 @@ type ManifestNode struct {
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_dir"`
 	// Command restarts the node.
-	Command    []string `json:"command"`
-	Address    string   `json:"address"`
-	MetricsURL string   `json:"metrics_url"`
-	LogFile    string   `json:"log_file"`
+	Command     []string `json:"command"`
+	Address     string   `json:"address"`
+	OCPPAddress string   `json:"ocpp_address,omitempty"`
+	MetricsURL  string   `json:"metrics_url"`
+	LogFile     string   `json:"log_file"`
 }
 
 // GetManifest describes the cluster as it is now.
@@ -32,6 +35,7 @@ func (c *Cluster) GetManifest() Manifest {
 			DataDirectory: node.DataDirectory,
 			Command:       node.Command,
 			Address:       node.Address,
+			OCPPAddress:   node.OCPPAddress,
 			MetricsURL:    node.MetricsURL,
 			LogFile:       node.LogFile,
 		})
@@ -46,4 +50,9 @@ func ReadManifest(path string) (*Manifest, error) {
 		return nil, err
 	}
 	return manifest, nil
+}
+
+// GetFiles returns the directory that "ampgrant init" takes as --output-dir.
+func (c *Cluster) GetFiles() provision.Directory {
+	return c.files
 }

@@ -23,6 +23,8 @@ type Node struct {
 	// ListenAddress is where the node listens. Address is what other nodes
 	// dial; it differs only with Config.StartProxy.
 	ListenAddress, Address string
+	// OCPPAddress is a gateway's listener for OCPP chargers.
+	OCPPAddress string
 	// SourceAddress is the node's own, in 127.1.0.0/16. A proxy tells its clients
 	// apart by it, and simulators do not compete for source ports.
 	SourceAddress string

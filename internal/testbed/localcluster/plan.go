@@ -9,6 +9,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/provision"
 )
 
+// ocppPortOffset is the distance of the first gateway's OCPP listener from the base port.
+const ocppPortOffset = 40
+
 // planNodes defines every node with its ports. It starts and writes nothing.
 func (c *Cluster) planNodes(previous layout) error {
 	for _, role := range Roles {
@@ -30,6 +33,13 @@ func (c *Cluster) planNodes(previous layout) error {
 				return err
 			}
 		}
+	}
+	for _, gateway := range c.GetNodes(RoleGateway) {
+		port, err := c.ports.allocate(c.ports.basePort + ocppPortOffset)
+		if err != nil {
+			return fmt.Errorf("OCPP listener of %s: %w", gateway.Name, err)
+		}
+		gateway.OCPPAddress = formatAddress(port)
 	}
 	for _, node := range c.GetNodes() {
 		if err := c.assignMonitor(node); err != nil {
@@ -117,6 +127,11 @@ func (c *Cluster) provisionCluster() error {
 	if c.Tokens, err = c.files.ReadTokens(); err != nil {
 		return err
 	}
+	passwords, err := os.OpenFile(c.files.GetOCPPPasswordsPath(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	passwords.Close()
 	return os.MkdirAll(filepath.Join(c.config.Directory, logsDirectoryName), 0o700)
 }
 

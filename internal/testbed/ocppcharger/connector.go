@@ -12,6 +12,8 @@ type connector struct {
 	vehicle Vehicle
 	// reported is the vehicle as of the last queued call.
 	reported Vehicle
+	// hasLeft is set if that vehicle has been unplugged since.
+	hasLeft bool
 	// reportedStatus is empty if a StatusNotification is due.
 	reportedStatus string
 	// startWh is the meter's register at the start of the transaction.
@@ -25,7 +27,11 @@ type connector struct {
 // SetVehicle changes the vehicle at a connector, whose index starts at 0. Less
 // energy than before means another vehicle.
 func (c *Charger) SetVehicle(index int, vehicle Vehicle) {
-	c.connectors[index].vehicle = vehicle
+	o := &c.connectors[index]
+	o.vehicle = vehicle
+	if !vehicle.isPlugged() || vehicle.SessionEnergyWh < o.reported.SessionEnergyWh {
+		o.hasLeft = o.reported.isPlugged()
+	}
 }
 
 func (v Vehicle) isPlugged() bool {
@@ -51,11 +57,11 @@ func (c *Charger) reportVehicles(now time.Time) time.Time {
 func (c *Charger) reportVehicle(now time.Time, index int) {
 	o := &c.connectors[index]
 	timestamp := ocpp.FormatTime(c.clock.read(now))
-	if o.reported.isPlugged() && (!o.vehicle.isPlugged() || o.vehicle.SessionEnergyWh < o.reported.SessionEnergyWh) {
+	if o.hasLeft {
 		// The status goes first, because it frees the vehicle's current.
 		c.reportStatus(index, timestamp)
 		c.reportEnd(index, timestamp)
-		o.startWh, o.reported = o.startWh+o.reported.SessionEnergyWh, Vehicle{}
+		o.startWh, o.reported, o.hasLeft = o.startWh+o.reported.SessionEnergyWh, Vehicle{}, false
 	}
 	isSampleDue := !o.sampleAt.IsZero() && !now.Before(o.sampleAt)
 	hasChanged := !o.reported.isPlugged() || o.vehicle.IsFull != o.reported.IsFull || o.vehicle.SessionEnergyWh != o.reported.SessionEnergyWh

@@ -106,7 +106,7 @@ func newUnknownChargerError(location, id string) error {
 }
 
 // changeCharger runs change on a device and returns its state afterwards.
-func (c controlAPI) changeCharger(id string, change func(*device)) (*withBody[ChargerView], error) {
+func (c controlAPI) changeCharger(id string, change func(simulatedCharger)) (*withBody[ChargerView], error) {
 	d := c.fleet.getDevice(id)
 	if d == nil {
 		return nil, newUnknownChargerError("path.id", id)
@@ -125,17 +125,17 @@ func (c controlAPI) listChargers(context.Context, *struct{}) (*withBody[ChargerL
 }
 
 func (c controlAPI) getCharger(_ context.Context, request *chargerRequest) (*withBody[ChargerView], error) {
-	return c.changeCharger(request.ID, func(*device) {})
+	return c.changeCharger(request.ID, func(simulatedCharger) {})
 }
 
 func (c controlAPI) patchCharger(_ context.Context, request *patchRequest) (*withBody[ChargerView], error) {
-	return c.changeCharger(request.ID, func(d *device) { d.applyPatch(&request.Body) })
+	return c.changeCharger(request.ID, func(d simulatedCharger) { d.applyPatch(&request.Body) })
 }
 
 // patchChargers changes nothing if an id is unknown.
 func (c controlAPI) patchChargers(_ context.Context, request *withBody[Batch]) (*withBody[batchResult], error) {
 	items := request.Body.Chargers
-	devices := make([]*device, len(items))
+	devices := make([]simulatedCharger, len(items))
 	for index, item := range items {
 		if devices[index] = c.fleet.getDevice(item.ID); devices[index] == nil {
 			return nil, newUnknownChargerError(fmt.Sprintf("body.chargers[%d].id", index), item.ID)
@@ -152,11 +152,11 @@ func (c controlAPI) rebootCharger(_ context.Context, request *rebootRequest) (*w
 	if request.Body != nil {
 		patchDuration(&downtime, request.Body.DowntimeMs)
 	}
-	return c.changeCharger(request.ID, func(d *device) { d.reboot(downtime) })
+	return c.changeCharger(request.ID, func(d simulatedCharger) { d.reboot(downtime) })
 }
 
 func (c controlAPI) replaceCharger(_ context.Context, request *chargerRequest) (*withBody[ChargerView], error) {
-	return c.changeCharger(request.ID, (*device).replace)
+	return c.changeCharger(request.ID, simulatedCharger.replace)
 }
 
 func (c controlAPI) addCharger(_ context.Context, request *chargerRequest) (*withBody[ChargerView], error) {

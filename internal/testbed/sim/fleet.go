@@ -6,9 +6,9 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,13 +24,14 @@ const maxReaderCount = 8
 
 // fleet holds the devices of a process and what they share.
 type fleet struct {
-	config    Config
-	stateFile *stateFile
-	history   *history.Writer
-	gateways  []*gateway
-	readers   []*reader
-	metrics   metrics
-	linkBytes atomic.Int64
+	config       Config
+	stateFile    *stateFile
+	history      *history.Writer
+	gateways     []*gateway
+	ocppGateways []ocppGateway
+	readers      []*reader
+	metrics      metrics
+	linkBytes    atomic.Int64
 	// failures receives the first error that must stop the process.
 	failures chan error
 	ctx      context.Context
@@ -40,7 +41,17 @@ type fleet struct {
 
 	// mutex is taken before a device's.
 	mutex   sync.RWMutex
-	devices map[string]*device
+	devices map[string]simulatedCharger
+}
+
+// simulatedCharger is a native or an OCPP device.
+type simulatedCharger interface {
+	getView() ChargerView
+	applyPatch(patch *ChargerPatch)
+	reboot(downtime time.Duration)
+	replace()
+	decommission()
+	stop()
 }
 
 type metrics struct {
@@ -71,11 +82,14 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 		history:   historyWriter,
 		metrics:   newMetrics(config.Node.Registry),
 		failures:  make(chan error, 1),
-		devices:   map[string]*device{},
+		devices:   map[string]simulatedCharger{},
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	for index, address := range config.GatewayAddresses {
 		f.gateways = append(f.gateways, newGateway(index, address))
+	}
+	for _, address := range config.OCPPGatewayAddresses {
+		f.ocppGateways = append(f.ocppGateways, ocppGateway{address, make(chan struct{}, maxHandshakesPerGateway)})
 	}
 	return f
 }
@@ -100,7 +114,7 @@ func (f *fleet) startReaders() error {
 }
 
 // addDevice boots a charger, unless it is running, and returns it.
-func (f *fleet) addDevice(config topology.Charger) (*device, error) {
+func (f *fleet) addDevice(config topology.Charger) (simulatedCharger, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err := f.ctx.Err(); err != nil {
@@ -111,6 +125,9 @@ func (f *fleet) addDevice(config topology.Charger) (*device, error) {
 	}
 	if len(f.devices) == MaxChargerCount {
 		return nil, fmt.Errorf("charger %q exceeds the limit of %d chargers per simulator; use more shards", config.ID, MaxChargerCount)
+	}
+	if config.Protocol == topology.ProtocolOCPP {
+		return f.addOCPPDeviceLocked(config)
 	}
 	d := newDevice(f, config, f.readers[len(f.devices)%len(f.readers)])
 	connector := newConnector(d, len(f.devices))
@@ -132,18 +149,20 @@ func (f *fleet) removeDevice(id string) bool {
 }
 
 // getDevice returns nil for an unknown id.
-func (f *fleet) getDevice(id string) *device {
+func (f *fleet) getDevice(id string) simulatedCharger {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	return f.devices[id]
 }
 
 // listDevices returns the devices in id order.
-func (f *fleet) listDevices() []*device {
+func (f *fleet) listDevices() []simulatedCharger {
 	f.mutex.RLock()
-	devices := slices.Collect(maps.Values(f.devices))
-	f.mutex.RUnlock()
-	slices.SortFunc(devices, func(a, b *device) int { return strings.Compare(a.id, b.id) })
+	defer f.mutex.RUnlock()
+	devices := make([]simulatedCharger, 0, len(f.devices))
+	for _, id := range slices.Sorted(maps.Keys(f.devices)) {
+		devices = append(devices, f.devices[id])
+	}
 	return devices
 }
 

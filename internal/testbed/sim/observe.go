@@ -74,6 +74,8 @@ type ChargerView struct {
 	DemandMinAmps   int32  `json:"demand_min_amps"`
 	DemandMaxAmps   int32  `json:"demand_max_amps"`
 	SessionEnergyWh int64  `json:"session_energy_wh"`
+	// OCPPVersion is empty for a native charger.
+	OCPPVersion string `json:"ocpp_version,omitempty"`
 }
 
 func (d *device) getView() ChargerView {

@@ -1,6 +1,11 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+)
 
 // ChargerPatch changes the fields that are not nil. The control API enforces the
 // ranges in the tags.
@@ -15,31 +20,45 @@ type ChargerPatch struct {
 	Duplicate       *float64 `json:"duplicate,omitempty" minimum:"0" maximum:"1"`
 	ApplyDelayMs    *float64 `json:"apply_delay_ms,omitempty" minimum:"0" maximum:"3600000"`
 	ClockDriftPPM   *int32   `json:"clock_drift_ppm,omitempty" minimum:"-100000" maximum:"100000"`
+
+	// Only OCPP chargers use these.
+	ProfileFault    *ocppcharger.ProfileFault `json:"profile_fault,omitempty" enum:"none,ignore,reject,fail_write,unsupported"`
+	ClockStepMs     *float64                  `json:"clock_step_ms,omitempty" minimum:"-86400000" maximum:"86400000"`
+	MeterPeriodMs   *float64                  `json:"meter_period_ms,omitempty" minimum:"0" maximum:"3600000"`
+	FirmwareVersion *string                   `json:"firmware_version,omitempty" pattern:"^[ -~]{1,50}$"`
 }
 
 func (d *device) applyPatch(patch *ChargerPatch) {
 	d.update(func(now time.Time) {
-		for _, direction := range [...]*impairment{&d.uplink.impairment, &d.downlink.impairment} {
-			patchDuration(&direction.delay, patch.DelayMs)
-			patchDuration(&direction.jitter, patch.JitterMs)
-			patchValue(&direction.duplicateProbability, patch.Duplicate)
-		}
-		patchValue(&d.uplink.impairment.lossProbability, patch.UplinkLoss)
-		patchValue(&d.downlink.impairment.lossProbability, patch.DownlinkLoss)
+		patch.applyToLinks(&d.uplink.impairment, &d.downlink.impairment)
 		patchDuration(&d.applyDelay, patch.ApplyDelayMs)
 		d.logic.SetApplyDelay(d.applyDelay)
 		if patch.ClockDriftPPM != nil {
 			d.clock.setDrift(now, *patch.ClockDriftPPM)
 		}
-		if patch.DemandMaxAmps != nil || patch.DemandMinAmps != nil || patch.SessionEnergyWh != nil {
+		demand, isChanged := patch.applyToDemand(d.demand)
+		if isChanged {
 			d.churn = nil
 		}
-		demand := d.demand
-		patchValue(&demand.MaxAmps, patch.DemandMaxAmps)
-		patchValue(&demand.MinAmps, patch.DemandMinAmps)
-		patchValue(&demand.SessionEnergyWh, patch.SessionEnergyWh)
 		d.setDemandLocked(now, demand)
 	})
+}
+
+func (patch *ChargerPatch) applyToLinks(uplink, downlink *impairment) {
+	for _, direction := range [...]*impairment{uplink, downlink} {
+		patchDuration(&direction.delay, patch.DelayMs)
+		patchDuration(&direction.jitter, patch.JitterMs)
+		patchValue(&direction.duplicateProbability, patch.Duplicate)
+	}
+	patchValue(&uplink.lossProbability, patch.UplinkLoss)
+	patchValue(&downlink.lossProbability, patch.DownlinkLoss)
+}
+
+func (patch *ChargerPatch) applyToDemand(demand charger.Demand) (result charger.Demand, isPatched bool) {
+	patchValue(&demand.MaxAmps, patch.DemandMaxAmps)
+	patchValue(&demand.MinAmps, patch.DemandMinAmps)
+	patchValue(&demand.SessionEnergyWh, patch.SessionEnergyWh)
+	return demand, patch.DemandMaxAmps != nil || patch.DemandMinAmps != nil || patch.SessionEnergyWh != nil
 }
 
 func patchValue[T any](field, value *T) {

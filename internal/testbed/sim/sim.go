@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 )
 
@@ -32,6 +34,12 @@ type Config struct {
 	Chargers []topology.Charger
 	// GatewayAddresses must not be empty.
 	GatewayAddresses []string
+	// OCPPGatewayAddresses must not be empty if a charger has protocol ocpp.
+	OCPPGatewayAddresses []string
+	// OCPPVersion is empty to give half of the OCPP chargers each version.
+	OCPPVersion ocpp.Version
+	// VoltagesByCharger has the voltage of each charger whose depot sets one.
+	VoltagesByCharger map[string]int32
 	// ListenAddress is the loopback address of the control API.
 	ListenAddress string
 	// AdminToken is the bearer token of the control API.
@@ -94,10 +102,13 @@ func (c *Config) validate() error {
 	if c.AdminToken == "" {
 		return errors.New("admin token is empty")
 	}
+	if !slices.Contains([]ocpp.Version{"", ocpp.Version16, ocpp.Version201}, c.OCPPVersion) {
+		return fmt.Errorf("OCPP version %q is not %s or %s", c.OCPPVersion, ocpp.Version16, ocpp.Version201)
+	}
 	if len(c.GatewayAddresses) == 0 {
 		return errors.New("list of gateway addresses is empty")
 	}
-	for _, address := range c.GatewayAddresses {
+	for _, address := range slices.Concat(c.GatewayAddresses, c.OCPPGatewayAddresses) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("gateway %w", err)
 		}

@@ -41,10 +41,38 @@ func SelectOCPPChargers(fleet *topology.Fleet, protocol string) (selected []*top
 
 // UseProtocol makes chargers speak OCPP with the timing of native ones, so that the
 // figures of both protocols compare: 30 s leases, no settle time and no pauses.
-func UseProtocol(fleet *topology.Fleet, protocol string) {
+//
+// Their vehicles arrive empty. The energy of a session that began while a gateway was cut
+// off never reaches the owner, and the verifier could not tell which targets to expect.
+func (w *Workload) UseProtocol(protocol string) {
 	model := &topology.OCPPModel{Trust: topology.TrustLeased, LeaseSeconds: topology.MinLeaseSeconds}
-	for _, charger := range SelectOCPPChargers(fleet, protocol) {
-		charger.Protocol, charger.OCPP = topology.ProtocolOCPP, model
+	isOCPP := map[string]bool{}
+	for _, charger := range SelectOCPPChargers(w.Fleet, protocol) {
+		charger.Protocol, charger.OCPP, isOCPP[charger.ID] = topology.ProtocolOCPP, model, true
 		charger.SettleSeconds, charger.MinPauseSeconds = new(int32(0)), new(int32(0))
 	}
+	if len(isOCPP) == 0 {
+		return
+	}
+	removeEnergy := func(event Event) {
+		if event.Charger != nil && isOCPP[event.Charger.ID] {
+			event.Charger.SessionEnergyWh = nil
+		}
+	}
+	for _, event := range w.Setup {
+		removeEnergy(event)
+	}
+	events := w.Events
+	w.Events = func(yield func(Event, error) bool) {
+		for event, err := range events {
+			if removeEnergy(event); !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+// HasOCPP reports whether any charger speaks OCPP under a valid protocol.
+func HasOCPP(protocol string) bool {
+	return protocol != "" && protocol != ProtocolNative
 }

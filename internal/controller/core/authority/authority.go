@@ -58,6 +58,8 @@ type chargerState struct {
 	// isFenced is set once the charger has reported under epoch. Until then it
 	// counts at its stored ceiling (S8).
 	isFenced bool
+	// isConfigured is set while an OCPP charger is known to hold the guard profile (O6).
+	isConfigured bool
 	// hold is the longest time for which one lease keeps current reserved.
 	hold    time.Duration
 	binding binding
@@ -109,10 +111,11 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.ChargerRecord, hold time.Duration) {
 	inherited := decodeRecord(now, stored)
 	a.chargers[index] = chargerState{
-		epoch:   unit.Epoch(a.layoutRevision),
-		hold:    hold,
-		binding: binding{stored.DeviceId, stored.RetiredDeviceIds, inherited.isBound},
-		goal:    Goal{TargetAmps: inherited.targetAmps, Demand: inherited.demand, IsResponsive: inherited.isResponsive},
+		epoch:        unit.Epoch(a.layoutRevision),
+		hold:         hold,
+		isConfigured: stored.IsConfigured,
+		binding:      binding{stored.DeviceId, stored.RetiredDeviceIds, inherited.isBound},
+		goal:         Goal{TargetAmps: inherited.targetAmps, Demand: inherited.demand, IsResponsive: inherited.isResponsive},
 	}
 	a.writer.records[index] = recordState{written: inherited, usable: inherited.ceiling, highest: inherited.ceiling}
 
@@ -124,6 +127,7 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: unit.DistantFuture})
 	}
 	a.ledger.Reserve(index, reservation)
+	a.countIfUnconfigured(index)
 }
 
 // GetLayoutRevision returns the revision of the epoch's start or of its latest edit.

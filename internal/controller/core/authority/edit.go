@@ -45,13 +45,14 @@ func (a *Authority) continuesCharger(index int, old *Authority, previous int) bo
 		known.usable.fallbackAmps <= stored.fallbackAmps && stored.fallbackAmps <= known.highest.fallbackAmps
 	oldBinding, binding := &old.chargers[previous].binding, &a.chargers[index].binding
 	isSameDevice := binding.check(oldBinding.deviceID) == nil && (binding.isStored || !oldBinding.isStored)
-	return isOwnCeiling && isSameDevice && a.layout.Chargers[index].Protocol == old.layout.Chargers[previous].Protocol
+	isSameProtocol := a.layout.Chargers[index].Protocol == old.layout.Chargers[previous].Protocol
+	return isOwnCeiling && isSameDevice && isSameProtocol && a.keepsOCPPSettings(index, old, previous)
 }
 
 func (a *Authority) copyCharger(index int, old *Authority, previous int) {
 	c, known := &a.chargers[index], &old.chargers[previous]
 	c.epoch, c.sequence, c.isFenced, c.goal = known.epoch, known.sequence, known.isFenced, known.goal
-	c.binding.deviceID = known.binding.deviceID
+	c.binding.deviceID, c.isConfigured = known.binding.deviceID, known.isConfigured
 	a.ledger.CopyAccount(index, old.ledger, previous)
 	// A stored hold runs from its write, which was before now.
 	if r := &a.writer.records[index]; r.usable.heldUntil != unit.DistantFuture {

@@ -39,7 +39,11 @@ func (a *Authority) RoundToMinimum(index int, amps unit.Amps) unit.Amps {
 
 // GetCeiling returns the highest limit that the store's ceilings allow (S7).
 func (a *Authority) GetCeiling(index int) unit.Amps {
-	return a.writer.records[index].usable.limitAmps
+	usable := &a.writer.records[index].usable
+	if keepsLimit(&a.layout.Chargers[index]) {
+		return usable.fallbackAmps
+	}
+	return usable.limitAmps
 }
 
 // ClampLimit returns the highest limit up to amps that may be granted now.
@@ -65,7 +69,7 @@ func (a *Authority) ClampLimit(index int, amps unit.Amps) unit.Amps {
 func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant) Terms {
 	usable := &a.writer.records[index].usable
 	// Neither an expiry nor a reboot may raise the limit (S3).
-	fallbackAmps := min(a.layout.Chargers[index].FallbackAmps, limitAmps, usable.fallbackAmps)
+	fallbackAmps := min(getHighestFallback(&a.layout.Chargers[index]), limitAmps, usable.fallbackAmps)
 	if a.isUnconfirmed {
 		fallbackAmps = min(fallbackAmps, a.ledger.GetFallbackExposure(index))
 	}
@@ -135,6 +139,8 @@ func (a *Authority) checkGrant(index int, grant *ledger.Reservation, anchoredAt 
 		a.fail(index, "fallback of %d A with a limit of %d A (S3)", grant.FallbackAmps, grant.LimitAmps)
 	case grant.LimitAmps > usable.limitAmps || grant.FallbackAmps > usable.fallbackAmps:
 		a.fail(index, "grant of %d/%d A exceeds the ceilings of %d/%d A (S7)", grant.LimitAmps, grant.FallbackAmps, usable.limitAmps, usable.fallbackAmps)
+	case keepsLimit(&a.layout.Chargers[index]) && grant.FallbackAmps < grant.LimitAmps:
+		a.fail(index, "lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
 	case !a.AllowsLease(index, grant.LimitAmps, grant.HeldUntil):
 		a.fail(index, "lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(usable.heldUntil))
 	}

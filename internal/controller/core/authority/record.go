@@ -28,6 +28,7 @@ type record struct {
 	demand       allocator.Demand
 	isResponsive bool
 	isBound      bool
+	isConfigured bool
 }
 
 // GetGoal returns the charger's latest goal, which at first is the stored one.
@@ -47,7 +48,7 @@ func (a *Authority) buildRecord(index int) (result record, required ceiling) {
 	c, config := &a.chargers[index], &a.layout.Chargers[index]
 	required = ceiling{
 		limitAmps:    max(a.ledger.GetExposure(index), c.goal.TargetAmps),
-		fallbackAmps: max(a.ledger.GetFallbackExposure(index), min(config.FallbackAmps, c.goal.TargetAmps)),
+		fallbackAmps: max(a.ledger.GetFallbackExposure(index), min(getHighestFallback(config), c.goal.TargetAmps)),
 		heldUntil:    unit.DistantFuture,
 	}
 	if len(a.horizons) > 0 || len(a.writer.records[index].highest.steps) > 0 {
@@ -56,7 +57,7 @@ func (a *Authority) buildRecord(index int) (result record, required ceiling) {
 			a.writer.awaitingHeadroom.Add(index)
 		}
 	}
-	result = record{required, c.goal.TargetAmps, c.goal.Demand, c.goal.IsResponsive, len(c.binding.deviceID) > 0}
+	result = record{required, c.goal.TargetAmps, c.goal.Demand, c.goal.IsResponsive, len(c.binding.deviceID) > 0, c.isConfigured}
 	switch {
 	case c.goal.IsResponsive && c.isFenced:
 		// An unfenced charger gets no slack: its exposure is the previous ceiling,
@@ -74,7 +75,9 @@ func (a *Authority) buildRecord(index int) (result record, required ceiling) {
 
 // getExpectedLimit returns the highest limit that the charger is likely to need soon.
 func (a *Authority) getExpectedLimit(index int) (amps unit.Amps) {
-	if targetAmps := a.chargers[index].goal.TargetAmps; targetAmps > 0 {
+	// An OCPP charger on a new connection reports no limit to a successor. With slack, the
+	// ceilings would leave no headroom for its present one (O5).
+	if targetAmps := a.chargers[index].goal.TargetAmps; targetAmps > 0 && a.layout.Chargers[index].OCPP == nil {
 		amps = min(targetAmps+a.config.CeilingSlackAmps, a.layout.Chargers[index].MaxAmps)
 	}
 	if len(a.horizons) > 0 && a.horizons[0].IsNear {
@@ -91,7 +94,7 @@ func (a *Authority) Review(now unit.Instant, index int) {
 	current, required := a.buildRecord(index)
 	written := &w.records[index].written
 	hasSameInputs := current.demand.IsEquivalent(written.demand) &&
-		current.isResponsive == written.isResponsive && current.isBound == written.isBound
+		current.isResponsive == written.isResponsive && current.isBound == written.isBound && current.isConfigured == written.isConfigured
 	isUnchanged := current.isEqual(&written.ceiling) && current.targetAmps == written.targetAmps
 	switch {
 	case !hasSameInputs || !isUnchanged && (a.layout.Chargers[index].Draining || !isSufficient(&written.ceiling, &required)):
@@ -120,6 +123,7 @@ func decodeRecord(now unit.Instant, stored *wire.ChargerRecord) record {
 		demand:       allocator.Demand{MinAmps: unit.Amps(stored.DemandMinAmps), MaxAmps: unit.Amps(stored.DemandMaxAmps), EnergyWh: stored.SessionEnergyWh},
 		isResponsive: stored.Responsive,
 		isBound:      len(stored.DeviceId) > 0,
+		isConfigured: stored.IsConfigured,
 	}
 	if stored.HoldMs > 0 {
 		result.heldUntil = now.Add(time.Duration(stored.HoldMs) * time.Millisecond)
@@ -137,7 +141,7 @@ func (a *Authority) encodeRecord(now unit.Instant, index int, encoded *wire.Char
 	encoded.LimitCeilingAmps, encoded.FallbackCeilingAmps = int32(written.limitAmps), int32(written.fallbackAmps)
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = int32(written.demand.MinAmps), int32(written.demand.MaxAmps)
 	encoded.SessionEnergyWh = written.demand.EnergyWh
-	encoded.Responsive = written.isResponsive
+	encoded.Responsive, encoded.IsConfigured = written.isResponsive, written.isConfigured
 	if written.heldUntil != unit.DistantFuture {
 		encoded.HoldMs = uint32(max(written.heldUntil.Sub(now).Milliseconds(), 0) + 1)
 	}

@@ -25,16 +25,34 @@ type Machine interface {
 	Advance(now unit.Instant) (needsService bool)
 	// Serve sends whatever is due. The authority has allowed limitAmps.
 	Serve(now unit.Instant, limitAmps unit.Amps)
+	// Describe returns what an operator should know of the charger.
+	Describe() Description
+}
+
+// Description is for status queries.
+type Description struct {
+	// Protocol is "ocpp" or its negotiated version, and empty for the native protocol.
+	Protocol string
+	// UncontrolledReason, unless it is empty, says why the charger counts at its hardware maximum.
+	UncontrolledReason string
+	// Fault, unless it is empty, is a sentence without its subject, the charger.
+	Fault string
 }
 
 // New returns the machine of the charger at index, at the start of an epoch or after
 // the edit that adds it.
 func New(depot *Depot, now unit.Instant, index int) Machine {
+	if depot.Layout.Chargers[index].OCPP != nil {
+		return newOCPP(depot, now, index)
+	}
 	return newNative(depot, now, index)
 }
 
 // GetHold returns the longest time for which one lease of the charger keeps current reserved.
 func GetHold(config *layout.Charger) time.Duration {
+	if config.OCPP != nil {
+		return getPeriodHold(config, getLeaseDuration(config))
+	}
 	return nativeHold + config.Settle
 }
 

@@ -22,8 +22,6 @@ type native struct {
 	anchors   anchors
 	lease     lease
 
-	// awaitedSequence is that of the frame from awaitedSince, or 0 for a fence.
-	awaitedSequence      unit.Sequence
 	acknowledgedSequence unit.Sequence
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
@@ -38,6 +36,9 @@ func newNative(depot *Depot, now unit.Instant, index int) *native {
 
 // HandleStatus implements Machine.
 func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
+	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol {
+		return false
+	}
 	a := n.depot.Authority
 	received := anchor{status.BootId, status.Clock, now}
 	if received.isBefore(n.anchors.newest) || !isWellFormed(status) {
@@ -130,6 +131,14 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 		n.awaitedSince, n.awaitedSequence = n.lease.issuedAt, n.lease.sequence
 	}
 	return true
+}
+
+// Describe implements Machine.
+func (n *native) Describe() (description Description) {
+	if n.speaksOtherProtocol {
+		description.Fault = "connects with OCPP and gets no limit, because its protocol in the topology is native"
+	}
+	return description
 }
 
 // Advance implements Machine.

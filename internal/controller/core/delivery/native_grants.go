@@ -61,7 +61,7 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		limitAmps = a.RoundToMinimum(n.Index, a.GetFallbackExposure(n.Index))
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	lane := n.chooseLane(now, terms.LimitAmps)
+	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || !terms.IsEqual(n.getGrantedTerms(now)) || n.isResendDue && !n.isLive(now, n.lease.anchor)
 	if needsGrant && n.sendGrant(now, limitAmps, lane) {
 		return
@@ -82,12 +82,6 @@ func (n *native) serveFence(now unit.Instant) {
 		n.repeat(now, wire.Lane_LANE_CUT)
 	default:
 		n.send(now, wire.Lane_LANE_CUT, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch}})
-	}
-}
-
-func (n *native) awaitSequence(sequence unit.Sequence) {
-	if !n.IsAwaiting() || n.isProbe {
-		n.awaitedSequence = sequence
 	}
 }
 
@@ -203,19 +197,6 @@ func (n *native) getImminentTime(now unit.Instant) unit.StoreTime {
 
 func (n *native) hasTruncatedLease() bool {
 	return n.LacksSteps && len(n.lease.terms.Steps) > 0 && n.IsConnected
-}
-
-func (n *native) chooseLane(now unit.Instant, limitAmps unit.Amps) wire.Lane {
-	a := n.depot.Authority
-	isCut := limitAmps < a.GetExposure(n.Index)
-	switch {
-	case isCut && a.ExceedsSafetyCap(n.Index):
-		return wire.Lane_LANE_SAFETY
-	case isCut, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge:
-		return wire.Lane_LANE_CUT
-	default:
-		return wire.Lane_LANE_ROUTINE
-	}
 }
 
 // isLive reports whether the charger could still accept a grant from this anchor.

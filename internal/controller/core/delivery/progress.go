@@ -42,11 +42,15 @@ type Progress struct {
 	// GrantedAmps is the latest limit that was sent or adopted.
 	GrantedAmps unit.Amps
 	LacksSteps  bool
+	// IsUncontrolled makes the charger a fixed load, whatever its State.
+	IsUncontrolled bool
 	// Deadline is when Machine.Advance is due.
 	Deadline unit.Instant
 
 	depot *Depot
 	route Route
+	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
+	speaksOtherProtocol bool
 	// answerTime is how long the charger has lately taken to put a frame in force.
 	answerTime time.Duration
 	// isAnswerTimeUncertain is set if it was measured across a resend, and so may include a loss.
@@ -60,6 +64,8 @@ type outstanding struct {
 	// frame is the latest one. It is kept after its answer, to serve as a probe.
 	frame *chargerpb.Downlink
 	lane  wire.Lane
+	// awaitedSequence is that of the frame from awaitedSince, or 0 for a fence.
+	awaitedSequence unit.Sequence
 	// awaitedSince is when the oldest unanswered frame was first sent, or unit.DistantFuture.
 	awaitedSince unit.Instant
 	// repeatedAt is when a frame was first repeated since the latest Status, or unit.DistantFuture.
@@ -121,7 +127,7 @@ func (p *Progress) RequestProbe() (needsService bool) {
 }
 
 func (p *Progress) stopAwaiting() {
-	p.outstanding = outstanding{frame: p.frame, awaitedSince: unit.DistantFuture, repeatedAt: unit.DistantFuture, resendAt: unit.DistantFuture}
+	p.outstanding = outstanding{frame: p.frame, awaitedSequence: p.awaitedSequence, awaitedSince: unit.DistantFuture, repeatedAt: unit.DistantFuture, resendAt: unit.DistantFuture}
 }
 
 // useRoute makes route the charger's, and reports whether it is a new one.
@@ -185,4 +191,23 @@ func (p *Progress) queueFrame(now unit.Instant, lane wire.Lane, isRepetition boo
 	p.lane, p.lastSentAt, p.isResendDue = lane, now, false
 	p.scheduleResend(now, isRepetition)
 	p.depot.Deliveries = append(p.depot.Deliveries, Delivery{p.route, p.depot.Layout.Chargers[p.Index].ID, lane, p.frame, isRepetition})
+}
+
+func (p *Progress) awaitSequence(sequence unit.Sequence) {
+	if !p.IsAwaiting() || p.isProbe {
+		p.awaitedSequence = sequence
+	}
+}
+
+func (p *Progress) chooseLane(limitAmps unit.Amps, isNearExpiry bool) wire.Lane {
+	a := p.depot.Authority
+	isCut := limitAmps < a.GetExposure(p.Index)
+	switch {
+	case isCut && a.ExceedsSafetyCap(p.Index):
+		return wire.Lane_LANE_SAFETY
+	case isCut, isNearExpiry:
+		return wire.Lane_LANE_CUT
+	default:
+		return wire.Lane_LANE_ROUTINE
+	}
 }

@@ -113,7 +113,7 @@ func (r *Reconciler) observeProgress(index int) {
 
 func (r *Reconciler) getCondition(index int) condition {
 	switch progress := r.chargers[index].progress; {
-	case progress.State == delivery.Silent:
+	case progress.State == delivery.Silent || progress.IsUncontrolled:
 		return silent
 	case progress.State == delivery.Late || progress.IsSlow() || r.layout.Chargers[index].Settle > 0:
 		return lagging

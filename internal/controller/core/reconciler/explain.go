@@ -40,8 +40,10 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 	switch {
 	case config.Draining:
 		return &wire.Constraint{Kind: "draining"}
-	case e.loads[index].condition == silent:
+	case e.loads[index].condition == silent && !e.chargers[index].isResponsive:
 		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
+	case e.loads[index].condition == silent && demand.MaxAmps > 0:
+		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.loads[index].exposureAmps)}
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps)}
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):

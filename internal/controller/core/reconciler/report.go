@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -53,7 +54,10 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		isCharging := progress.IsConnected && r.getLimitInForce(index) >= max(r.demands[index].MinAmps, 1)
 		countIf(&summary.BoundCount, a.IsBound(index))
 		countIf(&summary.ConnectedCount, progress.IsConnected)
-		countIf(&summary.UnresponsiveCount, r.chargers[index].condition == silent)
+		countIf(&summary.UnresponsiveCount, progress.State == delivery.Silent)
+		description := r.chargers[index].machine.Describe()
+		countIf(&summary.UncontrolledCount, description.UncontrolledReason != "")
+		countIf(&summary.FaultyCount, description.Fault != "")
 		countIf(&summary.PluggedCount, isPlugged)
 		countIf(&summary.ChargingCount, isPlugged && isCharging)
 		countIf(&summary.PausedCount, isPlugged && r.targets[index] == 0)
@@ -114,23 +118,26 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerReport {
 	c, config, demand := &s.chargers[index], &s.layout.Chargers[index], &s.demands[index]
 	return &wire.ChargerReport{
-		Id:              config.ID,
-		Circuit:         config.CircuitID,
-		MaxAmps:         int32(config.MaxAmps),
-		TargetAmps:      int32(c.targetAmps),
-		LimitAmps:       int32(c.limitAmps),
-		FallbackAmps:    int32(c.fallbackAmps),
-		RuleVersion:     uint64(c.ruleVersion),
-		ExposureAmps:    int32(s.loads[index].exposureAmps),
-		Connected:       c.isConnected,
-		Responsive:      s.loads[index].condition != silent,
-		Slow:            c.isSlow,
-		Draining:        config.Draining,
-		DemandMinAmps:   int32(demand.MinAmps),
-		DemandMaxAmps:   int32(demand.MaxAmps),
-		SessionEnergyWh: demand.EnergyWh,
-		Priority:        s.policy.Chargers[index].Priority,
-		Constraint:      explainer.findConstraint(index),
-		PendingIncrease: explainer.findPendingIncrease(index),
+		Id:                 config.ID,
+		Circuit:            config.CircuitID,
+		MaxAmps:            int32(config.MaxAmps),
+		TargetAmps:         int32(c.targetAmps),
+		LimitAmps:          int32(c.limitAmps),
+		FallbackAmps:       int32(c.fallbackAmps),
+		RuleVersion:        uint64(c.ruleVersion),
+		ExposureAmps:       int32(s.loads[index].exposureAmps),
+		Connected:          c.isConnected,
+		Responsive:         c.isResponsive,
+		Protocol:           c.description.Protocol,
+		UncontrolledReason: c.description.UncontrolledReason,
+		Fault:              c.description.Fault,
+		Slow:               c.isSlow,
+		Draining:           config.Draining,
+		DemandMinAmps:      int32(demand.MinAmps),
+		DemandMaxAmps:      int32(demand.MaxAmps),
+		SessionEnergyWh:    demand.EnergyWh,
+		Priority:           s.policy.Chargers[index].Priority,
+		Constraint:         explainer.findConstraint(index),
+		PendingIncrease:    explainer.findPendingIncrease(index),
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
@@ -45,8 +46,9 @@ type chargerView struct {
 	standingAmps            unit.Amps
 	ruleVersion             unit.Revision
 	holdRemaining           time.Duration
+	description             delivery.Description
 
-	isConnected, isFenced, isSlow, lacksSteps, isWaitingForStore bool
+	isConnected, isResponsive, isFenced, isSlow, lacksSteps, isWaitingForStore bool
 }
 
 type horizonView struct {
@@ -88,6 +90,8 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 			standingAmps:         a.GetStandingLimit(index),
 			ruleVersion:          progress.RuleVersion,
 			holdRemaining:        max(a.GetHoldEnd(index).Sub(now), 0),
+			description:          r.chargers[index].machine.Describe(),
+			isResponsive:         progress.State != delivery.Silent,
 			isConnected:          progress.IsConnected,
 			isFenced:             a.IsFenced(index),
 			isSlow:               progress.IsSlow(),

@@ -31,12 +31,17 @@ type grantState struct {
 
 // HandleGrant queues a grant from the depot's owner, and retains it. It replaces an
 // unsent one. A grant for another connection, or out of order, is discarded (O1).
-func (s *Session) HandleGrant(grant *chargerpb.Grant) {
+func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	g := &s.grants
 	if grant.BootId != s.config.ConnectionID || grant.Ocpp.GetEncoding() == nil {
 		return
 	}
-	if cmp.Or(cmp.Compare(grant.Epoch, g.highest.GetEpoch()), cmp.Compare(grant.Sequence, g.highest.GetSequence())) <= 0 {
+	order := cmp.Or(cmp.Compare(grant.Epoch, g.highest.GetEpoch()), cmp.Compare(grant.Sequence, g.highest.GetSequence()))
+	if order == 0 && s.outstanding == nil {
+		// The owner repeats a grant to learn whether the charger is alive. A reading shows that without a write.
+		s.clock.readingDueAt = now
+	}
+	if order <= 0 {
 		return
 	}
 	previous := g.encoding

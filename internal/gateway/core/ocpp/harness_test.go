@@ -121,7 +121,7 @@ func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
 }
 
 func (h *harness) sendGrant(limitAmps, fallbackAmps int32) {
-	h.session.HandleGrant(h.newGrant(limitAmps, fallbackAmps))
+	h.session.HandleGrant(h.now, h.newGrant(limitAmps, fallbackAmps))
 	h.exchange()
 }
 

@@ -49,6 +49,9 @@ func newLeaseProfile(grant *chargerpb.Grant) Profile {
 	start := time.Unix(grant.Ocpp.Anchor, 0).Add(-leaseBackdating)
 	profile := Profile{ID: LeaseProfileID, Level: leaseLevel, Start: start, Periods: []Period{{0, grant.LimitAmps}}}
 	profile.lowerFrom(grant.ExpiresAt, grant.FallbackAmps)
+	for _, step := range grant.Steps {
+		profile.lowerFrom(step.Clock, step.MaxAmps)
+	}
 	return profile
 }
 

@@ -228,6 +228,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			ClockOffsetSeconds: s.clock.offsetSeconds,
 			FirmwareVersion:    s.firmwareVersion,
 			Refusal:            s.grants.refusal,
+			ExpiresAt:          accepted.GetExpiresAt(),
 			IsSetUp:            s.grants.setup == setupDone,
 		},
 	}

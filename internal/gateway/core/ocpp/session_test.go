@@ -26,6 +26,20 @@ func TestLeaseEndsAtItsFallback(t *testing.T) {
 	})
 }
 
+func TestStepsBeforeAndAfterTheExpiryBecomePeriods(t *testing.T) {
+	h := newHarness(t, ocpp.Version201)
+	grant := h.newGrant(20, 6)
+	for index, amps := range []int32{10, 8, 0} {
+		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: h.now.Add(time.Duration(index+1) * 15 * time.Second).UnixMicro(), MaxAmps: amps})
+	}
+	h.session.HandleGrant(h.now, grant)
+	h.exchange()
+	for _, expectedAmps := range []int32{20, 10, 6, 0} {
+		h.requireLimit(expectedAmps)
+		h.advance(15 * time.Second)
+	}
+}
+
 func TestSetupRemovesHigherProfilesAndAFailedWriteLeavesTheGuard(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
 		h := newHarness(t, version)
@@ -60,7 +74,7 @@ func TestOnlyTheNewestGrantOfThisConnectionIsSent(t *testing.T) {
 	late, newest, foreign := h.newGrant(30, 6), h.newGrant(10, 6), h.newGrant(31, 6)
 	foreign.BootId++
 	for _, grant := range []*chargerpb.Grant{newest, late, foreign} {
-		h.session.HandleGrant(grant)
+		h.session.HandleGrant(h.now, grant)
 		h.exchange()
 	}
 	require.Equal(t, previousCount+1, h.countSent("SetChargingProfile"), "a second call is outstanding")
@@ -215,4 +229,17 @@ func FuzzSession(f *testing.F) {
 			require.GreaterOrEqual(t, min(output.Status.SessionEnergyWh, int64(output.Status.Ocpp.GetMeasuredAmps())), int64(0))
 		}
 	})
+}
+
+func TestGatewayClockMustAgreeWithAController(t *testing.T) {
+	now := time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC)
+	require.ErrorIs(t, ocpp.Agreement{}.Check(now, 0), ocpp.ErrClockMismatch)
+	_, exists := ocpp.FindAgreement(now.Add(2*time.Second), now, 0)
+	require.False(t, exists)
+
+	agreement, exists := ocpp.FindAgreement(now.Add(-time.Millisecond), now, time.Hour)
+	require.True(t, exists)
+	require.NoError(t, agreement.Check(now.Add(5*time.Second), time.Hour+5*time.Second))
+	require.ErrorContains(t, agreement.Check(now, time.Hour+5*time.Second), "stepped by -5s")
+	require.ErrorIs(t, agreement.Check(now.Add(time.Hour), 2*time.Hour), ocpp.ErrClockMismatch)
 }

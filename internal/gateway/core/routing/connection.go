@@ -192,7 +192,8 @@ func (c *connection) isAwaited(status *chargerpb.Status) bool {
 		status.Sequence != previous.Sequence && previous.Sequence < c.lastCutSequence ||
 		status.LimitAmps < previous.LimitAmps ||
 		status.DemandMinAmps != previous.DemandMinAmps || status.DemandMaxAmps != previous.DemandMaxAmps ||
-		status.SessionEnergyWh/charger.EnergyStepWh != previous.SessionEnergyWh/charger.EnergyStepWh
+		status.SessionEnergyWh/charger.EnergyStepWh != previous.SessionEnergyWh/charger.EnergyStepWh ||
+		status.Ocpp.GetDemand() != previous.Ocpp.GetDemand()
 }
 
 func isNewer(status, other *chargerpb.Status) bool {

@@ -21,6 +21,7 @@ const (
 	ReasonRevoked
 	ReasonReplyTimeout
 	ReasonUpstreamUnavailable
+	ReasonClockMismatch
 	CloseReasonCount
 )
 
@@ -44,6 +45,7 @@ var reasons = [CloseReasonCount]struct {
 	ReasonDraining:            {"draining", false},
 	ReasonRevoked:             {"revoked", true},
 	ReasonReplyTimeout:        {"reply_timeout", false},
+	ReasonClockMismatch:       {"clock_mismatch", false},
 	ReasonUpstreamUnavailable: {"csms_unavailable", false},
 }
 

@@ -1,0 +1,94 @@
+package authority
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// This file has the rules of docs/ocpp.md that concern the ledger.
+
+// keepsLimit reports whether the charger counts at its limit until it accepts another,
+// because its clock is not trusted to end a lease. Its limit is then also its fallback.
+func keepsLimit(config *layout.Charger) bool {
+	return config.OCPP != nil && config.OCPP.Trust != topology.TrustLeased
+}
+
+// getHighestFallback returns the most that the charger may keep without a lease.
+func getHighestFallback(config *layout.Charger) unit.Amps {
+	if keepsLimit(config) {
+		return config.MaxAmps
+	}
+	return config.FallbackAmps
+}
+
+// countIfUnconfigured follows the inheritance of a record.
+func (a *Authority) countIfUnconfigured(index int) {
+	config := &a.layout.Chargers[index]
+	// A draining charger's ceilings cover it, and an isolated one must stay at 0 A.
+	if config.OCPP == nil || config.Draining {
+		return
+	}
+	if !a.chargers[index].isConfigured || config.OCPP.Trust == topology.TrustUncontrolled {
+		a.reserveHardwareMax(index)
+	}
+}
+
+// keepsOCPPSettings is false if an edit changes what an OCPP charger's grants mean, or
+// the store has withdrawn its setup. It is true for a native charger.
+func (a *Authority) keepsOCPPSettings(index int, old *Authority, previous int) bool {
+	config, oldConfig := &a.layout.Chargers[index], &old.layout.Chargers[previous]
+	if config.OCPP == nil || oldConfig.OCPP == nil {
+		return true
+	}
+	isSameModel := *config.OCPP == *oldConfig.OCPP && config.HardwareMaxAmps == oldConfig.HardwareMaxAmps && a.layout.Voltage == old.layout.Voltage
+	return isSameModel && (a.chargers[index].isConfigured || !old.chargers[previous].isConfigured)
+}
+
+func (a *Authority) reserveHardwareMax(index int) {
+	c, amps := &a.chargers[index], unit.Amps(a.layout.Chargers[index].HardwareMaxAmps)
+	c.isConfigured = false
+	a.ledger.Reserve(index, ledger.Reservation{Sequence: c.sequence, LimitAmps: amps, FallbackAmps: amps, HeldUntil: unit.DistantFuture})
+}
+
+// CountAtHardwareMax records that no profile is known to limit the charger. That lasts until
+// it accepts a later grant than the latest, and for a successor until RecordSetup (O6).
+func (a *Authority) CountAtHardwareMax(now unit.Instant, index int) {
+	previousAmps := a.ledger.GetExposure(index)
+	if a.reserveHardwareMax(index); a.ledger.GetExposure(index) > previousAmps {
+		a.withdrawEnforcement(now, index)
+	}
+}
+
+// RecordSetup records that the charger holds the guard, and no profile above its lease.
+func (a *Authority) RecordSetup(index int) {
+	a.chargers[index].isConfigured = true
+}
+
+// IsConfigured reports whether a setup has been recorded since the last CountAtHardwareMax.
+func (a *Authority) IsConfigured(index int) bool {
+	return a.chargers[index].isConfigured
+}
+
+// SkipFence allows grants to an OCPP charger, and releases nothing. Once it accepts one,
+// it accepts none of an earlier owner (O1), and Acknowledge releases the ceiling (O5).
+func (a *Authority) SkipFence(index int) {
+	a.chargers[index].isFenced = true
+}
+
+// ClampUnknownLimit lowers the result of ClampLimit for a charger that may have as little as
+// knownAmps in force. Its ceiling or its hardware maximum may count current that others really
+// have, so a higher grant needs headroom for its whole limit (O5).
+func (a *Authority) ClampUnknownLimit(index int, amps, knownAmps unit.Amps) unit.Amps {
+	if amps <= knownAmps {
+		return amps
+	}
+	if a.isUnconfirmed {
+		return knownAmps
+	}
+	for _, counter := range a.layout.Chargers[index].Counters {
+		amps = min(amps, a.ledger.GetExposure(index)+a.policy.Caps[counter]-a.ledger.Sums[counter])
+	}
+	return max(amps, knownAmps)
+}

@@ -1,0 +1,195 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// gatewayClockError is the most by which the clocks of two gateways differ (A4).
+	gatewayClockError = 2 * time.Second
+	// clockResolution is the second to which a charger may round its time.
+	clockResolution = time.Second
+	// maxOCPPStepCount keeps a profile within four periods, which even small firmware stores.
+	maxOCPPStepCount = 2
+)
+
+// ocppLease is the latest grant.
+type ocppLease struct {
+	terms    authority.Terms
+	anchor   anchor
+	sequence unit.Sequence
+	issuedAt unit.Instant
+	isSetup  bool
+}
+
+// getLeaseDuration returns the time from its anchor at which a profile goes to the
+// fallback, so that the vehicle has followed within lease_seconds (P5).
+func getLeaseDuration(config *layout.Charger) time.Duration {
+	return time.Duration(config.OCPP.LeaseSeconds*99/100)*time.Second - gatewayClockError - config.Settle
+}
+
+// getClockMargin returns the most by which a vehicle follows a period later than the
+// anchor's clock predicts. A late Heartbeat reply sets the clock back by its delay (O4).
+func getClockMargin(config *layout.Charger) time.Duration {
+	return config.Settle + time.Duration(config.OCPP.ReplyTimeoutSeconds)*time.Second + gatewayClockError + clockResolution
+}
+
+// getPeriodHold returns for how long the owner counts a period that ends delay after its
+// anchor. The charger's clock may be 1% slow, and the owner's 1% fast.
+func getPeriodHold(config *layout.Charger, delay time.Duration) time.Duration {
+	return (delay + getClockMargin(config)) / 100 * 103
+}
+
+// Serve implements Machine.
+func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
+	a := o.depot.Authority
+	if !o.IsConnected || !a.IsBound(o.Index) || !a.IsFenced(o.Index) {
+		return
+	}
+	defer o.updateDeadline()
+	allowedAmps := o.clampLimit(now, limitAmps)
+	// After a takeover, the other chargers' answers usually free the headroom within a round trip.
+	if allowedAmps < limitAmps && o.frame == nil && !a.IsUnderPendingCap(o.Index) && now.Sub(o.connectedAt) < o.depot.Config.AcknowledgementTimeout {
+		return
+	}
+	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
+	lane := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now))
+	granted := o.lease.terms.ApplySteps(o.getImminentTime(now))
+	// Only a cut goes to a charger that has just refused a grant.
+	hasChanged := !terms.IsEqual(granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
+	needsSetup := !a.IsConfigured(o.Index)
+	isDue := o.needsGrant || hasChanged || needsSetup != o.lease.isSetup && o.retryAt == unit.DistantFuture
+	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
+		return
+	}
+	isPromoted := o.IsAwaiting() && !o.isProbe && lane > o.lane
+	if o.frame != nil && (o.isResendDue || isPromoted) {
+		o.awaitSequence(o.lease.sequence)
+		o.repeat(now, lane)
+	}
+}
+
+func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
+	a, config := o.depot.Authority, o.getConfig()
+	// A charger that accepts nothing must not hold current for ever.
+	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
+		limitAmps = min(limitAmps, a.GetFallbackExposure(o.Index))
+	}
+	if o.anchors.newest.clock == noClock {
+		limitAmps = min(limitAmps, config.FallbackAmps)
+	}
+	return a.RoundToMinimum(o.Index, a.ClampUnknownLimit(o.Index, limitAmps, o.getKnownAmps(now)))
+}
+
+func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) authority.Terms {
+	terms := o.depot.Authority.Offer(o.Index, limitAmps, from.receivedAt.Add(GetHold(o.getConfig())))
+	if len(terms.Steps) == 0 {
+		return terms
+	}
+	terms = terms.ApplySteps(o.getImminentTime(now))
+	if count := len(terms.Steps); count > maxOCPPStepCount {
+		terms.Steps[maxOCPPStepCount-1].Amps = terms.Steps[count-1].Amps
+		terms.Steps = terms.Steps[:maxOCPPStepCount]
+	}
+	return terms
+}
+
+// getImminentTime returns the store time up to which steps count as taken. A step is
+// early by its hold, and by the margin for drift since the renewal before.
+func (o *ocpp) getImminentTime(now unit.Instant) unit.StoreTime {
+	config := o.getConfig()
+	lead := getPeriodHold(config, 2*clockResolution) + getLeaseDuration(config)/50 + o.answerTime
+	return o.depot.Authority.GetClock().GetStoreTime(now.Add(lead))
+}
+
+// needsRenewal is true from a third of the lease on. A constant limit is never renewed,
+// because each grant is written to flash.
+func (o *ocpp) needsRenewal(now unit.Instant) bool {
+	config, terms := o.getConfig(), &o.lease.terms
+	if terms.LimitAmps <= o.getProfileFallback(terms) && len(terms.Steps) == 0 || o.retryAt != unit.DistantFuture {
+		return false
+	}
+	// The reading that is due then may come a little early.
+	renewalAge := time.Duration(config.OCPP.LeaseSeconds)*time.Second/3 - 2*clockResolution
+	return o.anchors.newest != o.lease.anchor && o.anchors.getAge(now, o.lease.anchor) >= renewalAge
+}
+
+// getProfileFallback is below that of terms for a charger whose lease is not relied on.
+// It gets one all the same.
+func (o *ocpp) getProfileFallback(terms *authority.Terms) unit.Amps {
+	return min(terms.FallbackAmps, o.getConfig().FallbackAmps)
+}
+
+func (o *ocpp) isLive(now unit.Instant, from anchor) bool {
+	return from.bootID == o.status.BootId && o.anchors.getAge(now, from) < getLeaseDuration(o.getConfig())
+}
+
+// sendGrant reports false if no anchor can carry the grant yet. Unless isDue, it is a
+// renewal, which waits for the newest anchor and for a periodic confirmation.
+func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, isDue bool) (isSent bool) {
+	a := o.depot.Authority
+	from := o.anchors.confirm(a.GetClock().ConfirmedAt)
+	isUsable := o.isLive(now, from) && (isDue || from != o.lease.anchor)
+	if !isUsable || !a.AllowsLease(o.Index, limitAmps, from.receivedAt.Add(GetHold(o.getConfig()))) {
+		o.depot.Unanchored.Add(o.Index)
+		o.depot.NeedsConfirmation = o.depot.NeedsConfirmation || isDue && o.anchors.unconfirmed != anchor{}
+		return false
+	}
+	terms := o.offerTerms(now, limitAmps, from)
+	grant, reservation := o.buildGrant(terms, from)
+	epoch, sequence := a.Issue(o.Index, reservation, from.receivedAt)
+	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
+	if grant.Ocpp.IsSetup {
+		a.CountAtHardwareMax(now, o.Index)
+	}
+
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup}
+	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
+	o.awaitSequence(sequence)
+	o.send(now, lane, &chargerpb.Downlink{Grant: grant})
+	return true
+}
+
+// buildGrant puts terms on the charger's clock, and on the owner's for the ledger.
+func (o *ocpp) buildGrant(terms authority.Terms, from anchor) (*chargerpb.Grant, ledger.Reservation) {
+	a, config := o.depot.Authority, o.getConfig()
+	grant := &chargerpb.Grant{
+		RuleVersion:  uint64(o.depot.Revision),
+		LimitAmps:    int32(terms.LimitAmps),
+		FallbackAmps: int32(o.getProfileFallback(&terms)),
+		BootId:       from.bootID,
+		ExpiresAt:    from.clock + getLeaseDuration(config).Microseconds(),
+		SeenClock:    o.status.Clock,
+		Ocpp: &chargerpb.OcppGrant{
+			Encoding:         o.encoding,
+			Anchor:           time.UnixMicro(from.clock).Unix(),
+			IsSetup:          !a.IsConfigured(o.Index),
+			AcceptedEpoch:    o.accepted.GetEpoch(),
+			AcceptedSequence: o.accepted.GetSequence(),
+		},
+	}
+	reservation := ledger.Reservation{LimitAmps: terms.LimitAmps, FallbackAmps: terms.FallbackAmps, HeldUntil: from.receivedAt.Add(GetHold(config))}
+	for _, step := range terms.Steps {
+		// The hold of the period before must have ended when the cap starts.
+		delay := a.GetClock().GetTimeUntil(from.receivedAt, step.StartsAt)/103*100 - getClockMargin(config)
+		heldUntil := from.receivedAt.Add(getPeriodHold(config, delay))
+		if config.OCPP.Trust != topology.TrustLeased {
+			heldUntil = unit.DistantFuture
+		}
+		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: heldUntil})
+		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: from.clock + delay.Microseconds(), MaxAmps: int32(step.Amps)})
+	}
+	return grant, reservation
+}
+
+func (o *ocpp) isNearExpiry(now unit.Instant) bool {
+	return o.lease.anchor != anchor{} && now.Sub(o.lease.anchor.receivedAt) > getLeaseDuration(o.getConfig())*2/3
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// OCPPConfig configures the listener for OCPP chargers.
+type OCPPConfig struct {
+	// Listener is closed by Run.
+	Listener  *net.TCPListener
+	TLSConfig *tls.Config
+	Server    ocppserver.Config
+}
+
+// runOCPPAcceptor accepts OCPP chargers until ctx ends. Their handshakes share the
+// admission of the native ones.
+func (g *gateway) runOCPPAcceptor(ctx context.Context, config *OCPPConfig, handshakes *admission) {
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() { g.ocppServer.Serve(ctx) })
+
+	a := &acceptor{gateway: g, tlsConfig: config.TLSConfig, ticketKeys: ticketKeyRotator{tlsConfig: config.TLSConfig}, admission: handshakes}
+	a.takeOver = func(tcpConnection *net.TCPConn) error {
+		connection, err := a.runOCPPHandshake(tcpConnection)
+		if err == nil {
+			g.ocppServer.AddConnection(connection)
+		}
+		return err
+	}
+	a.run(ctx, config.Listener)
+}
+
+// runOCPPHandshake returns a connection that releases its share of socketPermits when it is closed.
+func (a *acceptor) runOCPPHandshake(tcpConnection *net.TCPConn) (*tls.Conn, error) {
+	if err := tcpConnection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	admitted := a.admission.admit(tcpConnection)
+	defer admitted.release()
+	transport := &permittedConnection{Conn: admitted}
+	connection := tls.Server(transport, a.tlsConfig)
+	if err := connection.Handshake(); err != nil {
+		return nil, err
+	}
+	transport.Conn, transport.releasePermit = tcpConnection, sync.OnceFunc(func() { a.gateway.socketPermits.Release(1) })
+	a.countHandshake(connection.ConnectionState())
+	return connection, nil
+}
+
+type permittedConnection struct {
+	net.Conn
+	releasePermit func()
+}
+
+func (c *permittedConnection) Close() error {
+	defer c.releasePermit()
+	return c.Conn.Close()
+}
+
+type ocppTransport struct {
+	session *ocppserver.Connection
+}
+
+func (t ocppTransport) writeFrame(frame *chargerpb.Downlink, _ []byte) error {
+	t.session.Deliver(frame)
+	return nil
+}
+
+func (t ocppTransport) close() {
+	t.session.Close()
+}
+
+// ocppRouter implements ocppserver.Router. To the router, a session is a charger that
+// has sent its Hello.
+type ocppRouter struct {
+	gateway *gateway
+}
+
+func (r ocppRouter) Attach(peer pki.Peer, session *ocppserver.Connection) routing.ConnectionID {
+	g := r.gateway
+	added := &connection{transport: ocppTransport{session}}
+	g.mutex.Lock()
+	defer g.unlockAndSignal()
+	g.addConnectionLocked(added, peer, g.router.Connect)
+	g.router.HandleFrame(added.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: peer.Name}})
+	return added.id
+}
+
+func (r ocppRouter) HandleStatus(id routing.ConnectionID, status *chargerpb.Status) {
+	r.gateway.mutex.Lock()
+	defer r.gateway.unlockAndSignal()
+	r.gateway.router.HandleFrame(id, &chargerpb.Uplink{Status: status})
+}
+
+func (r ocppRouter) Detach(id routing.ConnectionID, reason routing.CloseReason) {
+	r.gateway.mutex.Lock()
+	c := r.gateway.connectionsByID[id]
+	r.gateway.mutex.Unlock()
+	if c != nil {
+		r.gateway.closeConnection(c, reason)
+	}
+}

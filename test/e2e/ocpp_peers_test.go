@@ -1,0 +1,124 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+)
+
+const peersDirectory = "../ocpp-rpc"
+
+// peer is a script of peersDirectory.
+type peer struct {
+	t          *testing.T
+	outputPath string
+}
+
+func requirePeers(t *testing.T) {
+	if _, err := os.Stat(filepath.Join(peersDirectory, "node_modules")); err != nil {
+		t.Skip("run \"npm --prefix test/ocpp-rpc ci\" first")
+	}
+}
+
+func startPeer(t *testing.T, script string, arguments ...string) *peer {
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	defer output.Close()
+	command := exec.CommandContext(t.Context(), "node", append([]string{filepath.Join(peersDirectory, script)}, arguments...)...)
+	command.Stdout, command.Stderr = output, output
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test has killed it.
+	return &peer{t, output.Name()}
+}
+
+// waitForOutput fails as soon as the peer has seen an invalid message.
+func (p *peer) waitForOutput(pattern string) (output string) {
+	p.t.Helper()
+	waitUntil(p.t, func() error {
+		content, err := os.ReadFile(p.outputPath)
+		require.NoError(p.t, err)
+		output = string(content)
+		require.NotContains(p.t, output, "invalid")
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			return fmt.Errorf("output does not match %q:\n%s", pattern, output)
+		}
+		return nil
+	})
+	return output
+}
+
+func (p *peer) waitForLimit(amps int) string {
+	p.t.Helper()
+	return p.waitForOutput(fmt.Sprintf(`limit %d\n([^l].*\n)*$`, amps))
+}
+
+// connectPeer adds a charger that no simulator runs to depot north, and starts it.
+func (c *testCluster) connectPeer(version ocpp.Version) *peer {
+	depot := newDepot("north", 40, "native", "peer")
+	useOCPP(depot, 1, leased)
+	require.NoError(c.t, c.call(http.MethodPut, "/v1/topology", topology.Fleet{Depots: []topology.Depot{depot}}, nil))
+	caPath := filepath.Join(c.GetFiles().GetChargerIssuerPath(), "gateway-ca.crt")
+	return startPeer(c.t, "charger.js", "wss://"+c.GetNodes(localcluster.RoleGateway)[0].OCPPAddress+"/ocpp", string(version), "peer", c.createPassword("peer"), caPath)
+}
+
+func TestIndependentChargerAcceptsEveryMessage(t *testing.T) {
+	t.Parallel()
+	requirePeers(t)
+	for _, version := range []ocpp.Version{ocpp.Version16, ocpp.Version201} {
+		t.Run(string(version), func(t *testing.T) {
+			t.Parallel()
+			c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
+			charger := c.connectPeer(version)
+			charger.waitForOutput("answered Heartbeat")
+			charger.waitForLimit(32)
+			c.plug("native")
+			c.waitForLimits(limits{"native": 20})
+			charger.waitForLimit(20)
+
+			// The charger has no BootNotification to send on its next connection.
+			gateway := c.GetNodes(localcluster.RoleGateway)[0]
+			require.NoError(t, gateway.Kill())
+			require.NoError(t, gateway.Start())
+			c.putRule("cap", newDepotCap("north", 24))
+			require.NotContains(t, charger.waitForLimit(12), "failed")
+		})
+	}
+}
+
+func TestProxyKeepsItsLimitsAndLosesNoBillingMessage(t *testing.T) {
+	t.Parallel()
+	requirePeers(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
+	gateway := c.GetNodes(localcluster.RoleGateway)[0]
+	require.NoError(t, gateway.Terminate())
+	gateway.Command = append(gateway.Command, "--csms", "ws://"+listener.Addr().String())
+	require.NoError(t, gateway.Start())
+	c.plug("native")
+
+	// The CSMS's port answers nothing, until the charger has lost a connection over it.
+	charger := c.connectPeer(ocpp.Version16)
+	charger.waitForLimit(20)
+	require.NotContains(t, charger.waitForOutput("failed StartTransaction"), "answered StartTransaction")
+	c.putRule("cap", newDepotCap("north", 24))
+	charger.waitForLimit(12)
+
+	require.NoError(t, listener.Close())
+	csms := startPeer(t, "csms.js", strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	csms.waitForOutput(`(?s)received StartTransaction from peer.*MeterValues.*StopTransaction.*` +
+		`maximum Rejected\nreused-id Rejected\nclear-all Unknown\nlower Accepted`)
+	require.Regexp(t, `limit 12\n([^l].*\n)*limit 8\n`, charger.waitForLimit(8))
+}

@@ -1,0 +1,175 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+)
+
+// useOCPP gives the charger at index a model without pauses and with the shortest lease.
+func useOCPP(depot topology.Depot, index int, model topology.OCPPModel) *topology.Charger {
+	charger := &depot.Chargers[index]
+	model.LeaseSeconds, model.ReplyTimeoutSeconds = topology.MinLeaseSeconds, 2
+	charger.Protocol, charger.OCPP, charger.SettleSeconds, charger.MinPauseSeconds = topology.ProtocolOCPP, &model, new(int32(0)), new(int32(0))
+	return charger
+}
+
+var leased = topology.OCPPModel{Trust: topology.TrustLeased}
+
+func TestOCPPAndNativeChargersShareACircuitThroughFailures(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 72, "native", "van", "bus", "twin")
+	useOCPP(depot, 1, leased).SettleSeconds = new(int32(1))
+	useOCPP(depot, 2, topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts})
+	twin := useOCPP(depot, 3, topology.OCPPModel{Trust: topology.TrustAcknowledged, Connectors: 2})
+	twin.MinAmps, twin.FallbackAmps = new(int32(12)), 12
+	c := startCluster(t, depot)
+	c.plug("native", "van", "bus", "twin")
+	c.waitForLimits(limits{"native": 18, "van": 18, "bus": 18, "twin": 18})
+
+	for _, role := range []localcluster.Role{localcluster.RoleGateway, localcluster.RoleController} {
+		for _, node := range c.GetNodes(role) {
+			require.NoError(t, node.Kill())
+			c.putRule("cap", newDepotCap("north", 56))
+			c.waitForLimits(limits{"native": 14, "van": 14, "bus": 14, "twin": 14})
+			require.NoError(t, node.Start())
+			require.NoError(t, node.WaitUntilReady(newWaitContext(t)))
+			c.deleteRule("cap")
+			c.waitForLimits(limits{"native": 18, "van": 18, "bus": 18, "twin": 18})
+		}
+	}
+	c.rebootCharger("van", time.Second)
+	c.patchCharger("bus", object{"demand_max_amps": 0})
+	c.waitForLimits(limits{"native": 24, "van": 24, "bus": 0, "twin": 24})
+}
+
+func TestOnlyALeasedChargerReleasesCurrentWhileItIsCutOff(t *testing.T) {
+	t.Parallel()
+	north, south := newDepot("north", 40, "leased", "a"), newDepot("south", 40, "acknowledged", "b")
+	useOCPP(north, 0, leased)
+	useOCPP(south, 0, topology.OCPPModel{Trust: topology.TrustAcknowledged})
+	c := startCluster(t, north, south)
+	c.plug("leased", "acknowledged")
+	c.waitForLimits(limits{"leased": 32, "acknowledged": 32})
+	c.setLinkLoss("acknowledged", 1)
+	c.setLinkLoss("leased", 1)
+	c.plug("a", "b")
+	c.waitForLimits(limits{"leased": 32, "a": 8, "acknowledged": 32, "b": 8})
+	c.waitForLimits(limits{"leased": fallbackAmps, "a": 32, "acknowledged": fallbackAmps})
+	time.Sleep(2 * time.Second)
+	require.NoError(t, c.checkLimits(limits{"b": 8}))
+
+	c.setLinkLoss("acknowledged", 0)
+	c.setLinkLoss("leased", 0)
+	c.waitForLimits(limits{"leased": 20, "a": 20, "acknowledged": 20, "b": 20})
+}
+
+func TestUncontrolledChargerCountsAtItsHardwareMaximum(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 50, "default", "native")
+	useOCPP(depot, 0, topology.OCPPModel{}).HardwareMaxAmps = 40
+	c := startUnverifiedCluster(t, depot)
+	c.patchCharger("default", object{"profile_fault": "ignore"})
+	c.plug("default", "native")
+	c.waitForLimits(limits{"native": 10})
+	c.waitForOutput("status north", `default +main +uncontrolled`)
+	c.waitForOutput("explain default", `uncontrolled and counts as 40 A, because its ocpp.trust`)
+}
+
+func TestFaultsOfATrustedChargerAreReportedAndReleaseNothing(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 40, "ocpp", "native")
+	useOCPP(depot, 0, topology.OCPPModel{Trust: topology.TrustLeased, FirmwareVersion: "1.0"})
+	c := startUnverifiedCluster(t, depot)
+	c.plug("ocpp")
+	c.waitForLimits(limits{"ocpp": 32})
+
+	c.patchCharger("ocpp", object{"profile_fault": "reject"})
+	c.plug("native")
+	c.waitForOutput("explain ocpp", `rejects profiles \(SetChargingProfile: Rejected\)`)
+	c.waitForOutput("status north", `ocpp rejects profiles`)
+	c.waitForLimits(limits{"ocpp": 32, "native": 8})
+	c.patchCharger("ocpp", object{"profile_fault": "none"})
+	c.waitForLimits(limits{"ocpp": 20, "native": 20})
+
+	c.patchCharger("ocpp", object{"firmware_version": "2.0"})
+	c.rebootCharger("ocpp", 0)
+	c.waitForOutput("explain ocpp", `uncontrolled and counts as 32 A, because it runs firmware "2.0"`)
+	c.waitForLimits(limits{"native": 8})
+}
+
+func (c *testCluster) createPassword(chargerID string) string {
+	return strings.TrimSpace(c.runCLI("init charger-password "+chargerID+" --output-dir", string(c.GetFiles())))
+}
+
+// dialOCPP returns the status of a refused upgrade, or a connection.
+func (c *testCluster) dialOCPP(chargerID, password string) (*websocket.Conn, int) {
+	issuer, err := pki.LoadChargerIssuer(c.GetFiles().GetChargerIssuerPath())
+	require.NoError(c.t, err)
+	request := http.Request{Header: http.Header{}}
+	request.SetBasicAuth(chargerID, password)
+	//nolint:bodyclose // Dial closes the body.
+	socket, response, err := websocket.Dial(c.t.Context(), "wss://"+c.GetNodes(localcluster.RoleGateway)[0].OCPPAddress+"/"+chargerID, &websocket.DialOptions{
+		HTTPClient:   &http.Client{Transport: &http.Transport{TLSClientConfig: issuer.OCPPClientConfig()}},
+		HTTPHeader:   request.Header,
+		Subprotocols: []string{string(ocpp.Version16)},
+	})
+	require.NotNil(c.t, response, err)
+	return socket, response.StatusCode
+}
+
+func TestBadOCPPPeerClosesOnlyItself(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 40, "healthy")
+	useOCPP(depot, 0, leased)
+	c := startCluster(t, depot)
+	c.plug("healthy")
+	c.waitForLimits(limits{"healthy": 32})
+	password := c.createPassword("bad")
+	for chargerID, wrongPassword := range map[string]string{"bad": "wrong", "healthy": password} {
+		_, statusCode := c.dialOCPP(chargerID, wrongPassword)
+		require.Equal(t, http.StatusUnauthorized, statusCode)
+	}
+
+	heartbeat := []byte(`[2,"1","Heartbeat",{}]`)
+	for _, test := range []struct {
+		message        []byte
+		count          int
+		expectedReason string
+	}{
+		{[]byte(`[2,"1"`), 1, "malformed_frame"},
+		{append(bytes.Repeat([]byte(" "), ocpp.MaxMessageBytes), heartbeat...), 1, "read limited"},
+		{heartbeat, 20 * ocpp.MaxMessagesPerSecond, "rate_limit"},
+	} {
+		var socket *websocket.Conn
+		waitUntil(t, func() error {
+			if socket, _ = c.dialOCPP("bad", password); socket == nil {
+				return errors.New("the gateway refuses the upgrade")
+			}
+			return nil
+		})
+		go func() {
+			for index := 0; index < test.count && socket.Write(t.Context(), websocket.MessageText, test.message) == nil; {
+				index++
+			}
+		}()
+		var err error
+		for err == nil {
+			_, _, err = socket.Read(newWaitContext(t))
+		}
+		require.ErrorContains(t, err, test.expectedReason)
+	}
+	c.putRule("cap", newDepotCap("north", 10))
+	c.waitForLimits(limits{"healthy": 10})
+}
