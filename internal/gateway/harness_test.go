@@ -67,7 +67,12 @@ type testGateway struct {
 }
 
 func startGateway(t *testing.T, authority *pkitest.Authority, maxConnections int) *testGateway {
-	listener := listenOnLoopback(t)
+	return startGatewayAt(t, authority, maxConnections, "127.0.0.1:0")
+}
+
+func startGatewayAt(t *testing.T, authority *pkitest.Authority, maxConnections int, address string) *testGateway {
+	listener, err := gateway.Listen(t.Context(), address)
+	require.NoError(t, err)
 	g := &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

@@ -1,0 +1,84 @@
+package routing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+var probe = &chargerpb.Uplink{Probe: &chargerpb.Probe{}}
+
+func newStandbyHarness(t *testing.T) (*harness, *routing.Stream, routing.ConnectionID) {
+	h := newHarness(t)
+	stream := h.openStream()
+	h.setOwner("controller", 5)
+	h.sendClaim(stream, "north", 5, "a", "b")
+	id := h.ConnectStandby("a", []byte("device"))
+	h.HandleFrame(id, newStatus(1, 1))
+	return h, stream, id
+}
+
+func TestStandbySessionGetsHeartbeatsOnlyOnRequest(t *testing.T) {
+	h, stream, id := newStandbyHarness(t)
+	require.True(t, h.PopUplink(stream).Attachments[0].IsStandby)
+	require.Equal(t, []int{0, 1}, []int{h.GetConnectionCount(), h.GetStandbyCount()})
+	h.advanceTime(30 * time.Second)
+	h.requireFrames()
+	h.HandleFrame(id, probe)
+	h.requireFrames("1: heartbeat")
+	h.sendGrant(stream, id, wire.Lane_LANE_ROUTINE, 1)
+	h.HandleFrame(id, probe)
+	h.requireFrames("1: grant 1")
+}
+
+func TestSoleStandbySessionEndsUnlessTheChargerAnswers(t *testing.T) {
+	h, stream, id := newStandbyHarness(t)
+	for _, isAnswered := range []bool{true, false} {
+		h.HandleDownlink(stream, &wire.RelayDownlink{SoleConnectionIds: []uint64{id}})
+		h.advanceTime(2 * routing.SweepInterval)
+		_, frame, _ := h.PopFrame()
+		require.True(t, frame.GetHeartbeat().GetRequestsProbes())
+		if isAnswered {
+			h.HandleFrame(id, probe)
+			h.requireFrames("1: heartbeat")
+		}
+		h.advanceTime(routing.SolePathTimeout + routing.SweepInterval)
+		require.Equal(t, isAnswered, h.GetStandbyCount() == 1)
+	}
+}
+
+func TestNewStandbySessionReplacesOnlyTheDevicesPreviousOne(t *testing.T) {
+	h, _, _ := newStandbyHarness(t)
+	h.connectCharger("a")
+	for range 2 * routing.MaxConnectionsPerCharger {
+		h.ConnectStandby("a", []byte("device"))
+	}
+	require.Equal(t, []int{1, 1}, []int{h.GetConnectionCount(), h.GetStandbyCount()})
+}
+
+func TestAnswerToASafetyCutOvertakesAttachments(t *testing.T) {
+	h, stream, _ := newStandbyHarness(t)
+	id := h.connectCharger("b")
+	h.requireUplink(stream, "attach 1 to north@5", "attach 2 to north@5", "status 1 at 1/1", "status 2 at 1/1")
+	h.sendGrant(stream, id, wire.Lane_LANE_SAFETY, 4)
+	h.connectCharger("a")
+	h.HandleFrame(id, &chargerpb.Uplink{Status: &chargerpb.Status{BootId: 1, Clock: 2, Sequence: 4}})
+	h.requireUplink(stream, "attach 3 to north@5", "status 2 at 1/2", "status 3 at 1/1")
+}
+
+func TestPingIsEchoedWithTheNextTick(t *testing.T) {
+	h := newHarness(t)
+	stream := h.openStream()
+	h.advanceTime(tickInterval)
+	h.HandleDownlink(stream, &wire.RelayDownlink{PingNumber: 7})
+	require.False(t, stream.HasUplink())
+	h.advanceTime(tickInterval)
+	require.True(t, stream.HasUplink())
+	require.EqualValues(t, 7, h.PopUplink(stream).PingNumber)
+	require.Nil(t, h.PopUplink(stream))
+}

@@ -1,0 +1,141 @@
+package charger_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// pathsHarness connects a charger to gateway 0. Gateways answer at once unless they are silent.
+type pathsHarness struct {
+	*charger.Paths
+	now      int64
+	domains  []uint64
+	isSilent map[int]bool
+	actions  []string
+}
+
+func newPathsHarness(domains ...uint64) *pathsHarness {
+	h := &pathsHarness{Paths: charger.NewPaths(len(domains), 0), now: 1, domains: domains, isSilent: map[int]bool{}}
+	h.HandleConnect(h.now, 0)
+	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Welcome: &chargerpb.Welcome{FailureDomain: domains[0]}})
+	return h
+}
+
+// advanceTime calls Advance only at its deadlines and after events, and returns the actions.
+func (h *pathsHarness) advanceTime(duration time.Duration) []string {
+	h.actions = nil
+	for end := h.now + duration.Microseconds(); ; {
+		actionCount, actions := len(h.actions), h.Advance(h.now)
+		h.performActions(actions)
+		if len(h.actions) > actionCount {
+			continue
+		}
+		if h.now = min(actions.Deadline, end); h.now == end {
+			return h.actions
+		}
+	}
+}
+
+func (h *pathsHarness) performActions(actions charger.PathActions) {
+	for path, gatewayIndex := range []int{0, h.GetStandbyGatewayIndex()} {
+		if actions.SendsProbe[path] {
+			h.actions = append(h.actions, fmt.Sprint("probe ", gatewayIndex))
+			if !h.isSilent[gatewayIndex] {
+				h.HandleFrame(h.now, charger.Path(path), &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{}})
+			}
+		}
+	}
+	if index := actions.StandbyGatewayIndex; actions.RequestsStandby {
+		h.actions = append(h.actions, fmt.Sprint("request ", index))
+		if !h.isSilent[index] {
+			h.HandleAccept(h.now, &chargerpb.Welcome{FailureDomain: h.domains[index]})
+		}
+	}
+	if actions.ClosesConnection {
+		h.actions = append(h.actions, "close")
+		h.HandleDisconnect()
+	}
+	if actions.RepeatsHello {
+		h.actions = append(h.actions, "hello")
+	}
+}
+
+func TestStandbyAvoidsTheConnectionsFailureDomain(t *testing.T) {
+	h := newPathsHarness(7, 7, 7, 8)
+	h.advanceTime(2 * time.Second)
+	require.True(t, h.HasStandby())
+	require.Equal(t, 3, h.GetStandbyGatewayIndex())
+}
+
+func TestStandbyInTheSameDomainIsALastResort(t *testing.T) {
+	h := newPathsHarness(7, 7, 8)
+	h.isSilent[2] = true
+	h.advanceTime(time.Minute)
+	require.True(t, h.HasStandby())
+	require.Equal(t, 1, h.GetStandbyGatewayIndex())
+	h.isSilent[2] = false
+	h.advanceTime(10 * time.Second)
+	require.Equal(t, 2, h.GetStandbyGatewayIndex())
+}
+
+func TestIdlePathsCostAProbeEveryFewSeconds(t *testing.T) {
+	h := newPathsHarness(7, 8)
+	require.Equal(t, []string{"request 1", "probe 1", "probe 0", "probe 0", "probe 1"}, h.advanceTime(30*time.Second))
+	require.Contains(t, h.advanceTime(charger.TicketRefreshPeriod), "hello")
+}
+
+func TestWithoutUDPASilentGatewayIsLeftAsSoonAsWithOnePath(t *testing.T) {
+	h := newPathsHarness(7, 8)
+	h.isSilent[0], h.isSilent[1] = true, true
+	require.NotContains(t, h.advanceTime(charger.SilenceTimeout), "close")
+	require.Contains(t, h.advanceTime(time.Millisecond), "close")
+	require.False(t, h.CanDeferConnection())
+	h.advanceTime(time.Hour)
+	require.Len(t, h.advanceTime(time.Hour), 30, "requests")
+}
+
+func TestLossOfBothGatewaysCostsNoHandshake(t *testing.T) {
+	h := newPathsHarness(7, 8, 9)
+	h.advanceTime(time.Second)
+	h.isSilent[0], h.isSilent[1] = true, true
+	h.HandleDisconnect()
+	require.Equal(t, []string{"probe 1", "request 2", "probe 2"}, h.advanceTime(150*time.Millisecond))
+	require.True(t, h.CanDeferConnection())
+}
+
+func TestOwnersNoticeReplacesALostStandby(t *testing.T) {
+	h := newPathsHarness(7, 8, 9)
+	h.advanceTime(time.Second)
+	h.isSilent[1] = true
+	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{RequestsProbes: true}})
+	h.advanceTime(time.Second)
+	require.Equal(t, 2, h.GetStandbyGatewayIndex())
+}
+
+func TestRefusalEndsTheStandby(t *testing.T) {
+	h := newPathsHarness(7, 8)
+	h.advanceTime(time.Second)
+	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Close: &chargerpb.Close{Refused: true}})
+	h.HandleDisconnect()
+	require.Empty(t, h.advanceTime(time.Minute))
+	require.False(t, h.HasStandby())
+}
+
+func TestStatusFollowsTheOwnerAndAPlugEventTakesBothPaths(t *testing.T) {
+	h := newPathsHarness(7, 8)
+	h.advanceTime(time.Second)
+	require.Equal(t, [2]bool{true, true}, h.SelectPaths(&chargerpb.Status{}), "a new session needs a Status")
+	require.Equal(t, [2]bool{true, false}, h.SelectPaths(&chargerpb.Status{}))
+	h.HandleFrame(h.now, charger.PathStandby, &chargerpb.Downlink{Grant: &chargerpb.Grant{}})
+	require.Equal(t, [2]bool{false, true}, h.SelectPaths(&chargerpb.Status{}))
+
+	c := charger.Boot(charger.Persistent{})
+	c.RequestStatus(1)
+	require.Equal(t, [2]bool{true, true}, h.SelectPaths(c.HandleDemand(2, charger.Demand{MaxAmps: 32}).Status))
+}
