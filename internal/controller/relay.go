@@ -46,7 +46,6 @@ type attachment struct {
 	depot     *depot
 	charger   reconciler.Handle
 	isStandby bool
-	hasStatus bool
 }
 
 type chargerPaths = paths.Charger[*relay]
@@ -126,12 +125,6 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 		if target, isAttached := r.attachments[relayed.ConnectionId]; isAttached && relayed.Status != nil {
 			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
 				target.depot.paths[target.charger].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
-				if target.isStandby && !target.hasStatus && !relayed.Status.AwaitsEcho {
-					// The gateway may have kept it for minutes, so a lease from it would end early.
-					target.hasStatus = true
-					r.attachments[relayed.ConnectionId] = target
-					return
-				}
 				if depot.HandleStatus(unit.Instant(now), target.charger, target.depot.getRouteLocked(target.charger), relayed.Status) {
 					r.controller.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
 				}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 // anchor is the (boot, clock) of a Status and the time of its receipt. A lease runs
@@ -39,6 +40,13 @@ type anchors struct {
 
 func (s *anchors) add(received anchor, confirmedAt unit.Instant) {
 	s.confirm(confirmedAt)
+	// A new owner may first get the last Status of a standby session, which can be of any
+	// age. A grant from it would shorten the lease that the charger has.
+	for _, earlier := range []*anchor{&s.confirmed, &s.unconfirmed} {
+		if earlier.bootID == received.bootID && received.getTimeSince(*earlier)-received.receivedAt.Sub(earlier.receivedAt) > charger.LeaseDuration/2 {
+			*earlier = anchor{}
+		}
+	}
 	if s.unconfirmed == (anchor{}) || received.bootID != s.newest.bootID {
 		s.unconfirmed = received
 	}
