@@ -30,11 +30,11 @@ var Roles = []Role{RoleStore, RoleAPI, RoleController, RoleGateway, RoleSimulato
 
 const (
 	// chargersPerProcess is the load of a gateway or a simulator by default.
-	chargersPerProcess = 10_000
+	chargersPerProcess = 5_000
 	// chargersPerDegradedGateway bounds the load after one gateway has failed.
-	chargersPerDegradedGateway = 15_000
+	chargersPerDegradedGateway = 7_500
 	// maxChargersPerProcess leaves a margin below a limit of 20,000 open files.
-	maxChargersPerProcess = 19_000
+	maxChargersPerProcess = 9_500
 	maxNodesPerRole       = 64
 )
 
