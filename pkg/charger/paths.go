@@ -113,8 +113,7 @@ func (p *Paths) HandleDisconnect() {
 
 // HandleAccept is called when the latest request is accepted, and is followed by
 // Charger.RequestStatus. The owner tells a session from its predecessors by that Status.
-func (p *Paths) HandleAccept(now int64, gatewayIndex int, welcome *chargerpb.Welcome) {
-	p.search.gatewayIndex = gatewayIndex
+func (p *Paths) HandleAccept(now int64, welcome *chargerpb.Welcome) {
 	p.domains[p.search.gatewayIndex] = welcome.GetFailureDomain()
 	p.roundTripMicros = now - p.search.requestedAt
 	p.paths[PathStandby] = pathState{isOpen: true, gatewayIndex: p.search.gatewayIndex, heardAt: now, isProbeDue: true}

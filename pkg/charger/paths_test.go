@@ -54,7 +54,7 @@ func (h *pathsHarness) performActions(actions charger.PathActions) {
 	if index := actions.StandbyGatewayIndex; actions.RequestsStandby {
 		h.actions = append(h.actions, fmt.Sprint("request ", index))
 		if !h.isSilent[index] {
-			h.HandleAccept(h.now, index, &chargerpb.Welcome{FailureDomain: h.domains[index]})
+			h.HandleAccept(h.now, &chargerpb.Welcome{FailureDomain: h.domains[index]})
 		}
 	}
 	if actions.ClosesConnection {

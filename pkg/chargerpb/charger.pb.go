@@ -174,10 +174,8 @@ type Hello struct {
 	// Asks for a Welcome, and ends the gateway's periodic heartbeats: the charger
 	// sends a Probe instead. The charger repeats the Hello to get a new ticket.
 	RequestsStandby bool `protobuf:"varint,10,opt,name=requests_standby,json=requestsStandby,proto3" json:"requests_standby,omitempty"`
-	// This connection is the charger's standby session.
-	IsStandby     bool `protobuf:"varint,11,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -227,13 +225,6 @@ func (x *Hello) GetChargerId() string {
 func (x *Hello) GetRequestsStandby() bool {
 	if x != nil {
 		return x.RequestsStandby
-	}
-	return false
-}
-
-func (x *Hello) GetIsStandby() bool {
-	if x != nil {
-		return x.IsStandby
 	}
 	return false
 }
@@ -828,15 +819,13 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\v2\x1a.ampgrant.charger.v1.FenceR\x05fence\x12<\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1e.ampgrant.charger.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x05close\x18\x04 \x01(\v2\x1a.ampgrant.charger.v1.CloseR\x05close\x126\n" +
-	"\awelcome\x18\x05 \x01(\v2\x1c.ampgrant.charger.v1.WelcomeR\awelcome\"\x9b\x01\n" +
+	"\awelcome\x18\x05 \x01(\v2\x1c.ampgrant.charger.v1.WelcomeR\awelcome\"|\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x02 \x01(\tR\tchargerId\x12)\n" +
 	"\x10requests_standby\x18\n" +
-	" \x01(\bR\x0frequestsStandby\x12\x1d\n" +
-	"\n" +
-	"is_standby\x18\v \x01(\bR\tisStandby\"g\n" +
+	" \x01(\bR\x0frequestsStandby\"g\n" +
 	"\aWelcome\x12%\n" +
 	"\x0efailure_domain\x18\x01 \x01(\x06R\rfailureDomain\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +

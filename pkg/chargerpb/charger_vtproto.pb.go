@@ -68,7 +68,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.ChargerId = m.ChargerId
 	r.RequestsStandby = m.RequestsStandby
-	r.IsStandby = m.IsStandby
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -323,9 +322,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.RequestsStandby != that.RequestsStandby {
-		return false
-	}
-	if this.IsStandby != that.IsStandby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -751,16 +747,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsStandby {
-		i--
-		if m.IsStandby {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
 	}
 	if m.RequestsStandby {
 		i--
@@ -1327,9 +1313,6 @@ func (m *Hello) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RequestsStandby {
-		n += 2
-	}
-	if m.IsStandby {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2010,26 +1993,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsStandby = bool(v != 0)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsStandby", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

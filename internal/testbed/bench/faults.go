@@ -22,7 +22,7 @@ const (
 	faultTimeout = time.Minute
 	// A storm kills one in stormDivisor gateways.
 	stormDivisor       = 3
-	chargersPerGateway = 5_000
+	chargersPerGateway = 10_000
 )
 
 // getStormGatewayCount returns a multiple of stormDivisor.

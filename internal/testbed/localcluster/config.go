@@ -30,11 +30,11 @@ var Roles = []Role{RoleStore, RoleAPI, RoleController, RoleGateway, RoleSimulato
 
 const (
 	// chargersPerProcess is the load of a gateway or a simulator by default.
-	chargersPerProcess = 5_000
+	chargersPerProcess = 10_000
 	// chargersPerDegradedGateway bounds the load after one gateway has failed.
-	chargersPerDegradedGateway = 7_500
+	chargersPerDegradedGateway = 15_000
 	// maxChargersPerProcess leaves a margin below a limit of 20,000 open files.
-	maxChargersPerProcess = 9_500
+	maxChargersPerProcess = 19_000
 	maxNodesPerRole       = 64
 )
 

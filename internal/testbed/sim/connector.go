@@ -199,7 +199,6 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*connection, e
 		c.fleet.reportFailure(err)
 		return nil, err
 	}
-	c.device.update(func(time.Time) { c.device.standby.tlsConfig = c.tlsConfig })
 	ctx, cancel := context.WithTimeout(c.device.ctx, handshakeTimeout)
 	defer cancel()
 	plain, err := c.fleet.config.Node.DialTCP(ctx, gateway.address)

@@ -75,6 +75,7 @@ type device struct {
 
 func newDevice(f *fleet, config topology.Charger, r *reader) *device {
 	d := &device{
+		standby:         standbyState{socket: r.datagrams},
 		needsConnection: make(chan struct{}, 1),
 		reader:          r,
 		fleet:           f,

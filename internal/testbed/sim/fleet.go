@@ -97,12 +97,12 @@ func newFleet(config Config, stateFile *stateFile, historyWriter *history.Writer
 // startReaders starts an event loop for each processor. It precedes addDevice.
 func (f *fleet) startReaders() error {
 	for range min(runtime.GOMAXPROCS(0), maxReaderCount) {
-		r, err := newReader()
+		r, err := newReader(f)
 		if err != nil {
 			return err
 		}
 		f.readers = append(f.readers, r)
-		for _, run := range []func(context.Context) error{r.run} {
+		for _, run := range []func(context.Context) error{r.run, r.datagrams.run} {
 			f.workers.Go(func() {
 				if err := run(f.ctx); err != nil {
 					f.reportFailure(err)

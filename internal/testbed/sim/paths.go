@@ -31,6 +31,10 @@ func (d *device) receiveOwnerFrameLocked(now time.Time, path charger.Path, paylo
 
 func (d *device) drainDownlinkLocked(now time.Time) {
 	for kind, content := d.downlink.receive(now); content != nil; kind, content = d.downlink.receive(now) {
+		if kind == contentRequest {
+			d.handleAcceptLocked(now, content)
+			continue
+		}
 		message, err := d.decoder.Decode(content)
 		if err != nil {
 			panic(fmt.Sprintf("charger %q: payload %x was valid when it was queued: %v", d.id, content, err))
@@ -43,7 +47,7 @@ func (d *device) drainDownlinkLocked(now time.Time) {
 func (d *device) deliverLocked(now time.Time, path charger.Path, message *chargerpb.Downlink) {
 	reading := d.clock.getReading(now)
 	d.paths.HandleFrame(reading, path, message)
-	if path == charger.PathStandby && d.standby.session != nil {
+	if path == charger.PathStandby && d.standby.keys != nil {
 		d.standby.hasAnswered = true
 	}
 	switch {
@@ -52,6 +56,8 @@ func (d *device) deliverLocked(now time.Time, path charger.Path, message *charge
 		d.performActionsLocked(now, d.logic.HandleGrant(reading, message.Grant))
 	case message.Fence != nil:
 		d.performActionsLocked(now, d.logic.HandleFence(reading, message.Fence))
+	case message.Welcome != nil && path == charger.PathConnection:
+		d.keepTicketLocked(message.Welcome)
 	case message.Close.GetRefused():
 		d.forgetStandbyLocked()
 	case message.Close != nil && path == charger.PathStandby:
@@ -87,7 +93,9 @@ func (d *device) sendUplinkLocked(now time.Time, path charger.Path, message *cha
 func (d *device) drainUplinkLocked(now time.Time) {
 	var decoder frame.UplinkDecoder
 	for kind, content := d.uplink.receive(now); content != nil; kind, content = d.uplink.receive(now) {
-		if message, err := decoder.Decode(content); err == nil {
+		if kind == contentRequest {
+			d.writeRequestLocked(content)
+		} else if message, err := decoder.Decode(content); err == nil {
 			d.writeUplinkLocked(now, charger.Path(kind), message)
 		}
 	}
@@ -116,7 +124,7 @@ func (d *device) advancePathsLocked(now time.Time) {
 		d.sendUplinkLocked(now, charger.PathStandby, probe)
 	}
 	if actions.RequestsStandby {
-		d.requestStandbyLocked(d.fleet.gateways[actions.StandbyGatewayIndex])
+		d.requestStandbyLocked(now, d.fleet.gateways[actions.StandbyGatewayIndex])
 	}
 	hadConnection := d.connection != nil
 	switch {
@@ -179,7 +187,7 @@ func (d *device) disconnectLocked(now time.Time, cause error) {
 	d.closeConnectionLocked(cause)
 	d.paths.HandleDisconnect()
 	d.standby.hasAnswered = false
-	if d.standby.session != nil {
+	if d.standby.keys != nil {
 		// The Status that was under way may be lost, so the session starts like a new connection.
 		d.performActionsLocked(now, d.logic.HandleConnect(d.clock.getReading(now)))
 	} else {

@@ -28,6 +28,8 @@ type connection struct {
 // reader is an event loop that serves the connections of many devices.
 type reader struct {
 	poller *socket.Poller
+	// datagrams carries the standby sessions of the same devices.
+	datagrams *datagramSocket
 
 	// mutex is taken after a device's.
 	mutex               sync.Mutex
@@ -40,9 +42,13 @@ type readBuffers struct {
 	decoder frame.DownlinkDecoder
 }
 
-func newReader() (*reader, error) {
+func newReader(f *fleet) (*reader, error) {
+	datagrams, err := newDatagramSocket(f)
+	if err != nil {
+		return nil, err
+	}
 	poller, err := socket.NewPoller()
-	return &reader{poller: poller, devicesByDescriptor: map[int]*device{}}, err
+	return &reader{poller: poller, datagrams: datagrams, devicesByDescriptor: map[int]*device{}}, err
 }
 
 func (r *reader) watchSocket(descriptor int, d *device) error {

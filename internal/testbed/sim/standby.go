@@ -2,122 +2,171 @@ package sim
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"net/netip"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
-	"github.com/veltra-depots/ampgrant/pkg/frame"
+	"github.com/veltra-depots/ampgrant/pkg/standby"
 )
 
-// standbyState is a device's second TLS connection.
+// datagramBufferBytes holds a frame for each charger of a socket.
+const datagramBufferBytes = 4 << 20
+
+// datagramSocket carries the standby sessions of many devices, as a NAT would. A socket for
+// each would halve the chargers that fit in the limit of open files.
+type datagramSocket struct {
+	fleet *fleet
+	udp   *net.UDPConn
+
+	// mutex is taken after a device's.
+	mutex       sync.Mutex
+	devicesByID map[standby.ID]*device
+}
+
+// standbyState is a device's side of its standby session.
 type standbyState struct {
-	tlsConfig *tls.Config
-	isDialing bool
-	// session is nil without a standby connection.
-	session *tls.Conn
+	socket            *datagramSocket
+	ticket, ticketKey []byte
+	// request is the latest one until it is accepted, and session the latest accepted one.
+	request, session standbyPeer
+	// keys is nil without a session.
+	keys *standby.Session
 	// hasAnswered is set if the session has delivered a frame since the connection was lost.
 	hasAnswered bool
 }
 
-func (d *device) requestStandbyLocked(target *gateway) {
-	if d.standby.isDialing {
+type standbyPeer struct {
+	id      standby.ID
+	gateway *gateway
+}
+
+func newDatagramSocket(f *fleet) (*datagramSocket, error) {
+	udp, err := f.config.Node.ListenUDP()
+	if err != nil {
+		return nil, err
+	}
+	return &datagramSocket{fleet: f, udp: udp, devicesByID: map[standby.ID]*device{}}, udp.SetReadBuffer(datagramBufferBytes)
+}
+
+// run returns nil when ctx ends.
+func (s *datagramSocket) run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { s.udp.Close() })()
+	buffer := make([]byte, standby.MaxDatagramBytes)
+	for {
+		byteCount, _, err := s.udp.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read standby datagrams: %w", err)
+		}
+		s.fleet.linkBytes.Add(int64(byteCount))
+		_, id := standby.ParseHeader(buffer[:byteCount])
+		s.mutex.Lock()
+		d := s.devicesByID[id]
+		s.mutex.Unlock()
+		if d != nil {
+			d.update(func(now time.Time) { d.receiveDatagramLocked(now, buffer[:byteCount]) })
+		}
+	}
+}
+
+// replaceID directs the datagrams of added to d instead of those of removed. Either may be zero.
+func (s *datagramSocket) replaceID(removed, added standby.ID, d *device) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.devicesByID, removed)
+	if added != (standby.ID{}) {
+		s.devicesByID[added] = d
+	}
+}
+
+// writeDatagram treats an error as loss.
+func (s *datagramSocket) writeDatagram(datagram []byte, address netip.AddrPort) {
+	byteCount, _ := s.udp.WriteToUDPAddrPort(datagram, address)
+	s.fleet.linkBytes.Add(int64(byteCount))
+}
+
+func (d *device) requestStandbyLocked(now time.Time, target *gateway) {
+	id, request := standby.NewRequest(d.standby.ticket, d.standby.ticketKey)
+	d.standby.socket.replaceID(d.standby.request.id, id, d)
+	d.standby.request = standbyPeer{id, target}
+	d.uplink.sendUnimpaired(now, contentRequest, request, d.random)
+}
+
+func (d *device) writeRequestLocked(request []byte) {
+	if _, id := standby.ParseHeader(request); id == d.standby.request.id {
+		d.standby.socket.writeDatagram(request, d.standby.request.gateway.getDatagramAddress())
+	}
+}
+
+// writeStandbyLocked seals a message only when it leaves, because the link may reorder
+// and duplicate what is before it.
+func (d *device) writeStandbyLocked(message *chargerpb.Uplink) {
+	if d.standby.keys == nil {
 		return
 	}
-	d.standby.isDialing = true
-	config, bootID, delay := d.standby.tlsConfig, d.record.BootID, time.Duration(0)
-	for range handshakeTrips {
-		delay += d.fleet.config.Network.drawDelay(d.random)
+	var err error
+	if d.frameBuffer, err = d.standby.keys.Seal(d.frameBuffer, message); err == nil {
+		d.standby.socket.writeDatagram(d.frameBuffer, d.standby.session.gateway.getDatagramAddress())
 	}
-	go func() {
-		_ = wait.Sleep(d.ctx, delay)
-		session, reader, welcome := d.dialStandby(target, config)
-		d.update(func(now time.Time) {
-			if d.standby.isDialing = false; session == nil || bootID != d.record.BootID {
-				return
-			}
-			d.closeStandbyLocked()
-			d.standby.session = session
-			d.paths.HandleAccept(d.clock.getReading(now), target.index, welcome)
-			d.performActionsLocked(now, d.logic.RequestStatus(d.clock.getReading(now)))
-		})
-		if session != nil {
-			defer session.NetConn().Close()
-			d.readStandby(session, reader)
+}
+
+func (d *device) receiveDatagramLocked(now time.Time, datagram []byte) {
+	switch kind, id := standby.ParseHeader(datagram); {
+	case kind == standby.KindAccept:
+		d.downlink.sendUnimpaired(now, contentRequest, datagram, d.random)
+	case d.standby.keys != nil && id == d.standby.session.id:
+		payload, err := d.standby.keys.Open(datagram)
+		if err != nil {
+			return
 		}
-	}()
+		message, err := d.decoder.Decode(payload)
+		switch {
+		case err != nil:
+		case message.Grant != nil || message.Fence != nil:
+			d.receiveOwnerFrameLocked(now, charger.PathStandby, payload, message)
+		default:
+			d.downlink.sendUnimpaired(now, contentStandby, payload, d.random)
+		}
+	}
 }
 
-// dialStandby returns nil if the gateway does not welcome the charger in time.
-func (d *device) dialStandby(target *gateway, config *tls.Config) (*tls.Conn, *frame.Reader, *chargerpb.Welcome) {
-	ctx, cancel := context.WithTimeout(d.ctx, handshakeTimeout)
-	defer cancel()
-	select {
-	case target.handshakeSlots <- struct{}{}:
-		defer func() { <-target.handshakeSlots }()
-	case <-ctx.Done():
-		return nil, nil, nil
+func (d *device) handleAcceptLocked(now time.Time, answer []byte) {
+	if _, id := standby.ParseHeader(answer); id != d.standby.request.id {
+		return
 	}
-	plain, err := d.fleet.config.Node.DialTCP(ctx, target.address)
+	keys, payload, err := standby.OpenAccept(answer, d.standby.ticketKey)
 	if err != nil {
-		return nil, nil, nil
+		return
 	}
-	stop := context.AfterFunc(ctx, func() { plain.Close() })
-	wrapped, err := socket.Wrap(plain.(*net.TCPConn))
+	message, err := d.decoder.Decode(payload)
 	if err != nil {
-		return nil, nil, nil
+		return
 	}
-	session, hello := tls.Client(countedConnection{wrapped, &d.fleet.linkBytes}, config), d.newHello()
-	hello.Hello.IsStandby = true
-	encoded, _ := frame.Append(nil, hello)
-	_, _ = session.Write(encoded)
-	reader := frame.NewReader(session)
-	payload, err := reader.ReadPayload()
-	var message chargerpb.Downlink
-	if err != nil || message.UnmarshalVT(payload) != nil || message.Welcome == nil || !stop() {
-		return nil, nil, nil
-	}
-	return session, reader, message.Welcome
-}
-
-func (d *device) readStandby(session *tls.Conn, reader *frame.Reader) {
-	for isOpen := true; isOpen; {
-		payload, err := reader.ReadPayload()
-		isOpen = false
-		d.update(func(now time.Time) {
-			if d.standby.session != session {
-				return
-			}
-			message, decodeErr := d.decoder.Decode(payload)
-			switch isOpen = err == nil && decodeErr == nil; {
-			case !isOpen:
-				d.deliverLocked(now, charger.PathStandby, &chargerpb.Downlink{Close: &chargerpb.Close{}})
-			case message.Grant != nil || message.Fence != nil:
-				d.receiveOwnerFrameLocked(now, charger.PathStandby, payload, message)
-			default:
-				d.downlink.sendUnimpaired(now, contentStandby, payload, d.random)
-			}
-		})
-	}
-}
-
-func (d *device) writeStandbyLocked(message *chargerpb.Uplink) {
-	if d.standby.session != nil {
-		d.frameBuffer, _ = frame.Append(d.frameBuffer[:0], message)
-		_, _ = d.standby.session.Write(d.frameBuffer) // readStandby reports the failure.
-	}
+	d.closeStandbyLocked()
+	d.standby.keys, d.standby.session, d.standby.request = keys, d.standby.request, standbyPeer{}
+	d.paths.HandleAccept(d.clock.getReading(now), message.Welcome)
+	d.performActionsLocked(now, d.logic.RequestStatus(d.clock.getReading(now)))
 }
 
 func (d *device) closeStandbyLocked() {
-	if d.standby.session != nil {
-		d.standby.session.NetConn().Close()
-	}
-	d.standby.session, d.standby.hasAnswered = nil, false
+	d.standby.socket.replaceID(d.standby.session.id, standby.ID{}, nil)
+	d.standby.keys, d.standby.session, d.standby.hasAnswered = nil, standbyPeer{}, false
 }
 
+func (d *device) keepTicketLocked(welcome *chargerpb.Welcome) {
+	d.standby.ticket, d.standby.ticketKey = slices.Clone(welcome.Ticket), slices.Clone(welcome.TicketKey)
+}
+
+// forgetStandbyLocked drops the session, the request and the ticket.
 func (d *device) forgetStandbyLocked() {
 	d.closeStandbyLocked()
+	d.standby.socket.replaceID(d.standby.request.id, standby.ID{}, nil)
+	d.standby = standbyState{socket: d.standby.socket}
 }

@@ -155,9 +155,6 @@ func (r *Router) handleHello(c *connection, hello *chargerpb.Hello) {
 		r.Close(c.id, ReasonHelloMismatch, fmt.Sprintf("charger_id must be %q, as in the certificate", c.chargerID))
 	case !c.hasHello:
 		c.hasHello, c.sendsProbes = true, hello.RequestsStandby
-		if c.isStandby = hello.IsStandby; c.isStandby {
-			r.standbyCount++
-		}
 		r.attach(c)
 	}
 }
