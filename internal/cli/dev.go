@@ -90,6 +90,7 @@ func loadDevFleet(options devOptions) (*topology.Fleet, error) {
 		fleet = localcluster.NewDemoFleet()
 		for _, charger := range workload.SelectOCPPChargers(fleet, options.cluster.Protocol) {
 			charger.Protocol, charger.OCPP = topology.ProtocolOCPP, &topology.OCPPModel{Trust: topology.TrustLeased}
+			charger.SettleSeconds = new(int32(5))
 		}
 		return fleet, nil
 	}

@@ -1,0 +1,44 @@
+# OCPP behind the same grant authority
+
+## Problem
+
+No charger on the market speaks the native protocol. OCPP has no lease, no sequence number, no boot id and no
+fence, and its only clock is a time of day that the server sets. The starting design encoded a lease as two stacked
+profiles, and had been checked in a model without the real reconciler. `docs/ocpp.md` has the result.
+
+## Where the work is done
+
+The gateway's session turns a `Grant` into `SetChargingProfile` and the replies into a `Status`, so the router and the
+relay stream did not change. A second delivery machine in the controller knows what that `Status` can prove. Separate relay
+messages would have kept the OCPP fields out of `charger.proto`, at the price of a second type in the router, the outbox and the path selection.
+
+## Corrections to the starting design
+
+| Starting design | Now | Why |
+|---|---|---|
+| A new owner fences each charger, and the gateway answers after a new clock reading. | No fence. | An accepted grant orders itself after all earlier ones, so it can replace the ceiling. A fence only saved a flash write, and on a new connection it could report nothing. |
+| Stored ceilings have 4 A of slack. | None for OCPP. | After a takeover on a new connection the limit is unknown, so a grant needs headroom for all of it. With slack on every charger there is none, and the first to answer would go to 0 A. Every increase now waits for a write. |
+| Setup writes the guard, then clears the higher levels. | Lease, guard, then one clear for each level. | A model with one stack level would have kept the guard and rejected the lease, and so never charged. Clearing the whole purpose is one call, but leaves the charger unlimited until the next. |
+| `uncontrolled` is a fixed load. | It also gets profiles, and its hardware maximum must fit the ratings. | A fire cap should reach every charger. Without the check, ten default chargers overdraw a 200 A circuit. |
+| `acknowledged` has an endless hold. | Its limit is its fallback in the ledger and the store. | A successor, or an edit to `leased`, would have shortened the hold. |
+| The lease is a setting. | A shorter lease repeats the setup. | A successor would hold a 300 s profile for 93 s. |
+| Message ids are random. | The CSMS's calls get ids of the session, and a grant's id is its `(epoch, sequence, rule version)`. | A late reply to the CSMS still cannot pass for an acceptance, and a charger's log can be matched with a history. |
+| A call of the CSMS blocks ours for 10 s. | 500 ms. | It would otherwise delay a safety cut past P6. |
+| A list of refused upstream calls. | A list of relayed ones. | Vendors add calls and keys. |
+| A changed firmware or `NotSupported` needs an admin's reset. | The topology names the firmware, and a new setup restores trust. | No further stored state or command is needed. |
+| The serial number is part of the device, and a renewed key is rebound. | Only the key or password. | A reconnect without a boot shows no serial number. `SignCertificate` is rejected, so a new key needs a retirement. |
+
+Two more ideas were dropped before they were built. Deriving "is configured" from a fallback ceiling below the hardware maximum needs no
+stored field, but fails when an edit raises that maximum. Deriving passwords from the gateways' ticket secret needs no file, but that secret rotates.
+
+## An outage of the CSMS
+
+A diskless gateway cannot acknowledge a billing message, and a charger drops one after a few errors or timeouts. Closing the charger's connection for the
+whole outage keeps the message but ends the lease. So the gateway leaves the call unanswered, goes on sending its own, and closes after 20 s. The cost is
+one connection and one flash write every 20 s or so, for each charger with a message waiting.
+
+## What OCPP cannot tell
+
+A station says whether a vehicle wants current, not how much. A session's energy is the meter's register less its value at the start, which is sent once. A new
+connection therefore counts from its first sample, and the owner adds what it knew. If the start never reached the owner, the energy stays too low,
+which affects only who is paused first. The workloads give OCPP vehicles no energy for that reason: the verifier could not know which order to expect.
