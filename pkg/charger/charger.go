@@ -86,6 +86,19 @@ func (c *Charger) GetLimit() Limit {
 	return c.inForce.Limit
 }
 
+// GetNextDecrease returns the clock reading at which the lease ends or a step
+// applies, whichever is first, or NoDeadline.
+func (c *Charger) GetNextDecrease() int64 {
+	clock := int64(NoDeadline)
+	if c.inForce.ExpiresAt != 0 {
+		clock = c.inForce.ExpiresAt
+	}
+	if len(c.inForce.steps) > 0 {
+		clock = min(clock, c.inForce.steps[0].clock)
+	}
+	return clock
+}
+
 // SetApplyDelay sets the longest time that the vehicle takes to follow a
 // command. The default is 0.
 func (c *Charger) SetApplyDelay(delay time.Duration) {

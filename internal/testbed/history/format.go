@@ -21,6 +21,9 @@ const (
 	MarkerMeasureEnd   = "measure_end"
 	MarkerFaultStart   = "fault_start"
 	MarkerFaultEnd     = "fault_end"
+	// MarkerRestore precedes the start of restored stores, and MarkerRestoreConfirmation the request that confirms them.
+	MarkerRestore             = "restore"
+	MarkerRestoreConfirmation = "restore_confirmation"
 	// MarkerWriteStart is recorded before a write is sent, because its Request is
 	// recorded only after the reply. Its time is that Request's ScheduledUnixNanos.
 	MarkerWriteStart = "write_start"

@@ -123,16 +123,16 @@ func (d *device) updateLocked(change func(now time.Time)) {
 	d.processDueEventsLocked(now)
 }
 
-// expireLeaseLocked processes an expiry at the time at which it happened, so
+// expireLeaseLocked processes an expiry or a step at the time at which it happened, so
 // that a late timer neither extends a lease in the history nor hides its end.
 func (d *device) expireLeaseLocked(now time.Time) {
 	for reading := d.clock.getReading(now); ; {
-		expiresAt := d.logic.GetLimit().ExpiresAt
-		if expiresAt == 0 || expiresAt > reading {
+		decreasesAt := d.logic.GetNextDecrease()
+		if decreasesAt > reading {
 			return
 		}
-		lateness := max(now.Sub(d.clock.getTime(expiresAt)), 0)
-		d.performActionsLocked(now.Add(-lateness), d.logic.Advance(expiresAt))
+		lateness := max(now.Sub(d.clock.getTime(decreasesAt)), 0)
+		d.performActionsLocked(now.Add(-lateness), d.logic.Advance(decreasesAt))
 	}
 }
 

@@ -3,6 +3,14 @@ package verify
 import (
 	"cmp"
 	"slices"
+	"time"
+)
+
+const (
+	// minNotice is how long the chargers must have been reachable, after a scheduled cap was
+	// saved, for it to hold from its start. maxNotice is how early that time may be.
+	minNotice = int64(5 * time.Second)
+	maxNotice = int64(24 * time.Hour)
 )
 
 // raise is a grant that raised an exposure, with the resulting sum at each node
@@ -12,8 +20,10 @@ type raise struct {
 	sums  []int32
 }
 
-// enforcement is a cap that the API has reported as enforced.
+// enforcement is a cap that the API has reported as enforced, or a scheduled one of
+// which the chargers could be told in time.
 type enforcement struct {
+	check check
 	interval
 	nodeCap
 	operation *operation
@@ -43,16 +53,20 @@ func (c *depotChecker) checkCaps(changes []exposureChange, steps []ruleStep) {
 	checker.checkRaises(steps)
 }
 
-// listEnforcements returns the caps that held from a 200 to ?wait=enforced until
-// the next write of their rule was sent.
+// listEnforcements returns the caps that held from a 200 to ?wait=enforced or from
+// their scheduled start, until their end or until the next write of their rule was sent.
 func (c *depotChecker) listEnforcements(steps []ruleStep) []enforcement {
 	var enforcements []enforcement
 	for _, step := range steps {
 		o := step.operation
-		if !step.isWrite || !o.write.isEnforced || o.rule == nil || !o.rule.schedule.isActive(c.depot, o.write.sent) {
+		kind, activeAt, start := checkEnforcedCaps, o.write.sent, o.write.replied
+		if !step.isWrite {
+			kind, activeAt, start = checkScheduledCaps, step.time, step.time
+		}
+		if step.isWrite && !o.write.isEnforced || !step.isWrite && !step.isActive || o.rule == nil || !o.rule.schedule.isActive(c.depot, activeAt) {
 			continue
 		}
-		end := o.rule.schedule.findTransition(c.depot, interval{o.write.sent, c.run.span.end})
+		end := o.rule.schedule.findTransition(c.depot, interval{activeAt, c.run.span.end})
 		if next := o.position + 1; next < len(o.history.saved) {
 			end = min(end, o.history.saved[next].write.saveWindow.start)
 		}
@@ -61,15 +75,46 @@ func (c *depotChecker) listEnforcements(steps []ruleStep) []enforcement {
 				end = min(end, unknown.write.sent)
 			}
 		}
-		holds := interval{o.write.replied + c.clocks.errorBound, end - c.clocks.errorBound}
+		holds := interval{start + c.clocks.errorBound, end - c.clocks.errorBound}
 		for _, limit := range o.rule.listCaps(c.depot) {
-			if holds.start < holds.end {
-				enforcements = append(enforcements, enforcement{holds, limit, o})
+			if holds.start < holds.end && (step.isWrite || c.hadNotice(limit.node, o.write.saveWindow.end, start)) {
+				enforcements = append(enforcements, enforcement{kind, holds, limit, o})
 			}
 		}
 	}
 	slices.SortStableFunc(enforcements, func(a, b enforcement) int { return cmp.Compare(a.start, b.start) })
 	return enforcements
+}
+
+// hadNotice reports whether the chargers below node could be told of a cap that was saved
+// at savedAt: all were reachable for minNotice, outside faults, before they had to step.
+func (c *depotChecker) hadNotice(node int, savedAt, startsAt int64) bool {
+	window := interval{max(savedAt, startsAt-maxNotice, c.run.span.start), startsAt}
+	excluded := slices.Clone(c.run.unhealthy)
+	for _, index := range c.depot.nodes[node].chargers {
+		events := &c.chargers[index]
+		// The history does not show whether an OCPP charger follows steps.
+		if events.charger.ocpp != nil || len(events.states) == 0 {
+			return false
+		}
+		excluded = append(excluded, interval{0, events.states[0].time}, interval{startsAt - events.charger.settle, never})
+		states := events.listStates(window)
+		for i := range states {
+			if i+1 < len(states) && !states[i].isReachable() {
+				excluded = append(excluded, interval{states[i].time, states[i+1].time})
+			}
+		}
+		if last := &states[len(states)-1]; !last.isReachable() {
+			excluded = append(excluded, interval{last.time, never})
+		}
+	}
+	for _, next := range newIntervalSet(excluded) {
+		if min(next.start, window.end)-window.start >= minNotice {
+			return true
+		}
+		window.start = max(window.start, next.end)
+	}
+	return window.end-window.start >= minNotice
 }
 
 func (c *capChecker) startEnforcements(now int64) {
@@ -81,9 +126,9 @@ func (c *capChecker) startEnforcements(now int64) {
 }
 
 func (c *capChecker) checkEnforcement(e enforcement, now int64, sum int32) {
-	if c.countCheck(checkEnforcedCaps, sum > e.amps) {
-		c.addViolation(checkEnforcedCaps, now, "%s has an exposure of %d A, above the cap of %d A that rule %s version %d enforced at %s",
-			c.depot.formatNode(e.node), sum, e.amps, e.operation.ruleID, e.operation.write.version, formatTime(e.operation.write.replied))
+	if c.countCheck(e.check, sum > e.amps) {
+		c.addViolation(e.check, now, "%s has an exposure of %d A, above the cap of %d A that rule %s version %d has had to hold since %s",
+			c.depot.formatNode(e.node), sum, e.amps, e.operation.ruleID, e.operation.write.version, formatTime(e.start))
 	}
 }
 
@@ -107,8 +152,13 @@ func (c *capChecker) applyChange(change exposureChange) {
 			c.checkEnforcement(e, change.time, sums[i])
 		}
 	}
-	if change.raisingGrant != nil {
-		c.raises = append(c.raises, raise{change.raisingGrant, sums})
+	if change.raisingGrant == nil {
+		return
+	}
+	c.raises = append(c.raises, raise{change.raisingGrant, sums})
+	if len(c.run.unconfirmed) > 0 && c.countCheck(checkRestoreIncreases, c.run.unconfirmed.overlaps(interval{change.time, change.time + 1})) {
+		c.addViolation(checkRestoreIncreases, change.time, "grant %s raised charger %s to %d A before the restore was confirmed",
+			change.raisingGrant.key, changed.id, change.amps)
 	}
 }
 

@@ -26,6 +26,21 @@ func (c *depotChecker) checkCharger(events *chargerEvents) {
 		c.checkLease(events, current, end)
 		highestVersion, previous = max(highestVersion, current.ruleVersion), current
 	}
+	for i := range events.grants {
+		c.checkFallback(events, &events.grants[i])
+	}
+}
+
+// checkFallback rejects a fallback that holds current at which the vehicle cannot charge.
+func (c *depotChecker) checkFallback(events *chargerEvents, g *grant) {
+	seen := events.findReportedState(g.getEchoedStatus())
+	if seen == nil || g.fallbackAmps == 0 {
+		return
+	}
+	if lowerAmps := events.charger.getLowerAmps(seen); c.countCheck(checkFallbackMinimum, g.fallbackAmps < lowerAmps) {
+		c.addViolation(checkFallbackMinimum, g.time, "grant %s gives charger %s a fallback of %d A, expected 0 A or at least its vehicle's minimum of %d A",
+			g.key, events.charger.id, g.fallbackAmps, lowerAmps)
+	}
 }
 
 func (c *depotChecker) checkOrder(events *chargerEvents, previous, current *state, highestVersion uint64) {
@@ -48,6 +63,10 @@ func (c *depotChecker) checkBoot(events *chargerEvents, previous, current *state
 	switch {
 	case previous != nil:
 		allowedAmps = previous.fallbackAmps
+		// A reboot loses the clock, so every step counts as passed.
+		for _, step := range events.getSteps(events.getAppliedGrant(previous)) {
+			allowedAmps = min(allowedAmps, step.maxAmps)
+		}
 		// A simulator can be killed between persisting a fallback and recording it.
 		if previous.file != current.file && events.wasFallbackSent(previous, current.fallbackAmps) {
 			allowedAmps = max(allowedAmps, current.fallbackAmps)
@@ -66,7 +85,7 @@ func (c *depotChecker) checkBoot(events *chargerEvents, previous, current *state
 // state s has the fallback.
 func (e *chargerEvents) wasFallbackSent(s *state, fallbackAmps int32) bool {
 	return slices.ContainsFunc(e.grants[e.findFirstGrantAbove(s.key):], func(g grant) bool {
-		return g.bootID == s.bootID && g.fallbackAmps == fallbackAmps
+		return g.bootID == s.bootID && e.allowsAmps(&g, g.fallbackAmps, fallbackAmps)
 	})
 }
 
@@ -79,9 +98,10 @@ func (c *depotChecker) checkLimitSource(events *chargerEvents, previous, current
 	isKeyGranted := current.key.sequence == 0 || applied != nil && applied.ruleVersion == current.ruleVersion
 	// A charger that is powered off draws 0 A.
 	isLimitGranted := current.activeAmps == 0 || current.activeAmps == current.fallbackAmps ||
-		applied != nil && current.activeAmps == applied.limitAmps
+		applied != nil && events.allowsAmps(applied, applied.limitAmps, current.activeAmps)
 	// A charger persists the fallback of a grant before the grant is in force.
-	isFallbackGranted := current.fallbackAmps == previous.fallbackAmps || events.wasFallbackSent(previous, current.fallbackAmps)
+	isFallbackGranted := current.fallbackAmps == previous.fallbackAmps || events.wasFallbackSent(previous, current.fallbackAmps) ||
+		applied != nil && events.allowsAmps(applied, previous.fallbackAmps, current.fallbackAmps)
 	if c.countCheck(checkGrantedLimit, !isKeyGranted || !isLimitGranted || !isFallbackGranted) {
 		c.addViolation(checkGrantedLimit, current.time, "charger %s holds %d A with fallback %d A under %s and rule_version %d, which no controller granted",
 			events.charger.id, current.activeAmps, current.fallbackAmps, current.key, current.ruleVersion)

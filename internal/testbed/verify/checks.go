@@ -16,6 +16,8 @@ const (
 	checkRatings check = iota
 	checkRaisingGrants
 	checkEnforcedCaps
+	checkScheduledCaps
+	checkRestoreIncreases
 	checkReadBack
 	checkReadContent
 	checkRefusedWrites
@@ -27,9 +29,12 @@ const (
 	checkConvergenceP99
 	checkConvergence
 	checkFinalLimits
+	checkSlowChargers
 	checkLeaseExpiry
 	checkBootLimit
 	checkGrantedLimit
+	checkFallbackMinimum
+	checkNeedlessStops
 	checkCount
 )
 
@@ -37,6 +42,8 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkRatings:           {promiseCaps, "ratings"},
 	checkRaisingGrants:     {promiseCaps, "raising_grants"},
 	checkEnforcedCaps:      {promiseCaps, "enforced_caps"},
+	checkScheduledCaps:     {promiseCaps, "scheduled_caps"},
+	checkRestoreIncreases:  {promiseCaps, "restore_increases"},
 	checkReadBack:          {promiseDurability, "read_back"},
 	checkReadContent:       {promiseDurability, "read_content"},
 	checkRefusedWrites:     {promiseDurability, "refused_writes"},
@@ -48,9 +55,12 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkConvergenceP99:    {promiseConvergence, "p99"},
 	checkConvergence:       {promiseConvergence, "changes_converge"},
 	checkFinalLimits:       {promiseConvergence, "final_limits"},
+	checkSlowChargers:      {promiseConvergence, "slow_chargers"},
 	checkLeaseExpiry:       {promiseLease, "lease_expiry"},
 	checkBootLimit:         {promiseLease, "boot_limit"},
 	checkGrantedLimit:      {promiseLease, "granted_limit"},
+	checkFallbackMinimum:   {promiseLease, "fallback_minimum"},
+	checkNeedlessStops:     {promiseNoStop, "needless_stops"},
 }
 
 // checkResults collects the results of checks. Each goroutine has its own.

@@ -58,6 +58,8 @@ type referenceReplay struct {
 	allocator  *allocator
 	tracked    []referenceCharger
 	cutTracker *cutTracker
+	// slow is nil in a depot without slow chargers.
+	slow *slowTracker
 }
 
 // replayReference fills the changes, cuts, usage and recovery times of the checker.
@@ -67,6 +69,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 		depotChecker: c, rules: rules, allocator: newAllocator(rules),
 		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot),
 	}
+	r.slow = c.newSlowTracker(rules)
 	// At equal times the order is rules, exposures, states: a cause precedes its effect.
 	applyInputs := func(until int64) {
 		for {
@@ -87,6 +90,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 	}
 	applyInputs(c.run.span.end)
 	r.checkEnd()
+	r.slow.checkMismatches(c.run.clientEnd)
 	c.cuts, c.lateCaps = r.cutTracker.cuts, r.cutTracker.lateCaps
 }
 
@@ -137,6 +141,7 @@ func (r *referenceReplay) applySteps(steps []ruleStep) []ruleStep {
 		r.cutTracker.applyStep(step)
 	}
 	r.updateTargets(first.time, cause)
+	r.slow.updateTargets(first.time)
 	return steps[count:]
 }
 
@@ -172,6 +177,7 @@ func (r *referenceReplay) applyState(s *state) {
 		r.updateTargets(s.time, cause)
 	}
 	r.compareLimit(index, s.time)
+	r.slow.applyState(s)
 }
 
 // updateTargets recomputes the reference after cause, which may be nil.

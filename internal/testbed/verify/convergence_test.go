@@ -61,7 +61,7 @@ func TestConvergence(t *testing.T) {
 		}, expectedChecks: []string{"changes_converge"}},
 		{name: "daily window opens and is applied", record: func(s *scenario) {
 			s.putRule("night", formatCap(20, `"daily": {"start": "22:00", "end": "06:00"}`))
-			s.advance(10 * time.Second)
+			s.advance(9900 * time.Millisecond)
 			s.setLimit("a", 10)
 			s.setLimit("b", 10)
 			s.advance(10 * time.Second)
@@ -69,7 +69,7 @@ func TestConvergence(t *testing.T) {
 		{name: "daily window opens and is ignored", record: func(s *scenario) {
 			s.putRule("night", formatCap(20, `"daily": {"start": "22:00", "end": "06:00"}`))
 			s.advance(20 * time.Second)
-		}, expectedChecks: []string{"final_limits"}},
+		}, expectedChecks: []string{"final_limits", "scheduled_caps"}},
 		{name: "write with unknown outcome was applied", record: func(s *scenario) {
 			s.recordRequest(http.MethodPut, "/v1/rules/cap", formatCap(20), 0, "")
 			s.setLimit("a", 10)

@@ -37,11 +37,27 @@ type grant struct {
 	limitAmps, fallbackAmps int32
 	// acceptedKey is that of the last grant to an OCPP charger that the owner knew to be accepted.
 	acceptedKey grantKey
+	// firstStep and stepCount locate the grant's steps in its eventFile.
+	firstStep, stepCount int32
 }
 
-func newGrant(from origin, g *chargerpb.Grant) grant {
+// grantStep lowers a grant's limit and fallback to maxAmps at a reading of the charger's clock.
+type grantStep struct {
+	clock   int64
+	maxAmps int32
+}
+
+// newGrant adds the steps of g to the file.
+func (f *eventFile) newGrant(from origin, g *chargerpb.Grant) grant {
+	firstStep := int32(len(f.steps))
+	for _, step := range g.Steps {
+		f.steps = append(f.steps, grantStep{step.Clock, step.MaxAmps})
+	}
 	acceptedKey := grantKey{g.Ocpp.GetAcceptedEpoch(), g.Ocpp.GetAcceptedSequence()}
-	return grant{from, grantKey{g.Epoch, g.Sequence}, g.RuleVersion, g.BootId, g.ExpiresAt, g.SeenClock, g.LimitAmps, g.FallbackAmps, acceptedKey}
+	return grant{
+		from, grantKey{g.Epoch, g.Sequence}, g.RuleVersion, g.BootId, g.ExpiresAt, g.SeenClock, g.LimitAmps, g.FallbackAmps,
+		acceptedKey, firstStep, int32(len(g.Steps)),
+	}
 }
 
 // statusID identifies a Status of one charger.
@@ -76,6 +92,9 @@ type state struct {
 	grantIndex                               int32
 	isConnected, isImpaired, hasLeaseExpired bool
 	hasExactStatusClock                      bool
+	// slowAnswerMs is the time to answer a grant if that is the only impairment, and otherwise 0.
+	slowAnswerMs int16
+	hasSlowLink  bool
 }
 
 const noGrant = -1
@@ -87,8 +106,11 @@ func newState(from origin, s *historypb.ChargerState) state {
 		demandMinAmps: s.DemandMinAmps, demandMaxAmps: s.DemandMaxAmps, energyStep: int32(s.SessionEnergyWh / energyStepWh),
 		minStatusClock: max(s.Clock, s.PreviousStatusClock+1), hasExactStatusClock: s.PreviousStatusClock > 0,
 		grantIndex: noGrant, isConnected: s.Connected, isImpaired: s.Impaired, hasLeaseExpired: s.LeaseExpired,
+		slowAnswerMs: getSlowAnswerMs(s), hasSlowLink: s.RoundTripMs > 0,
 	}
 }
+
+func (s *state) isReachable() bool { return s.isConnected && !s.isImpaired }
 
 // convertClock returns the time at which the charger's clock reads clock.
 func (s *state) convertClock(clock int64) int64 {
@@ -103,6 +125,30 @@ type chargerEvents struct {
 	// grants is sorted by key, and states is in the order of recording.
 	grants []grant
 	states []state
+	files  []*eventFile
+}
+
+// getSteps returns nil for a nil grant.
+func (e *chargerEvents) getSteps(g *grant) []grantStep {
+	if g == nil || g.stepCount == 0 {
+		return nil
+	}
+	return e.files[g.file].steps[g.firstStep:][:g.stepCount]
+}
+
+// allowsAmps reports whether amps is grantedAmps, the limit or fallback of g, or what a step of g lowers that to.
+func (e *chargerEvents) allowsAmps(g *grant, grantedAmps, amps int32) bool {
+	return amps == grantedAmps || amps < grantedAmps && slices.ContainsFunc(e.getSteps(g), func(step grantStep) bool { return step.maxAmps == amps })
+}
+
+// findState returns the index of the state at now, or 0 if that precedes the first one.
+func (e *chargerEvents) findState(now int64) int {
+	return max(sort.Search(len(e.states), func(i int) bool { return e.states[i].time > now })-1, 0)
+}
+
+// listStates returns the states that the charger had during an interval.
+func (e *chargerEvents) listStates(during interval) []state {
+	return e.states[e.findState(during.start):min(e.findState(during.end)+1, len(e.states))]
 }
 
 // linkEvents sorts the grants and completes the grantIndex and minStatusClock of each state.

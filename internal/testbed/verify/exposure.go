@@ -11,8 +11,8 @@ import (
 const ownerLeaseDuration = leaseDuration + int64(time.Second)
 
 // exposureChange says that a charger's true exposure is amps from time on. The
-// true exposure is the highest of its limit in force, its persisted fallback,
-// and every sent grant that it could still accept.
+// true exposure is the highest of its limit in force, its persisted fallback, a limit
+// from which its vehicle is still settling, and every sent grant that it could still accept.
 type exposureChange struct {
 	time    int64
 	charger int32
@@ -27,8 +27,16 @@ type exposureTracker struct {
 	state  *state
 	// inFlight has the grants that the charger could still accept.
 	inFlight []*grant
-	amps     int32
-	changes  []exposureChange
+	settling []settlingLimit
+	// amps is the exposure at updatedAt.
+	amps      int32
+	updatedAt int64
+	changes   []exposureChange
+}
+
+type settlingLimit struct {
+	amps  int32
+	until int64
 }
 
 // appendExposureChanges appends the charger's changes, in order of time.
@@ -42,8 +50,8 @@ func (e *chargerEvents) appendExposureChanges(changes []exposureChange) []exposu
 	for states := e.states; len(states) > 0 || len(sendOrder) > 0; {
 		if len(sendOrder) == 0 || len(states) > 0 && states[0].time < e.grants[sendOrder[0]].time {
 			tracker.expireGrants(states[0].time)
-			tracker.state, states = &states[0], states[1:]
-			tracker.updateExposure(tracker.state.time, nil)
+			tracker.setState(&states[0])
+			states = states[1:]
 		} else {
 			tracker.addGrant(sendOrder[0])
 			sendOrder = sendOrder[1:]
@@ -53,18 +61,39 @@ func (e *chargerEvents) appendExposureChanges(changes []exposureChange) []exposu
 	return tracker.changes
 }
 
+func (t *exposureTracker) setState(next *state) {
+	if settle := t.events.charger.settle; settle > 0 && next.activeAmps < t.state.activeAmps && next.bootID == t.state.bootID {
+		t.settling = append(t.settling, settlingLimit{t.state.activeAmps, next.time + settle})
+	}
+	t.state = next
+	t.updateExposure(next.time, nil)
+}
+
 func (t *exposureTracker) addGrant(index int) {
 	g := &t.events.grants[index]
 	t.expireGrants(g.time)
 	t.inFlight = append(t.inFlight, g)
-	if amps := g.getHighestAmps(); amps > t.amps && amps > t.events.getReservedAmps(index) {
+	if amps, _ := t.getGrantedAmps(g, g.time); amps > t.amps && amps > t.events.getReservedAmps(index) {
 		t.updateExposure(g.time, g)
 	} else {
 		t.updateExposure(g.time, nil)
 	}
 }
 
-func (g *grant) getHighestAmps() int32 { return max(g.limitAmps, g.fallbackAmps) }
+// getGrantedAmps returns the most that g allows from now on, and the time of its next step or never.
+func (t *exposureTracker) getGrantedAmps(g *grant, now int64) (amps int32, nextStepTime int64) {
+	amps = max(g.limitAmps, g.fallbackAmps)
+	if g.bootID != t.state.bootID {
+		return amps, never
+	}
+	for _, step := range t.events.getSteps(g) {
+		if stepTime := t.state.convertClock(step.clock); stepTime > now {
+			return amps, stepTime
+		}
+		amps = min(amps, step.maxAmps)
+	}
+	return amps, never
+}
 
 // getExpiry returns when the charger stops accepting g.
 func (t *exposureTracker) getExpiry(g *grant) int64 {
@@ -82,12 +111,16 @@ func (t *exposureTracker) getExpiry(g *grant) int64 {
 	}
 }
 
-// expireGrants records the changes by expiry before now.
+// expireGrants records the changes by expiry, steps and settling before now.
 func (t *exposureTracker) expireGrants(now int64) {
 	for {
 		expiry := never
 		for _, g := range t.inFlight {
-			expiry = min(expiry, t.getExpiry(g))
+			_, nextStepTime := t.getGrantedAmps(g, t.updatedAt)
+			expiry = min(expiry, t.getExpiry(g), nextStepTime)
+		}
+		for _, limit := range t.settling {
+			expiry = min(expiry, limit.until)
 		}
 		if expiry >= now {
 			return
@@ -98,9 +131,15 @@ func (t *exposureTracker) expireGrants(now int64) {
 
 func (t *exposureTracker) updateExposure(now int64, raisingGrant *grant) {
 	t.inFlight = slices.DeleteFunc(t.inFlight, func(g *grant) bool { return t.getExpiry(g) <= now })
+	t.settling = slices.DeleteFunc(t.settling, func(limit settlingLimit) bool { return limit.until <= now })
+	t.updatedAt = now
 	amps := max(t.state.activeAmps, t.state.fallbackAmps)
 	for _, g := range t.inFlight {
-		amps = max(amps, g.getHighestAmps())
+		grantedAmps, _ := t.getGrantedAmps(g, now)
+		amps = max(amps, grantedAmps)
+	}
+	for _, limit := range t.settling {
+		amps = max(amps, limit.amps)
 	}
 	if amps != t.amps {
 		t.amps = amps

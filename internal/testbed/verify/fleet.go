@@ -89,6 +89,8 @@ type charger struct {
 	phases       []int // 0 to phaseCount-1
 	minAmps      int32
 	fallbackAmps int32
+	// settle is how long the vehicle of a native charger may go on drawing a superseded limit.
+	settle int64
 	// ocpp is nil for a native charger.
 	ocpp *ocppModel
 }
@@ -185,6 +187,9 @@ func (d *depot) addCharger(source chargerJSON) error {
 	}
 	c := &charger{id: source.ID, depot: d, index: len(d.chargers), minAmps: defaultMinAmps, fallbackAmps: source.FallbackAmps}
 	c.ocpp = newOCPPModel(source)
+	if source.SettleSeconds != nil && c.ocpp == nil {
+		c.settle = int64(*source.SettleSeconds) * int64(time.Second)
+	}
 	c.path = append([]int{c.index}, d.nodes[circuit].path...)
 	if source.MinAmps != nil {
 		c.minAmps = *source.MinAmps
@@ -200,6 +205,14 @@ func (d *depot) addCharger(source chargerJSON) error {
 		d.nodes[ancestor].chargers = append(d.nodes[ancestor].chargers, c.index)
 	}
 	return nil
+}
+
+// getLowerAmps returns the least current at which the vehicle of state s charges.
+func (c *charger) getLowerAmps(s *state) int32 {
+	if s.demandMaxAmps == 0 {
+		return c.minAmps
+	}
+	return max(c.minAmps, s.demandMinAmps)
 }
 
 func (d *depot) isCharger(node int) bool { return node < len(d.chargers) }

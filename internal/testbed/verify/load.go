@@ -60,6 +60,7 @@ type eventFile struct {
 	states []blockList[state]
 	// receipts is indexed by depot.
 	receipts []blockList[receipt]
+	steps    []grantStep
 }
 
 type marker struct {
@@ -130,7 +131,7 @@ func (r *recording) groupByCharger(shard Shard) {
 			r.moveEvents(file, events)
 		}
 		for i := range events.chargers {
-			events.chargers[i].charger = events.depot.chargers[i]
+			events.chargers[i].charger, events.chargers[i].files = events.depot.chargers[i], r.files
 			events.chargers[i].linkEvents()
 		}
 	})
@@ -260,7 +261,7 @@ func (l *fileLoader) addChargerEvent(event *historypb.Event) error {
 	switch {
 	case !l.shard.containsDepot(depotIndex):
 	case isGrant:
-		file.grants[depotIndex].add(newGrant(from, event.GrantSent))
+		file.grants[depotIndex].add(file.newGrant(from, event.GrantSent))
 	case isState:
 		file.states[depotIndex].add(newState(from, event.ChargerState))
 	default:

@@ -4,7 +4,7 @@ package verify
 const NeverMs = 1e9
 
 // PromiseNames lists the keys of Report.Promises in order.
-var PromiseNames = []string{promiseCaps, promiseDurability, promiseOrder, promiseConvergence, promiseLease}
+var PromiseNames = []string{promiseCaps, promiseDurability, promiseOrder, promiseConvergence, promiseLease, promiseNoStop}
 
 const (
 	promiseCaps        = "P1"
@@ -12,6 +12,7 @@ const (
 	promiseOrder       = "P3"
 	promiseConvergence = "P4"
 	promiseLease       = "P5"
+	promiseNoStop      = "P8"
 )
 
 // Report is the result of Check. docs/history.md defines its fields.

@@ -20,6 +20,8 @@ type timeline struct {
 	// unhealthy covers each fault and the recovery time after it.
 	unhealthy intervalSet
 	faults    []fault
+	// unconfirmed covers the time from each restore until its confirmation was sent.
+	unconfirmed intervalSet
 }
 
 func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
@@ -55,6 +57,12 @@ func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
 			t.measured.end = m.time
 		case history.MarkerFaultStart:
 			t.faults = append(t.faults, fault{interval{m.time, never}, m.description})
+		case history.MarkerRestore:
+			t.unconfirmed = newIntervalSet(append(t.unconfirmed, interval{m.time, never}))
+		case history.MarkerRestoreConfirmation:
+			if last := len(t.unconfirmed) - 1; last >= 0 {
+				t.unconfirmed[last].end = min(t.unconfirmed[last].end, m.time)
+			}
 		case history.MarkerFaultEnd:
 			// The union of the faults is the same however starts and ends are paired.
 			if endedCount < len(t.faults) {

@@ -205,8 +205,13 @@ type ChargerState struct {
 	// The clock of this boot's last Status before this state, or 0. Only a Status
 	// with a higher clock reports this state. Since format version 2.
 	PreviousStatusClock int64 `protobuf:"varint,16,opt,name=previous_status_clock,json=previousStatusClock,proto3" json:"previous_status_clock,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// These say how an impaired charger is impaired: the time to put a grant in force,
+	// the longest round trip that is added to its link, and whether the link loses messages.
+	ApplyDelayMs  int32 `protobuf:"varint,17,opt,name=apply_delay_ms,json=applyDelayMs,proto3" json:"apply_delay_ms,omitempty"`
+	RoundTripMs   int32 `protobuf:"varint,18,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	Lossy         bool  `protobuf:"varint,19,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChargerState) Reset() {
@@ -351,6 +356,27 @@ func (x *ChargerState) GetPreviousStatusClock() int64 {
 	return 0
 }
 
+func (x *ChargerState) GetApplyDelayMs() int32 {
+	if x != nil {
+		return x.ApplyDelayMs
+	}
+	return 0
+}
+
+func (x *ChargerState) GetRoundTripMs() int32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *ChargerState) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
+}
+
 // Request is one call of the REST API, as the client saw it.
 type Request struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +484,8 @@ func (x *Request) GetResponseBody() []byte {
 // Marker delimits the phases of a run and its faults.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "measure_start", "measure_end", "fault_start", "fault_end" or "write_start".
+	// "measure_start", "measure_end", "fault_start", "fault_end", "write_start",
+	// "restore" or "restore_confirmation".
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Description   string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -527,7 +554,7 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\x0fstatus_received\x18\a \x01(\v2\".ampgrant.history.v1.StatusReceiptR\x0estatusReceived\">\n" +
 	"\rStatusReceipt\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xae\x04\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\x8e\x05\n" +
 	"\fChargerState\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -547,7 +574,10 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\tconnected\x18\r \x01(\bR\tconnected\x12\x1a\n" +
 	"\bimpaired\x18\x0e \x01(\bR\bimpaired\x12#\n" +
 	"\rlease_expired\x18\x0f \x01(\bR\fleaseExpired\x122\n" +
-	"\x15previous_status_clock\x18\x10 \x01(\x03R\x13previousStatusClock\"\x84\x02\n" +
+	"\x15previous_status_clock\x18\x10 \x01(\x03R\x13previousStatusClock\x12$\n" +
+	"\x0eapply_delay_ms\x18\x11 \x01(\x05R\fapplyDelayMs\x12\"\n" +
+	"\rround_trip_ms\x18\x12 \x01(\x05R\vroundTripMs\x12\x14\n" +
+	"\x05lossy\x18\x13 \x01(\bR\x05lossy\"\x84\x02\n" +
 	"\aRequest\x120\n" +
 	"\x14scheduled_unix_nanos\x18\x01 \x01(\x03R\x12scheduledUnixNanos\x12&\n" +
 	"\x0fsent_unix_nanos\x18\x02 \x01(\x03R\rsentUnixNanos\x12\x16\n" +

@@ -88,6 +88,9 @@ func (m *ChargerState) CloneVT() *ChargerState {
 	r.Impaired = m.Impaired
 	r.LeaseExpired = m.LeaseExpired
 	r.PreviousStatusClock = m.PreviousStatusClock
+	r.ApplyDelayMs = m.ApplyDelayMs
+	r.RoundTripMs = m.RoundTripMs
+	r.Lossy = m.Lossy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -264,6 +267,15 @@ func (this *ChargerState) EqualVT(that *ChargerState) bool {
 		return false
 	}
 	if this.PreviousStatusClock != that.PreviousStatusClock {
+		return false
+	}
+	if this.ApplyDelayMs != that.ApplyDelayMs {
+		return false
+	}
+	if this.RoundTripMs != that.RoundTripMs {
+		return false
+	}
+	if this.Lossy != that.Lossy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -517,6 +529,32 @@ func (m *ChargerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lossy {
+		i--
+		if m.Lossy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.RoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.ApplyDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyDelayMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.PreviousStatusClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousStatusClock))
@@ -860,6 +898,15 @@ func (m *ChargerState) SizeVT() (n int) {
 	}
 	if m.PreviousStatusClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousStatusClock))
+	}
+	if m.ApplyDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApplyDelayMs))
+	}
+	if m.RoundTripMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundTripMs))
+	}
+	if m.Lossy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1637,6 +1684,64 @@ func (m *ChargerState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyDelayMs", wireType)
+			}
+			m.ApplyDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyDelayMs |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMs", wireType)
+			}
+			m.RoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMs |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lossy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lossy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

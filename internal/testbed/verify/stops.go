@@ -1,0 +1,180 @@
+package verify
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	// maxInputAge bounds the age of the rules, demands and exposures on which an owner
+	// acts. Near a fault it is a lease more.
+	maxInputAge = int64(5 * time.Second)
+	// maxStepLead is how long before a scheduled cap a reachable charger may be lowered
+	// for it, beside its time to answer and to settle.
+	maxStepLead = int64(3 * time.Second)
+)
+
+// series is a value that changes over time, in time order. It is 0 before its first point.
+type series []point
+
+type point struct {
+	time  int64
+	value int32
+}
+
+func (s *series) setValue(now int64, value int32) {
+	if len(*s) == 0 || (*s)[len(*s)-1].value != value {
+		*s = append(*s, point{now, value})
+	}
+}
+
+// getRange returns the lowest and highest value during an interval.
+func (s series) getRange(during interval) (lowest, highest int32) {
+	next := sort.Search(len(s), func(i int) bool { return s[i].time > during.start })
+	if next > 0 {
+		lowest, highest = s[next-1].value, s[next-1].value
+	}
+	for ; next < len(s) && s[next].time <= during.end; next++ {
+		lowest, highest = min(lowest, s[next].value), max(highest, s[next].value)
+	}
+	return lowest, highest
+}
+
+// stopChecker checks P8 in one depot. The owner sees its inputs late and in another
+// order than the history, so a stop is needless only if there was room for the vehicle
+// under the worst combination of recent inputs.
+type stopChecker struct {
+	*depotChecker
+	// caps and safetyCaps are by node, and the others by charger.
+	caps, safetyCaps, floors, exposures []series
+}
+
+func (c *depotChecker) checkStops(exposures []exposureChange, steps []ruleStep) {
+	var checker *stopChecker
+	for index := range c.chargers {
+		events := &c.chargers[index]
+		for i := 1; i < len(events.states); i++ {
+			previous, current := &events.states[i-1], &events.states[i]
+			isStop := previous.activeAmps > 0 && current.activeAmps == 0 && previous.demandMaxAmps > 0 && current.demandMaxAmps > 0
+			// The end of a lease is a matter of P5.
+			if applied := events.getAppliedGrant(current); isStop && current.isReachable() && applied != nil && applied.limitAmps == 0 {
+				if checker == nil {
+					checker = c.newStopChecker(exposures, steps)
+				}
+				checker.checkStop(events.charger, applied)
+			}
+		}
+	}
+}
+
+func (c *depotChecker) newStopChecker(exposures []exposureChange, steps []ruleStep) *stopChecker {
+	nodeCount, chargerCount := len(c.depot.nodes), len(c.chargers)
+	checker := &stopChecker{c, make([]series, nodeCount), make([]series, nodeCount), make([]series, chargerCount), make([]series, chargerCount)}
+	for _, change := range exposures {
+		checker.exposures[change.charger].setValue(change.time, change.amps)
+	}
+	rules := newRuleSet(c.depot)
+	for node := range nodeCount {
+		checker.recordNode(rules, node, 0)
+	}
+	for _, step := range steps {
+		nodes := step.operation.rule.listNodes(c.depot)
+		if previous := rules.saved[step.operation.history]; previous != nil {
+			nodes = append(nodes, previous.rule.listNodes(c.depot)...)
+		}
+		rules.applyStep(step)
+		for _, node := range nodes {
+			checker.recordNode(rules, node, step.time)
+		}
+	}
+	return checker
+}
+
+func (c *stopChecker) recordNode(rules *ruleSet, node int, now int64) {
+	safetyAmps := c.depot.nodes[node].ratingAmps
+	for _, active := range rules.activeByNode[node] {
+		if active.isSafetyRule() {
+			safetyAmps = min(safetyAmps, active.rule.getCap(c.depot, node))
+		}
+	}
+	c.caps[node].setValue(now, rules.capAmps[node])
+	c.safetyCaps[node].setValue(now, safetyAmps)
+	if c.depot.isCharger(node) {
+		c.floors[node].setValue(now, rules.floorAmps[node])
+	}
+}
+
+func (c *stopChecker) checkStop(stopped *charger, g *grant) {
+	recent := interval{g.time - maxInputAge, g.time + maxStepLead + stopped.settle}
+	isNearFault := c.run.unhealthy.overlaps(interval{recent.start - ownerLeaseDuration, g.time})
+	if isNearFault {
+		recent.start -= ownerLeaseDuration
+	}
+	// An owner does not know what was enforced before a restore, and the history has no
+	// scheduled start after its end.
+	if c.undetermined.overlaps(recent) || c.run.unconfirmed.overlaps(recent) || recent.end > c.run.span.end {
+		return
+	}
+	lacksRoom := func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault) }
+	if c.countCheck(checkNeedlessStops, !slices.ContainsFunc(stopped.path, lacksRoom)) {
+		c.addViolation(checkNeedlessStops, g.time, "grant %s stopped the vehicle at charger %s, although every cap left room for its minimum", g.key, stopped.id)
+	}
+}
+
+func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNearFault bool) bool {
+	capAmps, highestCapAmps := c.caps[node].getRange(recent)
+	safetyAmps, _ := c.safetyCaps[node].getRange(recent)
+	if isNearFault && capAmps < highestCapAmps {
+		return false // A successor goes by the stored ceilings under a cap that is still pending.
+	}
+	for _, phase := range stopped.phases {
+		// exposureAmps is what a safety cap is enforced against, and neededAmps lacks
+		// what slow chargers are certain to give up.
+		var exposureAmps, neededAmps int32
+		for _, index := range c.depot.nodes[node].chargers {
+			if !slices.Contains(c.depot.chargers[index].phases, phase) {
+				continue
+			}
+			admissionAmps, heldAmps, isOnlySlow := c.getLoad(index, recent)
+			if index == stopped.index {
+				heldAmps = 0
+			}
+			exposureAmps += max(admissionAmps, heldAmps)
+			if isOnlySlow && !isNearFault {
+				heldAmps = 0
+			}
+			neededAmps += max(admissionAmps, heldAmps)
+		}
+		if neededAmps > capAmps || exposureAmps > safetyAmps {
+			return false
+		}
+	}
+	return true
+}
+
+// getLoad returns the most that the charger's admission takes, the most that its owner may
+// have counted for it, and whether it was slow to apply grants on a sound link.
+func (c *stopChecker) getLoad(index int, recent interval) (admissionAmps, heldAmps int32, isOnlySlow bool) {
+	events := &c.chargers[index]
+	states := events.listStates(recent)
+	_, floorAmps := c.floors[index].getRange(recent)
+	isOnlySlow = len(states) > 0
+	for i := range states {
+		s := &states[i]
+		if s.demandMaxAmps > 0 {
+			admissionAmps = max(admissionAmps, events.charger.getLowerAmps(s), min(floorAmps, s.demandMaxAmps))
+		}
+		isOnlySlow = isOnlySlow && s.isConnected && s.slowAnswerMs > 0 && !s.hasSlowLink
+	}
+	// The owner has heard of no decrease since the charger was last reachable.
+	for i := events.findState(recent.start); len(states) > 0 && i >= 0 && !events.states[i].isReachable(); i-- {
+		recent.start = events.states[i].time - maxInputAge
+	}
+	_, heldAmps = c.exposures[index].getRange(recent)
+	if model := events.charger.ocpp; model != nil {
+		// Its owner's count depends on replies and timeouts that the history lacks.
+		return admissionAmps, model.hardwareMaxAmps, false
+	}
+	return admissionAmps, heldAmps, isOnlySlow
+}
