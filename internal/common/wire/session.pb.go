@@ -430,8 +430,10 @@ type Assignment struct {
 	EditRevision uint64 `protobuf:"varint,10,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
 	// As last written by an owner.
 	EnforcedRevision uint64 `protobuf:"varint,11,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No scheduled rule has become active in the depot after this revision.
+	ActivationRevision uint64 `protobuf:"varint,19,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -502,6 +504,13 @@ func (x *Assignment) GetEditRevision() uint64 {
 func (x *Assignment) GetEnforcedRevision() uint64 {
 	if x != nil {
 		return x.EnforcedRevision
+	}
+	return 0
+}
+
+func (x *Assignment) GetActivationRevision() uint64 {
+	if x != nil {
+		return x.ActivationRevision
 	}
 	return 0
 }
@@ -994,7 +1003,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
-	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xae\x02\n" +
+	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xdf\x02\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1003,7 +1012,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\x12#\n" +
 	"\redit_revision\x18\n" +
 	" \x01(\x04R\feditRevision\x12+\n" +
-	"\x11enforced_revision\x18\v \x01(\x04R\x10enforcedRevision\"\xca\x01\n" +
+	"\x11enforced_revision\x18\v \x01(\x04R\x10enforcedRevision\x12/\n" +
+	"\x13activation_revision\x18\x13 \x01(\x04R\x12activationRevision\"\xca\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +

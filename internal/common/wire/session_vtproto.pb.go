@@ -156,6 +156,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
 	r.EnforcedRevision = m.EnforcedRevision
+	r.ActivationRevision = m.ActivationRevision
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -595,6 +596,9 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 		return false
 	}
 	if this.EnforcedRevision != that.EnforcedRevision {
+		return false
+	}
+	if this.ActivationRevision != that.ActivationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1197,6 +1201,13 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActivationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivationRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.EnforcedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
@@ -1815,6 +1826,9 @@ func (m *Assignment) SizeVT() (n int) {
 	}
 	if m.EnforcedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	}
+	if m.ActivationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActivationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3049,6 +3063,25 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivationRevision", wireType)
+			}
+			m.ActivationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActivationRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

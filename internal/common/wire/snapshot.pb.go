@@ -313,9 +313,10 @@ type StoredDepot struct {
 	Records []*ChargerRecord `protobuf:"bytes,10,rep,name=records,proto3" json:"records,omitempty"`
 	// The chargers that edits have taken out of config while others drain.
 	DepartedChargerIds []string `protobuf:"bytes,30,rep,name=departed_charger_ids,json=departedChargerIds,proto3" json:"departed_charger_ids,omitempty"`
-	// These two are as in an Assignment.
-	EditRevision     uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
-	EnforcedRevision uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	// These three are as in an Assignment.
+	EditRevision       uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
+	EnforcedRevision   uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	ActivationRevision uint64 `protobuf:"varint,19,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
 	// As last reported. Only a depot with budgets has it.
 	Demand        *DepotDemand `protobuf:"bytes,50,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -439,6 +440,13 @@ func (x *StoredDepot) GetEditRevision() uint64 {
 func (x *StoredDepot) GetEnforcedRevision() uint64 {
 	if x != nil {
 		return x.EnforcedRevision
+	}
+	return 0
+}
+
+func (x *StoredDepot) GetActivationRevision() uint64 {
+	if x != nil {
+		return x.ActivationRevision
 	}
 	return 0
 }
@@ -602,7 +610,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
 	"\vcap_records\x18H \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\n" +
 	"capRecords\x126\n" +
-	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xc7\x04\n" +
+	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xf8\x04\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -617,7 +625,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
 	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x12#\n" +
 	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12+\n" +
-	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x125\n" +
+	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x12/\n" +
+	"\x13activation_revision\x18\x13 \x01(\x04R\x12activationRevision\x125\n" +
 	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +

@@ -186,6 +186,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.WriteNumber = m.WriteNumber
 	r.EditRevision = m.EditRevision
 	r.EnforcedRevision = m.EnforcedRevision
+	r.ActivationRevision = m.ActivationRevision
 	r.Demand = m.Demand.CloneVT()
 	if rhs := m.ActiveIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -668,6 +669,9 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 	if this.EnforcedRevision != that.EnforcedRevision {
 		return false
 	}
+	if this.ActivationRevision != that.ActivationRevision {
+		return false
+	}
 	if len(this.DepartedChargerIds) != len(that.DepartedChargerIds) {
 		return false
 	}
@@ -1138,6 +1142,13 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.ActivationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivationRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.EnforcedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
 		i--
@@ -1552,6 +1563,9 @@ func (m *StoredDepot) SizeVT() (n int) {
 	}
 	if m.EnforcedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	}
+	if m.ActivationRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActivationRevision))
 	}
 	if len(m.DepartedChargerIds) > 0 {
 		for _, s := range m.DepartedChargerIds {
@@ -2936,6 +2950,25 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActivationRevision", wireType)
+			}
+			m.ActivationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActivationRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

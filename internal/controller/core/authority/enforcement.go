@@ -61,8 +61,8 @@ func (a *Authority) inheritEnforcement(now unit.Instant, update *wire.DepotUpdat
 	if assignment.EnforcedRevision >= max(assignment.EditRevision, 1) && !a.isUnconfirmed {
 		var laterRuleIDs []string
 		for _, rule := range a.policy.ListRules() {
-			// A scheduled rule may have started at any revision since it was saved.
-			hasStartedLater := update.Revision > assignment.EnforcedRevision && (rule.Daily != nil || rule.StartUnixMicros != nil)
+			// Any of the scheduled rules may be the one that started last.
+			hasStartedLater := assignment.ActivationRevision > assignment.EnforcedRevision && (rule.Daily != nil || rule.StartUnixMicros != nil)
 			if rule.Version > assignment.EnforcedRevision || hasStartedLater {
 				laterRuleIDs = append(laterRuleIDs, rule.Id)
 			}

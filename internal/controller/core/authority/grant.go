@@ -71,7 +71,7 @@ func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant
 	// Neither an expiry nor a reboot may raise the limit (S3).
 	fallbackAmps := min(getHighestFallback(&a.layout.Chargers[index]), limitAmps, usable.fallbackAmps)
 	if a.isUnconfirmed {
-		fallbackAmps = min(fallbackAmps, a.ledger.GetFallbackExposure(index))
+		fallbackAmps = min(fallbackAmps, a.ledger.GetStandingFallback(index))
 	}
 	terms := Terms{LimitAmps: limitAmps, FallbackAmps: a.RoundToMinimum(index, fallbackAmps)}
 	if len(usable.steps) > 0 || len(a.horizons) > 0 {

@@ -53,7 +53,8 @@ type Charger struct {
 	FallbackAmps unit.Amps
 	Protocol     topology.Protocol
 	PhaseMask    uint32
-	// Settle is the time from an accepted decrease until the vehicle has followed it.
+	// Settle is the time from an accepted decrease until the vehicle has followed it,
+	// on an owner's clock that is 1% fast.
 	Settle time.Duration
 	// MinPause is the least time for which a paused vehicle stays paused.
 	MinPause time.Duration
@@ -162,7 +163,7 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 		MinAmps:         unit.Amps(config.MinAmps),
 		FallbackAmps:    unit.Amps(config.FallbackAmps),
 		Protocol:        config.ResolveProtocol(),
-		Settle:          time.Duration(config.SettleSeconds) * time.Second,
+		Settle:          time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
 		MinPause:        time.Duration(config.MinPauseSeconds) * time.Second,
 		HardwareMaxAmps: unit.Amps(config.HardwareMaxAmps),
 		OCPP:            config.Ocpp.Decode(),

@@ -63,6 +63,17 @@ func (l *Ledger) GetFallbackExposure(charger int) unit.Amps {
 	return l.accounts[charger].fallbackAmps
 }
 
+// GetStandingFallback returns the highest fallback that the charger may have in force.
+// It is below the fallback exposure while a vehicle settles.
+func (l *Ledger) GetStandingFallback(charger int) (amps unit.Amps) {
+	for index := range l.accounts[charger].entries {
+		if e := &l.accounts[charger].entries[index]; !e.isSuperseded() {
+			amps = max(amps, e.FallbackAmps)
+		}
+	}
+	return amps
+}
+
 // GetStandingLimit returns the highest limit that the charger may have in force at
 // storeTime. It is below the exposure while a vehicle settles, and between a step and its release.
 func (l *Ledger) GetStandingLimit(charger int, storeTime unit.StoreTime) (amps unit.Amps) {

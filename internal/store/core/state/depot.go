@@ -28,8 +28,8 @@ type depot struct {
 	epoch       uint64
 	revision    uint64
 	writeNumber uint64
-	// editRevision and enforcedRevision are as in a wire.Assignment.
-	editRevision, enforcedRevision uint64
+	// These are as in a wire.Assignment.
+	editRevision, enforcedRevision, activationRevision uint64
 	// latestRuleUpdate is for recordRuleChange.
 	latestRuleUpdate *wire.DepotUpdate
 }

@@ -139,9 +139,10 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 			Voltage:        l.config.GetVoltage(),
 			Circuits:       l.config.GetCircuits(),
 		},
-		Records:          l.depot.encodeRecords(),
-		EditRevision:     l.depot.editRevision,
-		EnforcedRevision: l.depot.enforcedRevision,
+		Records:            l.depot.encodeRecords(),
+		EditRevision:       l.depot.editRevision,
+		EnforcedRevision:   l.depot.enforcedRevision,
+		ActivationRevision: l.depot.activationRevision,
 	}
 	for _, slot := range l.slots {
 		if slot.isDraining {

@@ -48,7 +48,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	s.configureDepot(depot, stored.Config, nil)
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
-	depot.editRevision, depot.enforcedRevision = stored.EditRevision, stored.EnforcedRevision
+	depot.editRevision, depot.enforcedRevision, depot.activationRevision = stored.EditRevision, stored.EnforcedRevision, stored.ActivationRevision
 	layout := newLayout(depot, stored)
 	layout.saveLayout()
 	records := make([]boundRecord, len(layout.slots))

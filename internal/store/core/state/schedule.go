@@ -184,15 +184,20 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	if hasNewOffsets || s.clock.unixMicros < previous.unixMicros {
 		dueMicros = never
 	}
-	activationRevision := s.revision + 1
+	activationRevision, hasWideChange := s.revision+1, false
 	for _, rule := range s.timers.listDueRules(dueMicros) {
 		if !s.isKeptOnce(rule) {
 			s.switchRuleInDepots(rule, &previous, activationRevision)
 		} else if s.clock.hasWidePhaseChanged(rule, &previous) {
-			s.revision = activationRevision
+			s.revision, hasWideChange = activationRevision, true
 			s.recordWideChange(rule, !s.clock.hasRuleEnded(rule))
 		}
 		s.scheduleRule(rule)
+	}
+	if hasWideChange {
+		for _, depot := range s.sortedDepots {
+			depot.activationRevision = activationRevision
+		}
 	}
 }
 
@@ -206,6 +211,9 @@ func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationR
 			continue
 		}
 		s.revision = activationRevision
+		if phase == phaseActive && s.IsVersionAtLeast(Version2) {
+			depot.activationRevision = activationRevision
+		}
 		addRuleToUpdate(s.recordRuleChange(depot), rule, phase)
 	}
 }

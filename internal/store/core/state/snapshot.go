@@ -137,7 +137,7 @@ func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, record
 func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
-		EditRevision: d.editRevision, EnforcedRevision: d.enforcedRevision,
+		EditRevision: d.editRevision, EnforcedRevision: d.enforcedRevision, ActivationRevision: d.activationRevision,
 	})
 	data = append(data, d.layout...)
 	encoded := &wire.ChargerRecord{}
