@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -23,6 +24,11 @@ func (w *world) changeRule() {
 	if len(w.site.rules) > 0 && w.drawBool(0.3) {
 		rule = &wire.Rule{Id: drawOne(w.scheduler, w.site.rules...).Id}
 	}
+	w.saveRule(rule)
+}
+
+// saveRule deletes a rule without a scope.
+func (w *world) saveRule(rule *wire.Rule) {
 	operation := &wire.RuleOperation{Id: rule.Id}
 	if rule.Scope != nil {
 		operation.Rule = rule.CloneVT()
@@ -37,13 +43,16 @@ func (w *world) changeRule() {
 		w.site.rules = append(w.site.rules, rule)
 	}
 	w.oracle.updateCaps(rule.Version)
+	w.scheduleNextBoundary()
 }
 
 func (w *world) drawRule() *wire.Rule {
 	ids := w.site.ids[w.random.IntN(len(w.site.depots))]
 	depotID, chargerID := ids.depot, drawOne(w.scheduler, w.site.slots...).id
 	circuitID, amps := drawOne(w.scheduler, ids.circuits[:]...), w.random.Int32N(40)
-	switch w.random.IntN(6) {
+	switch w.random.IntN(7) {
+	case 6:
+		return &wire.Rule{Id: "cap.fleet", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps}
 	case 0:
 		return &wire.Rule{Id: "cap." + depotID, Tier: "utility", Scope: &wire.Scope{Depot: depotID}, MaxAmps: &amps}
 	case 1:
@@ -70,6 +79,15 @@ func (w *world) editTopology(edit func(*wiring)) {
 		w.backup = nil
 		w.putTopology(edited)
 	}
+}
+
+// changeLabel is an edit that changes nothing about any charger.
+func (w *world) changeLabel() {
+	w.editTopology(func(edited *wiring) {
+		for _, depot := range edited.depots {
+			depot.Labels = map[string]string{"revision": fmt.Sprint(w.store.state.GetRevision())}
+		}
+	})
 }
 
 // changeIDs changes how the topology describes the wires, and in one edit in three
@@ -105,7 +123,8 @@ func (w *world) renameCharger() {
 	oldID := drawOne(w.scheduler, w.site.slots...).id
 	w.editTopology(func(edited *wiring) {
 		if _, config := findCharger(edited.depots, oldID); config != nil {
-			config.Id = w.addSlot().id
+			added := w.addSlot()
+			config.Id, config.SettleSeconds = added.id, int32(added.settle/time.Second)
 		}
 	})
 }
@@ -198,6 +217,7 @@ func (w *world) takeOrRestoreBackup() {
 		w.store.restoreBackup(w.backup.snapshot)
 		w.site.rules = w.backup.rules
 		w.oracle.observeRestore(w.store.state.GetRevision())
+		w.scheduleNextBoundary()
 		w.backup = drawOne(w.scheduler, w.backup, nil)
 		return
 	}

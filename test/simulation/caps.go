@@ -4,11 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
 // capacity is a rating or the cap of a rule. A higher value holds as soon as it is
-// saved, and a lower one from when an owner reports it as enforced.
+// saved, and a lower one from when an owner reports it as enforced. A scheduled
+// one that an owner has reported as secured holds from its start.
 type capacity struct {
 	name string
 	// The scope is slot if that is not nil, and otherwise a circuit.
@@ -22,6 +25,7 @@ type capacity struct {
 	depotID, circuitID string
 	// minEpoch excludes the reports of owners that cannot know savedAmps.
 	minEpoch uint64
+	capSchedule
 }
 
 // updateCaps follows a change of the site's topology or rules at revision.
@@ -46,20 +50,26 @@ func (o *oracle) updateCaps(revision uint64) {
 		}
 	}
 	for _, rule := range o.site.rules {
-		if c := o.newRuleCap(rule, revision); c != nil {
-			o.caps = append(o.caps, c)
+		for _, depotID := range o.site.listScopeDepotIDs(rule.Scope) {
+			if c := o.newRuleCap(rule, depotID, revision); c != nil {
+				o.caps = append(o.caps, c)
+			}
 		}
 	}
 	for _, c := range o.caps {
 		if index := slices.IndexFunc(previous, c.isSameAs); index >= 0 {
 			old := previous[index]
-			c.enforcedAmps = max(c.savedAmps, old.enforcedAmps)
+			if c.isScheduled() && c.rule != old.rule {
+				continue
+			}
+			c.enforcedAmps, c.capSchedule = max(c.savedAmps, old.enforcedAmps), old.capSchedule
 			hasSameIDs := c.depotID == old.depotID && c.circuitID == old.circuitID
 			if hasSameIDs && (c.rule != nil || c.savedAmps == old.savedAmps) {
 				c.minEpoch = old.minEpoch
 			}
 		}
 	}
+	o.followSchedules()
 }
 
 // isSameAs is false for a rule whose ids have come to denote another circuit.
@@ -68,7 +78,7 @@ func (c *capacity) isSameAs(other *capacity) bool {
 }
 
 // newRuleCap returns nil for a rule without a cap, or with ids that denote nothing.
-func (o *oracle) newRuleCap(rule *wire.Rule, revision uint64) *capacity {
+func (o *oracle) newRuleCap(rule *wire.Rule, depotID string, revision uint64) *capacity {
 	if rule.MaxAmps == nil {
 		return nil
 	}
@@ -81,7 +91,7 @@ func (o *oracle) newRuleCap(rule *wire.Rule, revision uint64) *capacity {
 		c.minEpoch = revision
 	}
 	var exists bool
-	c.depotID, c.circuitID = rule.Scope.Depot, rule.Scope.Circuit
+	c.depotID, c.circuitID = depotID, rule.Scope.Circuit
 	if c.depotIndex, c.circuitIndex, exists = o.site.findCircuit(c.depotID, c.circuitID); !exists {
 		return nil
 	}
@@ -95,20 +105,38 @@ func (o *oracle) observeRestore(revision uint64) {
 	for _, c := range o.caps {
 		c.minEpoch = revision
 	}
+	o.forgetSchedules()
+	o.restoreRevision = revision
+	for _, d := range o.devices {
+		seen := &d.observation
+		seen.restoreLimitAmps, seen.restoreFallbackAmps = seen.exposureAmps, d.getFallbackAmps()
+		for _, grant := range seen.grants {
+			seen.allowAfterRestore(grant.LimitAmps, grant.FallbackAmps)
+		}
+	}
 }
 
 // pollEnforcement accepts the report of every owner, deposed ones included, because an api
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
+	var snapshot *reconciler.Snapshot
 	for _, c := range o.caps {
-		depotID := c.depotID
-		if c.slot != nil {
-			depotID = c.slot.depotID
-		}
-		if c.enforcedAmps == c.savedAmps || depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID {
+		if !o.needsReport(c, owner, depot) {
 			continue
 		}
-		if c.isEnforcedBy(owner, depot) {
+		if snapshot == nil {
+			snapshot = depot.reconciler.Snapshot(owner.readClock())
+		}
+		switch {
+		case c.isScheduled() && !c.isActive:
+			if c.isSecured = snapshot.GetEnforcement(c.rule).Secured; c.isSecured {
+				o.logf(owner, "reports %s secured at %d A", c.name, c.savedAmps)
+			}
+		case c.enforcedAmps == c.savedAmps:
+			if enforcement := snapshot.GetEnforcement(c.rule); enforcement.Applied && !enforcement.Enforced {
+				o.reportViolation(PropertyNoStop, "%v takes %s for pending, although it was enforced", owner, c.name)
+			}
+		case c.isEnforcedIn(snapshot):
 			o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
 			c.enforcedAmps = c.savedAmps
 			o.statistics.EnforcedCapCount++
@@ -116,13 +144,29 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 	}
 }
 
-func (c *capacity) isEnforcedBy(owner *controller, depot *ownedDepot) bool {
+func (o *oracle) needsReport(c *capacity, owner *controller, depot *ownedDepot) bool {
+	depotID := c.depotID
+	if c.slot != nil {
+		depotID = c.slot.depotID
+	}
+	switch {
+	case depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID:
+		return false
+	case c.isScheduled() && (o.store.hasClockJumped || owner.storeUnixMicros < c.phaseStartMicros):
+		// No schedule holds by a wrong clock, and an owner that lags may report on an earlier window.
+		return false
+	case c.isScheduled() && !c.isActive:
+		return !c.isSecured && c.nextChangeMicros != rules.Never
+	}
+	return c.enforcedAmps != c.savedAmps || o.keepsEnforcement && c.rule != nil && o.isCurrent(depot)
+}
+
+func (c *capacity) isEnforcedIn(snapshot *reconciler.Snapshot) bool {
 	if c.rule != nil {
-		return depot.reconciler.Snapshot(owner.readClock()).GetEnforcement(c.rule).Enforced
+		return snapshot.GetEnforcement(c.rule).Enforced
 	}
 	const noChargerID = "-"
-	circuits := depot.reconciler.Snapshot(owner.readClock()).Report(noChargerID).Circuits
-	return slices.ContainsFunc(circuits, func(circuit *wire.CircuitReport) bool {
+	return slices.ContainsFunc(snapshot.Report(noChargerID).Circuits, func(circuit *wire.CircuitReport) bool {
 		return circuit.Id == c.circuitID && circuit.ExposureAmps <= c.savedAmps
 	})
 }

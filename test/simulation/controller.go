@@ -36,6 +36,8 @@ type controller struct {
 	confirmedCount     int
 	needsConfirmation  bool
 	lastProgressAt     unit.Instant
+	// storeUnixMicros is from the latest confirmation.
+	storeUnixMicros int64
 }
 
 // ownedDepot is one epoch of a depot.
@@ -152,7 +154,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	}
 	c.revision = max(c.revision, update.Revision)
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
-		c.confirmedCount, c.lastProgressAt = number, c.readClock()
+		c.confirmedCount, c.lastProgressAt, c.storeUnixMicros = number, c.readClock(), update.UnixMicros
 		for _, depot := range c.owned {
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
 		}
@@ -259,13 +261,17 @@ func formatChange(change *wire.DepotUpdate) string {
 }
 
 func formatWrite(write *wire.DepotWrite) string {
-	return fmt.Sprintf("write %d of %s epoch %d:%s", write.Number, write.DepotId, write.Epoch, formatRecords(write.Records))
+	return fmt.Sprintf("write %d of %s epoch %d, enforced revision %d:%s", write.Number, write.DepotId, write.Epoch, write.EnforcedRevision, formatRecords(write.Records))
 }
 
 func formatRecords(records []*wire.ChargerRecord) (text string) {
 	for _, r := range records {
-		text += fmt.Sprintf(" [%d: target %d, ceilings %d/%d, responsive %t %s]",
-			r.Index, r.TargetAmps, r.LimitCeilingAmps, r.FallbackCeilingAmps, r.Responsive, r.DeviceId)
+		text += fmt.Sprintf(" [%d: target %d, ceilings %d/%d, responsive %t, hold %d ms %s",
+			r.Index, r.TargetAmps, r.LimitCeilingAmps, r.FallbackCeilingAmps, r.Responsive, r.HoldMs, r.DeviceId)
+		for _, step := range r.StepCeilings {
+			text += fmt.Sprintf(", %d A from %d", step.Amps, step.StartUnixMicros)
+		}
+		text += "]"
 	}
 	return text
 }
@@ -299,7 +305,7 @@ func (c *controller) deliver(r *relay, connectionID routing.ConnectionID, lane w
 		c.logf(c, "sends %s to %v", formatFrame(frame), d)
 	}
 	if frame.Grant != nil {
-		c.oracle.observeGrant(d, frame.Grant)
+		c.oracle.observeGrant(d, d.decodeGrant(frame.Grant))
 	}
 	c.sendDownlink(r, &wire.RelayDownlink{Deliveries: []*wire.Delivery{{ConnectionId: connectionID, Lane: lane, Frame: frame}}})
 }

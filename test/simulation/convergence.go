@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -13,30 +14,64 @@ import (
 )
 
 const (
-	// convergenceTimeout is the time from the end of all faults within which the
+	// convergenceTimeout is the time from the end of all faults within which prompt
 	// chargers must hold their targets. It is less than a lease, because nothing
 	// has to wait for an expiry once every charger answers.
 	convergenceTimeout = 25 * time.Second
+	// slowAnswerCount is the answers that a slow charger adds to that: a grant that is
+	// in flight, a fence, a drain, the fence after it, a cut and an increase.
+	slowAnswerCount = 6
 	// settlingDuration is how long the targets must hold in every schedule, and
 	// steadyDuration in some, which shows that leases are renewed.
 	settlingDuration = 3 * time.Second
 	steadyDuration   = 45 * time.Second
 	pollPeriod       = time.Second
+
+	// maxStepLead is how long before a cap starts a prompt charger may be lowered for it.
+	maxStepLead = 4 * time.Second
+	// oldFirmwareLead is the same for the fallback of a charger without steps.
+	oldFirmwareLead = 46 * time.Second
+	// maxNotice is how long before its start a cap must be secured.
+	maxNotice = 24 * time.Hour
 )
 
-// checkConvergence runs the schedule after the last fault.
-func (w *world) checkConvergence() {
-	deadline := w.now + convergenceTimeout
-	holdDuration := drawOne(w.scheduler, settlingDuration, settlingDuration, settlingDuration, steadyDuration)
-	for convergedAt := w.now; w.oracle.violation == nil; {
+// getSlowestResponse returns the longest time from a grant until its vehicle has followed and the owner knows.
+func (w *world) getSlowestResponse() (slowest time.Duration) {
+	for _, d := range w.devices {
+		slowest = max(slowest, d.getAnswerTime()+d.slot.settle)
+	}
+	return slowest
+}
+
+func (w *world) getConvergenceTimeout() time.Duration {
+	if slowest := w.getSlowestResponse(); w.hasSlowChargers || w.maxSettle > 0 {
+		return convergenceTimeout + slowAnswerCount*slowest
+	}
+	return convergenceTimeout
+}
+
+// isNearBoundary reports whether a rule starts or ends within lead.
+func (w *world) isNearBoundary(lead time.Duration) bool {
+	return w.boundaryAt != 0 && w.boundaryAt-w.now <= lead
+}
+
+// checkConvergence runs the schedule until the expected state has held for holdDuration.
+// That must begin within timeout, which starts again at each start or end of a rule.
+func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
+	for start, convergedAt := w.now, w.now; w.oracle.violation == nil; {
 		w.runUntil(w.now + pollPeriod)
+		if w.isNearBoundary(maxStepLead + 2*w.getSlowestResponse()) {
+			w.runUntil(w.boundaryAt)
+			start, convergedAt = w.now, w.now
+			continue
+		}
 		mismatch := w.findMismatch()
 		switch {
 		case mismatch == "" && w.now-convergedAt > holdDuration:
 			return
 		case mismatch == "":
-		case w.now >= deadline:
-			w.oracle.reportViolation(PropertyConvergence, "%v after the last fault, %s", w.now-deadline+convergenceTimeout, mismatch)
+		case w.now-start >= timeout:
+			w.oracle.reportViolation(PropertyConvergence, "%v after the last fault, %s", w.now-start, mismatch)
 		default:
 			convergedAt = w.now
 		}
@@ -53,16 +88,39 @@ func (w *world) findMismatch() string {
 			return s.id + " has no bound device"
 		}
 	}
-	targets, fallbacks := w.computeReference()
-	for _, d := range w.devices {
-		if d.getDrawAmps() != targets[d] || d.commandAmps != targets[d] || d.stored.FallbackAmps != fallbacks[d] {
-			return fmt.Sprintf("%v holds %d/%d A, expected %d/%d A", d, d.getDrawAmps(), d.stored.FallbackAmps, targets[d], fallbacks[d])
-		}
+	if mismatch := w.findDeviceMismatch(nil); mismatch != "" {
+		return mismatch
 	}
 	for _, c := range w.oracle.caps {
 		isInScope := c.slot == nil && !w.site.isDeleted[c.depotIndex] || c.slot != nil && c.slot.record != nil
-		if isInScope && c.enforcedAmps != c.savedAmps {
+		switch {
+		case !isInScope, c.isScheduled() && w.store.hasClockJumped:
+		case c.isScheduled() && !c.isActive:
+			if !c.isSecured && w.canSecure(c) {
+				return c.name + " is not secured"
+			}
+		case c.enforcedAmps != c.savedAmps:
 			return c.name + " is not enforced"
+		}
+	}
+	return ""
+}
+
+func (w *world) canSecure(c *capacity) bool {
+	hasOldFirmware := slices.ContainsFunc(w.devices, func(d *device) bool { return d.lacksSteps })
+	return c.nextChangeMicros != rules.Never && w.store.getTime(c.nextChangeMicros)-w.now < maxNotice && !hasOldFirmware
+}
+
+// findDeviceMismatch checks all devices but those that are fixed loads.
+func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
+	targets, fallbacks := w.computeReference(fixedAmps)
+	for _, d := range w.devices {
+		if _, isFixed := fixedAmps[d]; isFixed {
+			continue
+		}
+		hasFallback := d.getFallbackAmps() == fallbacks[d] || d.lacksSteps && w.isNearBoundary(oldFirmwareLead)
+		if d.getDrawAmps() != targets[d] || d.commandAmps != targets[d] || !hasFallback {
+			return fmt.Sprintf("%v holds %d/%d A, expected %d/%d A", d, d.getDrawAmps(), d.getFallbackAmps(), targets[d], fallbacks[d])
 		}
 	}
 	return ""
@@ -71,25 +129,29 @@ func (w *world) findMismatch() string {
 // computeReference allocates from the administrator's topology and rules and the
 // bound devices' true demands. Other devices get no entry, which is 0 A. The
 // allocator has its own tests; here it checks the delivery of its inputs and results.
-func (w *world) computeReference() (targets, fallbacks map[*device]int32) {
+func (w *world) computeReference(fixedAmps map[*device]int32) (targets, fallbacks map[*device]int32) {
 	targets, fallbacks = map[*device]int32{}, map[*device]int32{}
 	for _, depot := range w.site.buildConfigs() {
 		compiled := layout.New(depot, nil)
-		rules := slices.DeleteFunc(slices.Clone(w.site.rules), func(rule *wire.Rule) bool {
-			return rule.Scope.Depot != "" && rule.Scope.Depot != depot.Id
+		active := slices.DeleteFunc(slices.Clone(w.site.rules), func(rule *wire.Rule) bool {
+			return rule.Scope.Depot != "" && rule.Scope.Depot != depot.Id || !isActiveAt(rule, w.store.readWallClock())
 		})
 		var devices []*device
 		var demands []allocator.Demand
-		for _, config := range compiled.Chargers {
+		fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(compiled.Chargers))
+		for index, config := range compiled.Chargers {
 			d := w.devices[slices.IndexFunc(w.devices, func(d *device) bool { return d.slot.id == config.ID && d.slot.boundKey == d.key })]
 			devices = append(devices, d)
 			demands = append(demands, allocator.Demand{MinAmps: unit.Amps(d.demand.MinAmps), MaxAmps: unit.Amps(d.demand.MaxAmps), EnergyWh: d.demand.SessionEnergyWh})
+			if amps, isFixed := fixedAmps[d]; isFixed {
+				fixed[index] = unit.Amps(amps)
+			}
 		}
 		amps := make([]unit.Amps, len(devices))
-		allocator.New(compiled).Allocate(policy.New(compiled, rules), demands, nil, amps)
+		allocator.New(compiled).Allocate(policy.New(compiled, active), demands, fixed, amps)
 		for index, d := range devices {
 			targets[d], fallbacks[d] = int32(amps[index]), int32(min(amps[index], compiled.Chargers[index].FallbackAmps))
-			if d.demand.MaxAmps > 0 && fallbacks[d] < d.demand.MinAmps {
+			if fallbacks[d] < d.getLowerAmps() {
 				fallbacks[d] = 0
 			}
 		}

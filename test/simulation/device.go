@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// maxTimerDelay stands in for charger.NoDeadline.
-	maxTimerDelay     = time.Minute
+	maxTimerDelay     = time.Hour
 	maxReconnectDelay = 500 * time.Millisecond
 	refusedRetryDelay = 4 * time.Second
 )
@@ -24,13 +25,16 @@ type device struct {
 	key    string
 	stored charger.Persistent
 	demand charger.Demand
+	// lacksSteps is set for firmware from before S14, and linkDelay for a slow link, each way.
+	lacksSteps bool
+	linkDelay  time.Duration
 
 	logic      *charger.Charger
 	clock      clock
 	applyDelay time.Duration
 	timerAt    time.Duration
 	// The vehicle may follow the current command at once, and a superseded one
-	// for one more apply delay.
+	// for one more apply delay and its settle time.
 	commandAmps        int32
 	supersededCommands []command
 
@@ -57,7 +61,8 @@ type connection struct {
 func (w *world) addDevice(s *slot) {
 	d := &device{world: w, slot: s, key: fmt.Sprintf("%s/%d", s.id, len(w.devices))}
 	w.devices = append(w.devices, d)
-	d.demand = w.drawDemand()
+	d.demand, d.lacksSteps = w.drawDemand(), w.drawBool(w.oldFirmwareProbability)
+	d.linkDelay = drawOne(w.scheduler, 0, w.drawDuration(0, w.maxLinkDelay))
 	d.boot(0)
 }
 
@@ -75,7 +80,8 @@ func (d *device) boot(downtime time.Duration) {
 	d.clock, d.logic = d.newClock(), charger.Boot(d.stored)
 	d.applyDelay = drawOne(d.scheduler, 0, d.drawDuration(0, d.maxApplyDelay)).Truncate(time.Microsecond)
 	d.logic.SetApplyDelay(d.applyDelay)
-	d.logf(d, "boots with %+v, drift %d ppm, apply delay %v", d.stored, d.clock.driftPPM, d.applyDelay)
+	d.logf(d, "boots with %+v, drift %d ppm, apply delay %v, link delay %v, settle %v, lacks steps: %t",
+		d.stored, d.clock.driftPPM, d.applyDelay, d.linkDelay, d.slot.settle, d.lacksSteps)
 	previousAmps := d.getDrawAmps()
 	d.performActions(d.logic.HandleDemand(d.readClock(), d.demand))
 	d.supersededCommands = nil
@@ -94,7 +100,35 @@ func (d *device) limitApplyDelay(maxDelay time.Duration) {
 
 // getFollowTime returns the true time by which the vehicle follows a new command.
 func (d *device) getFollowTime() time.Duration {
-	return d.getTime(d.readClock() + d.applyDelay.Microseconds())
+	return d.getTime(d.readClock()+d.applyDelay.Microseconds()) + d.slot.settle
+}
+
+// getAnswerTime returns the time from sending a grant until its acknowledgement, less the latencies of a healthy link.
+func (d *device) getAnswerTime() time.Duration {
+	return d.applyDelay + 2*d.linkDelay
+}
+
+// getFallbackAmps returns the fallback in force. The stored one is lower while a step is ahead.
+func (d *device) getFallbackAmps() int32 {
+	return max(d.logic.GetLimit().FallbackAmps, d.stored.FallbackAmps)
+}
+
+// isSettlingFromFallback reports whether the vehicle is still following a step that lowered its fallback.
+func (d *device) isSettlingFromFallback() bool {
+	return d.slot.settle > 0 && d.getDrawAmps() <= maxFallbackAmps && d.commandAmps <= d.getFallbackAmps()
+}
+
+// getLowerAmps returns the least current at which the vehicle charges.
+func (d *device) getLowerAmps() int32 {
+	if d.demand.MaxAmps == 0 {
+		return topology.DefaultMinAmps
+	}
+	return max(topology.DefaultMinAmps, d.demand.MinAmps)
+}
+
+func (d *device) getLink(direction impairment) impairment {
+	direction.delay = d.linkDelay
+	return direction
 }
 
 // getDrawAmps returns the highest current that the vehicle may draw now.
@@ -181,7 +215,8 @@ func (d *device) closeConnection(downtime time.Duration) {
 
 func (d *device) sendStatus(status *chargerpb.Status) {
 	c := d.connection
-	willArrive := d.sendUnordered(d.uplink, &c.gateway.process, func() { c.gateway.handleStatus(c, status) })
+	status.SupportsSteps = !d.lacksSteps
+	willArrive := d.sendUnordered(d.getLink(d.uplink), &c.gateway.process, func() { c.gateway.handleStatus(c, status) })
 	if d.isTracing() {
 		d.logf(d, "sends %s, lost: %t", formatStatus(status), !willArrive)
 	}
@@ -197,7 +232,7 @@ func (c *connection) transmit(frame *chargerpb.Downlink) {
 	case frame.Close != nil:
 		c.notifyClose(frame.Close)
 	case frame.Heartbeat == nil && d.connection == c:
-		d.sendUnordered(d.downlink, nil, func() { d.handleFrame(frame) })
+		d.sendUnordered(d.getLink(d.downlink), nil, func() { d.handleFrame(frame) })
 	}
 }
 
@@ -221,10 +256,19 @@ func (d *device) handleFrame(frame *chargerpb.Downlink) {
 		d.logf(d, "receives %s at clock %.6f", formatFrame(frame), float64(d.readClock())/million)
 	}
 	if frame.Grant != nil {
-		d.performActions(d.logic.HandleGrant(d.readClock(), frame.Grant))
+		d.performActions(d.logic.HandleGrant(d.readClock(), d.decodeGrant(frame.Grant)))
 	} else {
 		d.performActions(d.logic.HandleFence(d.readClock(), frame.Fence))
 	}
+}
+
+// decodeGrant drops the field that old firmware does not know.
+func (d *device) decodeGrant(grant *chargerpb.Grant) *chargerpb.Grant {
+	if d.lacksSteps && len(grant.Steps) > 0 {
+		grant = grant.CloneVT()
+		grant.Steps = nil
+	}
+	return grant
 }
 
 func formatStatus(s *chargerpb.Status) string {
@@ -237,6 +281,10 @@ func formatFrame(frame *chargerpb.Downlink) string {
 	if g == nil {
 		return fmt.Sprintf("Fence(%d)", frame.Fence.Epoch)
 	}
-	return fmt.Sprintf("Grant(%d.%d v%d, %d/%d A, boot %d, expires %.6f)",
+	text := fmt.Sprintf("Grant(%d.%d v%d, %d/%d A, boot %d, expires %.6f",
 		g.Epoch, g.Sequence, g.RuleVersion, g.LimitAmps, g.FallbackAmps, g.BootId, float64(g.ExpiresAt)/million)
+	for _, step := range g.Steps {
+		text += fmt.Sprintf(", %d A from %.6f", step.MaxAmps, float64(step.Clock)/million)
+	}
+	return text + ")"
 }

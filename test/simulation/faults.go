@@ -17,6 +17,8 @@ type action struct {
 var actions = []action{
 	{"change demand", 6, (*world).changeDemand},
 	{"change rule", 6, newAdminAction((*world).changeRule)},
+	{"schedule rule", 4, newAdminAction((*world).scheduleRule)},
+	{"change label", 2, newAdminAction((*world).changeLabel)},
 	{"change charger", 2, newAdminAction((*world).changeCharger)},
 	{"change circuit", 2, newAdminAction((*world).changeCircuit)},
 	{"change ids", 3, newAdminAction((*world).changeIDs)},
@@ -40,6 +42,7 @@ var actions = []action{
 	{"partition nodes", 3, (*world).partitionNodes},
 	{"change store leader", 2, (*world).changeStoreLeader},
 	{"lose store majority", 1, (*world).loseStoreMajority},
+	{"set store clock", 1, (*world).setStoreClock},
 	{"lose or delay depot writes", 2, (*world).impairDepotWrites},
 }
 

@@ -59,12 +59,14 @@ type impairment struct {
 	// delayProbability is the chance that a message is held until the impairment
 	// ends, or for a random part of that time.
 	delayProbability float64
+	// delay is added to every message, also after until.
+	delay time.Duration
 }
 
 // sendUnordered reports whether at least one copy will arrive.
 func (n *network) sendUnordered(link impairment, target *process, receive func()) bool {
 	if link.until <= n.now {
-		link = impairment{}
+		link = impairment{delay: link.delay}
 	}
 	if n.drawBool(link.lossProbability) {
 		return false
@@ -74,7 +76,7 @@ func (n *network) sendUnordered(link impairment, target *process, receive func()
 		if n.drawBool(link.delayProbability) {
 			departure = drawOne(n.scheduler, link.until, n.drawDuration(n.now, link.until))
 		}
-		n.schedule(departure+n.drawDuration(minLatency, n.maxChargerLatency), target, receive)
+		n.schedule(departure+link.delay+n.drawDuration(minLatency, n.maxChargerLatency), target, receive)
 	}
 	return true
 }

@@ -24,13 +24,14 @@ const (
 	PropertyOrder       Property = "P3"
 	PropertyConvergence Property = "P4"
 	PropertyLease       Property = "P5"
+	PropertyNoStop      Property = "P8"
 	// PropertyCeilings is that the store counts each device where it is wired,
 	// at no less than its exposure (S7, S12, S13).
 	PropertyCeilings Property = "ceilings"
 	// PropertyAdmission is that an owner's own sum never rises above a cap that it
 	// has applied, even before that cap is enforced (S5).
 	PropertyAdmission Property = "admission"
-	// PropertyNoPanic is that no code panics.
+	// PropertyNoPanic is that no code panics, and that no assertion of a reconciler fails.
 	PropertyNoPanic Property = "panic"
 )
 
@@ -52,7 +53,11 @@ type oracle struct {
 	*world
 	caps            []*capacity
 	lastConfirmedAt time.Duration
-	violation       *Violation
+	// restoreRevision is that of the latest restore.
+	restoreRevision uint64
+	// keepsEnforcement is set while no owner has a reason to take an enforced cap for pending.
+	keepsEnforcement bool
+	violation        *Violation
 }
 
 // observation is the oracle's knowledge of one device.
@@ -68,6 +73,10 @@ type observation struct {
 	// lastStatusAt is when the latest Status that was not lost was sent.
 	lastStatusAt time.Duration
 	ruleVersion  uint64
+	// These bound the grants of a restored store until its confirmation.
+	restoreLimitAmps, restoreFallbackAmps int32
+	// mustKeepCharging is set while there is no reason to stop the vehicle.
+	mustKeepCharging bool
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
@@ -79,7 +88,18 @@ func (o *oracle) reportViolation(property Property, format string, arguments ...
 
 func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
 	o.statistics.GrantCount++
-	d.observation.grants = append(d.observation.grants, grant)
+	seen := &d.observation
+	seen.grants = append(seen.grants, grant)
+	if grant.Epoch < o.restoreRevision { // Its owner has not learnt of the restore.
+		seen.allowAfterRestore(grant.LimitAmps, grant.FallbackAmps)
+	} else if o.store.isUnconfirmed && (grant.LimitAmps > seen.restoreLimitAmps || grant.FallbackAmps > seen.restoreFallbackAmps) {
+		o.reportViolation(PropertyCaps, "%v is granted %d/%d A before the restore is confirmed, but had at most %d/%d A",
+			d, grant.LimitAmps, grant.FallbackAmps, seen.restoreLimitAmps, seen.restoreFallbackAmps)
+	}
+}
+
+func (o *observation) allowAfterRestore(limitAmps, fallbackAmps int32) {
+	o.restoreLimitAmps, o.restoreFallbackAmps = max(o.restoreLimitAmps, limitAmps), max(o.restoreFallbackAmps, fallbackAmps)
 }
 
 func (o *oracle) observeStatus(d *device, status *chargerpb.Status, willArrive bool) {
@@ -114,6 +134,9 @@ func (o *oracle) checkSafety() {
 	for _, d := range o.devices {
 		o.updateExposure(d)
 		o.checkLease(d)
+		if d.observation.mustKeepCharging && d.commandAmps < d.getLowerAmps() {
+			o.reportViolation(PropertyNoStop, "%v is stopped at %d A, although there is room for its minimum of %d A", d, d.commandAmps, d.getLowerAmps())
+		}
 		if !o.options.SkipsInvariants {
 			o.checkCeilings(d)
 		}
@@ -150,7 +173,13 @@ func (o *oracle) updateExposure(d *device) {
 			return isSuperseded || g.BootId != d.stored.BootID || g.ExpiresAt <= clock
 		})
 		for _, grant := range seen.grants {
-			seen.exposureAmps = max(seen.exposureAmps, grant.LimitAmps, grant.FallbackAmps)
+			amps := max(grant.LimitAmps, grant.FallbackAmps)
+			for _, step := range grant.Steps {
+				if step.Clock <= clock {
+					amps = min(amps, step.MaxAmps)
+				}
+			}
+			seen.exposureAmps = max(seen.exposureAmps, amps)
 		}
 	}
 	if seen.exposureAmps == 0 || seen.placement == (placement{}) || o.site.differsOnlyInOmittedFuses(seen.placement, d.slot.placement) {
@@ -161,9 +190,9 @@ func (o *oracle) updateExposure(d *device) {
 // checkLease checks P5 for a cut-off charger and for a store without a majority.
 func (o *oracle) checkLease(d *device) {
 	lastContactAt := min(d.observation.lastStatusAt, o.lastConfirmedAt)
-	if o.now-lastContactAt > maxLease && d.getDrawAmps() > d.stored.FallbackAmps {
+	if o.now-lastContactAt > maxLease+d.slot.settle && d.getDrawAmps() > d.getFallbackAmps() && !d.isSettlingFromFallback() {
 		o.reportViolation(PropertyLease, "%v draws %d A, above its fallback of %d A; its last Status left at %v and the last confirmation at %v",
-			d, d.getDrawAmps(), d.stored.FallbackAmps, d.observation.lastStatusAt, o.lastConfirmedAt)
+			d, d.getDrawAmps(), d.getFallbackAmps(), d.observation.lastStatusAt, o.lastConfirmedAt)
 	}
 }
 
@@ -176,9 +205,9 @@ func (o *oracle) checkCeilings(d *device) {
 			d, exposureAmps, d.observation.placement, d.slot.placement)
 	case d.slot.boundKey != d.key && d.slot.boundKey != "":
 		o.reportViolation(PropertyCeilings, "%v has an exposure of %d A, but the id is bound to %q", d, exposureAmps, d.slot.boundKey)
-	case exposureAmps > record.GetLimitCeilingAmps() || d.stored.FallbackAmps > record.GetFallbackCeilingAmps():
+	case exposureAmps > record.GetLimitCeilingAmps() || d.getFallbackAmps() > record.GetFallbackCeilingAmps():
 		o.reportViolation(PropertyCeilings, "%v has an exposure of %d/%d A, above its stored ceilings of %d/%d A",
-			d, exposureAmps, d.stored.FallbackAmps, record.GetLimitCeilingAmps(), record.GetFallbackCeilingAmps())
+			d, exposureAmps, d.getFallbackAmps(), record.GetLimitCeilingAmps(), record.GetFallbackCeilingAmps())
 	}
 }
 
@@ -186,14 +215,17 @@ func (o *oracle) checkCeilings(d *device) {
 // whose sum rises when a rebooted charger reports a fallback from the successor.
 func (o *oracle) checkAdmission(owner *controller, depot *ownedDepot) {
 	capAmps, exposureAmps := depot.reconciler.GetRootLoad()
-	isCurrent := slices.ContainsFunc(o.store.directory.Depots, func(entry *wire.DepotEntry) bool {
-		return entry.Id == depot.claim.DepotId && entry.Epoch == uint64(depot.reconciler.GetEpoch())
-	})
-	if !o.options.SkipsInvariants && isCurrent && exposureAmps > max(capAmps, depot.rootExposureAmps) {
+	if !o.options.SkipsInvariants && exposureAmps > max(capAmps, depot.rootExposureAmps) && o.isCurrent(depot) {
 		o.reportViolation(PropertyAdmission, "%v raised the exposure of %s from %d A to %d A, above the cap of %d A",
 			owner, depot.claim.DepotId, depot.rootExposureAmps, exposureAmps, capAmps)
 	}
 	depot.rootExposureAmps = exposureAmps
+}
+
+func (o *oracle) isCurrent(depot *ownedDepot) bool {
+	return slices.ContainsFunc(o.store.directory.Depots, func(entry *wire.DepotEntry) bool {
+		return entry.Id == depot.claim.DepotId && entry.Epoch == uint64(depot.reconciler.GetEpoch())
+	})
 }
 
 func (o *oracle) getSlotExposure(s *slot) (amps int32) {

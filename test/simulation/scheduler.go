@@ -145,12 +145,14 @@ func (s *scheduler) newClock() clock {
 }
 
 func (c *clock) getReading(now time.Duration) time.Duration {
-	return c.base + max(now-c.startAt, 0)*(million+c.driftPPM)/million
+	// The product of a day in nanoseconds and a rate in ppm would overflow.
+	elapsed := max(now-c.startAt, 0)
+	return c.base + elapsed + time.Duration(float64(elapsed)*float64(c.driftPPM)/million)
 }
 
 // getTime returns the true time at which the clock has reached reading.
 func (c *clock) getTime(reading time.Duration) time.Duration {
-	return c.startAt + (reading-c.base)*million/(million+c.driftPPM) + 1
+	return c.startAt + time.Duration(float64(reading-c.base)*million/float64(million+c.driftPPM)) + 3
 }
 
 func (c *clock) freeze(now, until time.Duration) {

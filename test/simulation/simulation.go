@@ -30,8 +30,10 @@ type Statistics struct {
 	EventCount       int
 	GrantCount       int
 	EnforcedCapCount int
-	SimulatedTime    time.Duration
-	ActionCounts     map[string]int
+	// SecuredCapCount counts the starts of scheduled caps that had been reported as secured.
+	SecuredCapCount int
+	SimulatedTime   time.Duration
+	ActionCounts    map[string]int
 }
 
 // settings differ between schedules and never affect safety.
@@ -43,6 +45,10 @@ type settings struct {
 	streamTimeout       time.Duration
 	maxApplyDelay       time.Duration
 	deferralProbability float64
+	// hasSlowChargers keeps the apply delays after the faults have ended.
+	hasSlowChargers         bool
+	maxLinkDelay, maxSettle time.Duration
+	oldFirmwareProbability  float64
 }
 
 // world is the state of one schedule.
@@ -53,6 +59,8 @@ type world struct {
 	statistics Statistics
 	oracle     *oracle
 	isHealed   bool
+	// boundaryAt is when the next rule starts or ends.
+	boundaryAt time.Duration
 
 	site        site
 	backup      *backup
@@ -83,13 +91,16 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	w.createSite()
 	w.runUntil(w.drawDuration(0, 4*time.Second))
-	if w.drawBool(0.15) {
+	switch kind := w.random.Float64(); {
+	case kind < 0.12:
 		w.injectLongFault()
-	} else {
+	case kind < 0.32:
+		w.runStory()
+	default:
 		w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
 	}
 	w.endFaults()
-	w.checkConvergence()
+	w.checkConvergence(w.getConvergenceTimeout(), drawOne(w.scheduler, settlingDuration, settlingDuration, settlingDuration, steadyDuration))
 	return statistics, violation
 }
 
@@ -104,12 +115,17 @@ func newWorld(options Options) *world {
 			maxChargerLatency: s.drawLogDuration(time.Millisecond, 600*time.Millisecond),
 		},
 		settings: settings{
-			reconcilerConfig:    reconciler.DefaultConfig,
-			tickPeriod:          time.Millisecond * drawOne[time.Duration](s, 100, 300, 500, 500, 1000, 1000, 1000, 1000),
-			streamTimeout:       drawOne(s, 3*time.Second, 10*time.Second),
-			maxApplyDelay:       drawOne(s, 0, 200*time.Millisecond, 3*time.Second),
-			deferralProbability: drawOne(s, 0, 0, 0.5),
+			reconcilerConfig:       reconciler.DefaultConfig,
+			tickPeriod:             time.Millisecond * drawOne[time.Duration](s, 100, 300, 500, 500, 1000, 1000, 1000, 1000),
+			streamTimeout:          drawOne(s, 3*time.Second, 10*time.Second),
+			maxApplyDelay:          drawOne(s, 0, 200*time.Millisecond, 3*time.Second),
+			deferralProbability:    drawOne(s, 0, 0, 0.5),
+			maxSettle:              drawOne(s, 0, 0, 0, 0, time.Second, 10*time.Second),
+			oldFirmwareProbability: drawOne(s, 0, 0, 0, 0.5),
 		},
+	}
+	if w.hasSlowChargers = s.drawBool(0.15); w.hasSlowChargers {
+		w.maxApplyDelay, w.maxLinkDelay = drawOne(s, 3*time.Second, 11*time.Second), drawOne(s, 0, 0, 1500*time.Millisecond)
 	}
 	if s.drawBool(0.5) {
 		w.reconcilerConfig.Authority.CeilingSlackAmps = drawOne[unit.Amps](s, 0, 4, 32)
@@ -120,15 +136,22 @@ func newWorld(options Options) *world {
 	return w
 }
 
-// endFaults makes the chargers fast enough to count as responsive.
+// endFaults makes the network healthy.
 func (w *world) endFaults() {
 	w.logf(label("schedule"), "all faults have ended")
 	w.isHealed = true
 	w.store.confirmRestore()
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)
 	w.maxChargerLatency = min(w.maxChargerLatency, 200*time.Millisecond)
+	if w.store.clockError != 0 {
+		w.store.setClockError(0)
+	}
+	if w.hasSlowChargers {
+		return
+	}
+	w.maxApplyDelay = min(w.maxApplyDelay, 200*time.Millisecond)
 	for _, d := range w.devices {
-		d.limitApplyDelay(200 * time.Millisecond)
+		d.limitApplyDelay(w.maxApplyDelay)
 	}
 }
 

@@ -45,6 +45,7 @@ func (s *summary) add(statistics Statistics, violation *Violation) {
 	s.EventCount += statistics.EventCount
 	s.GrantCount += statistics.GrantCount
 	s.EnforcedCapCount += statistics.EnforcedCapCount
+	s.SecuredCapCount += statistics.SecuredCapCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count
@@ -102,16 +103,20 @@ func TestSchedules(t *testing.T) {
 	if result.violation != nil {
 		failWithTrace(t, result.violation)
 	}
-	t.Logf("%d schedules, %.0f simulated hours, %d events, %d grants, %d lowered caps enforced, actions: %v", result.scheduleCount,
-		result.SimulatedTime.Hours(), result.EventCount, result.GrantCount, result.EnforcedCapCount, result.ActionCounts)
+	t.Logf("%d schedules, %.0f simulated hours, %d events, %d grants, %d lowered caps enforced, %d secured caps started, actions: %v", result.scheduleCount,
+		result.SimulatedTime.Hours(), result.EventCount, result.GrantCount, result.EnforcedCapCount, result.SecuredCapCount, result.ActionCounts)
 }
 
 func TestSchedulesExerciseEveryAction(t *testing.T) {
-	result := runSchedules(1, 100)
+	result := runSchedules(1, 300)
 	for _, action := range actions {
 		require.Positive(t, result.ActionCounts[action.name], action.name)
 	}
+	for _, story := range stories {
+		require.Positive(t, result.ActionCounts[story.name], story.name)
+	}
 	require.Positive(t, result.GrantCount)
+	require.Positive(t, result.SecuredCapCount)
 	require.Positive(t, result.EnforcedCapCount)
 }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -10,9 +11,10 @@ import (
 )
 
 const (
-	maxDepotCount = 2
-	maxSlotCount  = 6
-	circuitCount  = 3
+	maxDepotCount   = 2
+	maxSlotCount    = 6
+	circuitCount    = 3
+	maxFallbackAmps = 10
 )
 
 // The names of the physical sites and fuses, which are also their initial ids.
@@ -31,6 +33,8 @@ type site struct {
 // slot is a charger id, with what the store holds for it.
 type slot struct {
 	id string
+	// settle is how long the slot's vehicles take to follow a limit that is in force.
+	settle time.Duration
 	// depotID is the depot that counts the charger.
 	depotID string
 	// placement is where the charger is wired. It follows the configuration only
@@ -78,7 +82,7 @@ func (w *world) createSite() {
 }
 
 func (w *world) addSlot() *slot {
-	added := &slot{id: fmt.Sprintf("c%d", len(w.site.slots))}
+	added := &slot{id: fmt.Sprintf("c%d", len(w.site.slots)), settle: drawOne(w.scheduler, 0, w.maxSettle)}
 	w.site.slots = append(w.site.slots, added)
 	w.addDevice(added)
 	return added
@@ -90,19 +94,20 @@ func (w *world) drawRating() int32 {
 
 func (w *world) drawCharger(id string) *wire.Charger {
 	return &wire.Charger{
-		Id:           id,
-		Circuit:      drawOne(w.scheduler, circuitIDs[:]...),
-		MaxAmps:      drawOne[int32](w.scheduler, 16, 32, 32),
-		MinAmps:      topology.DefaultMinAmps,
-		FallbackAmps: drawOne[int32](w.scheduler, 0, 6, 6, 10),
-		PhaseMask:    drawOne[uint32](w.scheduler, 0b111, 0b111, 0b111, 0b001, 0b010, 0b011),
+		Id:            id,
+		Circuit:       drawOne(w.scheduler, circuitIDs[:]...),
+		MaxAmps:       drawOne[int32](w.scheduler, 16, 32, 32),
+		MinAmps:       topology.DefaultMinAmps,
+		FallbackAmps:  drawOne[int32](w.scheduler, 0, 6, 6, maxFallbackAmps),
+		PhaseMask:     drawOne[uint32](w.scheduler, 0b111, 0b111, 0b111, 0b001, 0b010, 0b011),
+		SettleSeconds: int32(w.site.getSlot(id).settle / time.Second),
 	}
 }
 
 func (w *world) drawDemand() charger.Demand {
 	return charger.Demand{
 		MinAmps:         drawOne[int32](w.scheduler, 0, 0, 0, 10),
-		MaxAmps:         drawOne[int32](w.scheduler, 0, 0, 8, 16, 32, 32),
+		MaxAmps:         drawOne[int32](w.scheduler, 0, 0, 0, 5, 8, 16, 16, 32, 32, 32),
 		SessionEnergyWh: w.random.Int64N(3 * charger.EnergyStepWh),
 	}
 }
@@ -161,7 +166,7 @@ func (s *site) getSlot(id string) *slot {
 // recordSnapshot copies the store's view of each charger.
 func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
 	for _, target := range s.slots {
-		*target = slot{id: target.id, placement: target.placement}
+		*target = slot{id: target.id, settle: target.settle, placement: target.placement}
 	}
 	for _, depot := range snapshot.Depots {
 		for position, record := range depot.Records {

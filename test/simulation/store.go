@@ -33,6 +33,10 @@ type store struct {
 	log           pipe
 	// writeFault applies to the controllers' depot writes.
 	writeFault impairment
+	// bootUnixMicros is the true wall clock at time 0, and clockError that of the store's.
+	bootUnixMicros int64
+	clockError     time.Duration
+	hasClockJumped bool
 }
 
 // session is one stream between a controller process and the store.
@@ -45,8 +49,10 @@ type session struct {
 func (w *world) startStore() {
 	s := &store{world: w, tokenID: adminTokenID, state: state.New([]*wire.Token{{Id: adminTokenID, Role: token.RoleAdmin}})}
 	s.log = pipe{process: &s.process}
+	s.bootUnixMicros = startUnixMicros + w.drawDuration(0, 24*time.Hour).Microseconds()
 	w.store = s
 	w.schedulePeriodic(w.tickPeriod, &s.process, s.expireControllers)
+	w.schedulePeriodic(w.tickPeriod, &s.process, s.commitDueSchedules)
 }
 
 func (s *store) String() string {
@@ -54,7 +60,18 @@ func (s *store) String() string {
 }
 
 func (s *store) readWallClock() int64 {
-	return startUnixMicros + s.now.Microseconds()
+	return s.bootUnixMicros + (s.now + s.clockError).Microseconds()
+}
+
+// getTime returns the true time at which the store's clock shows unixMicros, unless it is set before.
+func (s *store) getTime(unixMicros int64) time.Duration {
+	return time.Duration(unixMicros-s.bootUnixMicros)*time.Microsecond - s.clockError
+}
+
+func (s *store) commitDueSchedules() {
+	if s.state.IsScheduleDue(s.readWallClock()) {
+		s.commit(&wire.Entry{})
+	}
 }
 
 func (s *store) isAvailable() bool {
@@ -231,6 +248,7 @@ func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
 // restoreBackup loses every entry after the backup.
 func (s *store) restoreBackup(backup *wire.Snapshot) {
 	s.loadSnapshot(backup)
+	s.clockError = 0 // A restore takes its revision from the clock, and the admin checks that first.
 	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readWallClock()), true
 	checkError(s.state.StartGeneration(s.readWallClock(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
 	s.publishState()

@@ -96,6 +96,19 @@ func (w *wiring) differsOnlyInOmittedFuses(a, b placement) bool {
 	return a == b
 }
 
+// listScopeDepotIDs returns the depots of a fleet scope, or else the scope's own depot id, which may be empty.
+func (w *wiring) listScopeDepotIDs(scope *wire.Scope) (ids []string) {
+	if !scope.Fleet {
+		return []string{scope.Depot}
+	}
+	for index := range w.depots {
+		if !w.isDeleted[index] {
+			ids = append(ids, w.ids[index].depot)
+		}
+	}
+	return ids
+}
+
 // findCircuit returns the fuse that ids denote. An empty circuitID is the root.
 func (w *wiring) findCircuit(depotID, circuitID string) (depotIndex, circuitIndex int, exists bool) {
 	for depotIndex, depot := range w.depots {
