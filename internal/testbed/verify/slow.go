@@ -73,12 +73,13 @@ func (t *slowTracker) applyState(s *state) {
 	if previous.isHealthy() != s.isHealthy() {
 		t.checkMismatches(s.time)
 	}
-	if next != *input || previous.isHealthy() != s.isHealthy() {
+	switch {
+	case next != *input || previous.isHealthy() != s.isHealthy():
 		*input = next
 		t.updateTargets(s.time)
-	} else if s.activeAmps == t.targets[s.charger] || s.slowAnswerMs == 0 {
+	case s.activeAmps == t.targets[s.charger] || s.slowAnswerMs == 0:
 		t.endMismatch(int(s.charger), s.time)
-	} else if s.activeAmps != previous.activeAmps || previous.slowAnswerMs == 0 {
+	case previous == nil || s.activeAmps != previous.activeAmps || previous.slowAnswerMs == 0:
 		t.updateTargets(s.time)
 	}
 }

@@ -34,8 +34,8 @@ func (s *scenario) takeStep(id string, amps int32) {
 	})
 }
 
-func (s *scenario) cutOff(id string) {
-	s.updateState(id, func(state *historypb.ChargerState) { state.Impaired, state.Lossy = true, true })
+func (s *scenario) cutOffA() {
+	s.updateState("a", func(state *historypb.ChargerState) { state.Impaired, state.Lossy = true, true })
 }
 
 // cutBAtStart lowers b around a, which is cut off and keeps 20 A.
@@ -52,7 +52,7 @@ func TestScheduledCaps(t *testing.T) {
 			s.applyGrant("a", s.sendGrant("a", 20, withStep(stepTime, 10)))
 			s.applyGrant("b", s.sendGrant("b", 20, withStep(stepTime, 10)))
 			s.advance(10 * time.Second)
-			s.cutOff("a")
+			s.cutOffA()
 			s.sendGrant("a", 20, withStep(stepTime, 10))
 			s.elapsed = stepTime
 			s.takeStep("a", 10)
@@ -74,13 +74,13 @@ func TestScheduledCaps(t *testing.T) {
 			name: "the chargers were reachable, but were not told", record: func(s *scenario) {
 				s.scheduleCap()
 				s.advance(16 * time.Second)
-				s.cutOff("a")
+				s.cutOffA()
 				s.cutBAtStart()
 			},
 			expectedChecks: []string{"scheduled_caps"}, expectedMessage: "exposure of 40 A, above the cap of 20 A",
 		},
 		{name: "a charger was cut off before the cap was saved", record: func(s *scenario) {
-			s.cutOff("a")
+			s.cutOffA()
 			s.scheduleCap()
 			s.cutBAtStart()
 		}},

@@ -40,7 +40,7 @@ func TestNeedlessStops(t *testing.T) {
 			name: "a successor cuts for a silent charger's ceiling", record: func(s *scenario) {
 				s.cutNorth(14, 0)
 				s.renewLeases(45*time.Second, "a", "b", "c", "d")
-				s.cutOff("a")
+				s.cutOffA()
 				s.recordMarker(history.MarkerFaultStart)
 				s.epoch++
 				s.setLimit("b", 0)
