@@ -106,6 +106,12 @@ func (w *world) findMismatch() string {
 	return ""
 }
 
+// mayLowerOldFirmware reports whether a scheduled cap is near, or may have been
+// secured while the device's ceiling was below its fallback.
+func (w *world) mayLowerOldFirmware(d *device) bool {
+	return w.isNearBoundary(oldFirmwareLead) || !w.isSteady && len(d.slot.record.GetStepCeilings()) > 0
+}
+
 func (w *world) canSecure(c *capacity) bool {
 	hasOldFirmware := slices.ContainsFunc(w.devices, func(d *device) bool { return d.lacksSteps })
 	return c.nextChangeMicros != rules.Never && w.store.getTime(c.nextChangeMicros)-w.now < maxNotice && !hasOldFirmware
@@ -118,7 +124,7 @@ func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
 		if _, isFixed := fixedAmps[d]; isFixed {
 			continue
 		}
-		hasFallback := d.getFallbackAmps() == fallbacks[d] || d.lacksSteps && w.isNearBoundary(oldFirmwareLead)
+		hasFallback := d.getFallbackAmps() == fallbacks[d] || d.lacksSteps && w.mayLowerOldFirmware(d)
 		if d.getDrawAmps() != targets[d] || d.commandAmps != targets[d] || !hasFallback {
 			return fmt.Sprintf("%v holds %d/%d A, expected %d/%d A", d, d.getDrawAmps(), d.getFallbackAmps(), targets[d], fallbacks[d])
 		}

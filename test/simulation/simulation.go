@@ -59,6 +59,8 @@ type world struct {
 	statistics Statistics
 	oracle     *oracle
 	isHealed   bool
+	// isSteady is set while a story checks what a newly scheduled cap does to a steady state.
+	isSteady bool
 	// boundaryAt is when the next rule starts or ends.
 	boundaryAt time.Duration
 

@@ -94,7 +94,9 @@ func (w *world) forceTakeover() {
 // Servers and chargers reboot meanwhile, and return shortly before or after the start.
 func (w *world) runOutageAcrossStart() {
 	w.saveRule(w.drawScheduledCap(w.drawLogDuration(time.Minute, maxNotice)))
+	w.isSteady = true
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
+	w.isSteady = false
 	startsAt := max(w.boundaryAt, w.now)
 	if startsAt-w.now > maxNotice {
 		return

@@ -116,6 +116,11 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant) {
 	if c.undetermined.overlaps(recent) || c.run.unconfirmed.overlaps(recent) || recent.end > c.run.span.end {
 		return
 	}
+	// The owner may have taken away the standby current of a charger that it knew as idle.
+	isIdle := func(s state) bool { return s.demandMaxAmps == 0 }
+	if slices.ContainsFunc(c.chargers[stopped.index].listStates(interval{recent.start, g.time}), isIdle) {
+		return
+	}
 	lacksRoom := func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault) }
 	if c.countCheck(checkNeedlessStops, !slices.ContainsFunc(stopped.path, lacksRoom)) {
 		c.addViolation(checkNeedlessStops, g.time, "grant %s stopped the vehicle at charger %s, although every cap left room for its minimum", g.key, stopped.id)

@@ -4,6 +4,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
 // Horizon is a time at which scheduled caps start.
@@ -69,30 +70,59 @@ func (a *Authority) setHighest(index int, highest ceiling) {
 // one of them is below its budget for lack of headroom.
 func (a *Authority) chooseStepCeilings(index int) (steps []ledger.Step, lacksHeadroom bool) {
 	goal, previousAmps := &a.chargers[index].goal, unit.Unlimited
+	storedSteps := a.writer.records[index].highest.steps
 	if passed, exists := a.findPassedStep(index); exists && !goal.IsResponsive {
 		steps = append(steps, passed)
 	}
-	for _, h := range a.horizons {
+	for position, h := range a.horizons {
 		amps := min(h.Budgets[index], previousAmps)
 		// A charger without steps keeps its fallback until the start is near, and
 		// the cap is not secured meanwhile if that does not fit.
-		if h.IsNear || !goal.LacksSteps {
-			allowedAmps := a.GetStepCeiling(index, h.StartsAt) + a.getHorizonHeadroom(index, h)
+		keepsFallback := goal.LacksSteps && !h.IsNear
+		if keepsFallback {
+			amps = min(a.layout.Chargers[index].FallbackAmps, previousAmps)
+		}
+		// Once it has a step ceiling, the cap may have been reported as secured by that.
+		hasStep := len(storedSteps) > 0 && storedSteps[0].StartsAt <= h.StartsAt
+		headroomAmps := a.getHorizonHeadroom(index, h)
+		if hasStep || !keepsFallback {
+			allowedAmps := a.GetStepCeiling(index, h.StartsAt) + max(headroomAmps, 0)
 			lacksHeadroom = lacksHeadroom || allowedAmps < amps
 			amps = min(amps, allowedAmps)
 		}
 		previousAmps = max(amps, a.GetExposureAt(index, h.StartsAt))
 		steps = append(steps, ledger.Step{StartsAt: h.StartsAt, Amps: previousAmps})
+		if headroomAmps < 0 || previousAmps > amps || !goal.IsResponsive {
+			count := len(steps)
+			steps = a.appendReplacedSteps(steps, storedSteps, position)
+			lacksHeadroom = lacksHeadroom || len(steps) > count
+		}
 	}
 	return steps, lacksHeadroom
 }
 
+// appendReplacedSteps keeps the stored steps between the horizon at position and the next.
+// A start loses its own horizon when a lower cap is scheduled before it, or when there are too
+// many. Until the chargers have confirmed that earlier horizon, only these steps keep it secured.
+func (a *Authority) appendReplacedSteps(steps, storedSteps []ledger.Step, position int) []ledger.Step {
+	laterHorizons := a.horizons[position+1:]
+	for _, step := range storedSteps {
+		last := steps[len(steps)-1]
+		isBetween := step.StartsAt > last.StartsAt && (len(laterHorizons) == 0 || step.StartsAt < laterHorizons[0].StartsAt)
+		if isBetween && step.Amps < last.Amps && len(steps)+len(laterHorizons) < charger.MaxStepCount {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// getHorizonHeadroom is negative while the ceilings exceed a cap above the charger.
 func (a *Authority) getHorizonHeadroom(index int, h horizon) unit.Amps {
 	amps := unit.Unlimited / 2
 	for _, counter := range a.layout.Chargers[index].Counters {
 		amps = min(amps, h.Caps[counter]-h.sums[counter])
 	}
-	return max(amps, 0)
+	return amps
 }
 
 // findPassedStep returns the step ceiling that has passed while the ledger still holds

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxStepCeilingCount allows for an owner's horizons and one step that has passed.
-	maxStepCeilingCount = 6
+	// maxStepCeilingCount allows for an owner's horizons, one step that has passed, and two that it is replacing.
+	maxStepCeilingCount = 8
 	stepAmpsBits        = 11
 )
 
