@@ -47,6 +47,8 @@ type leaderTerm struct {
 	sessions map[string]*session
 	// changeCounts is the wire.DepotWork of the current interval.
 	changeCounts map[string]uint32
+	// balanceAt is when the next step of a balancing is due, or zero.
+	balanceAt time.Time
 }
 
 func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
@@ -104,6 +106,7 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 	}
 	t.countWorkLocked(applied.entry)
 	if len(applied.entry.ControllerCommands) > 0 {
+		t.scheduleBalanceLocked(applied.entry.ControllerCommands, effects)
 		t.liveness.setRegistered(t.machine.state.ListControllers(), time.Now())
 		for name, session := range t.sessions {
 			if !t.machine.state.IsRegistered(session.id) {
@@ -126,6 +129,7 @@ func (t *leaderTerm) runTimers() {
 	for {
 		t.proposeTick()
 		t.expireControllers()
+		t.proposeBalanceStep()
 		select {
 		case <-ticker.C:
 		case <-t.ctx.Done():
@@ -159,6 +163,6 @@ func (t *leaderTerm) expireControllers() {
 }
 
 func newControllerProposal(action wire.ControllerCommand_Action, id state.ControllerID) *proposal {
-	command := &wire.ControllerCommand{Action: action, Name: id.Name, Incarnation: id.Incarnation}
+	command := &wire.ControllerCommand{Action: action, Name: id.Name, Incarnation: id.Incarnation, MaxMovedChargerCount: balanceStepChargerCount}
 	return &proposal{entry: &wire.Entry{ControllerCommands: []*wire.ControllerCommand{command}}}
 }

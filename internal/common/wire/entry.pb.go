@@ -33,6 +33,8 @@ const (
 	ControllerCommand_ACTION_EXPIRE   ControllerCommand_Action = 3
 	// Ends a drain.
 	ControllerCommand_ACTION_RESUME ControllerCommand_Action = 4
+	// Goes on with a balancing that max_moved_charger_count has cut short. It names no controller.
+	ControllerCommand_ACTION_BALANCE ControllerCommand_Action = 5
 )
 
 // Enum value maps for ControllerCommand_Action.
@@ -43,6 +45,7 @@ var (
 		2: "ACTION_DRAIN",
 		3: "ACTION_EXPIRE",
 		4: "ACTION_RESUME",
+		5: "ACTION_BALANCE",
 	}
 	ControllerCommand_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -50,6 +53,7 @@ var (
 		"ACTION_DRAIN":       2,
 		"ACTION_EXPIRE":      3,
 		"ACTION_RESUME":      4,
+		"ACTION_BALANCE":     5,
 	}
 )
 
@@ -358,9 +362,11 @@ type ControllerCommand struct {
 	Name        string                   `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Incarnation uint64                   `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For ACTION_REGISTER.
-	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// If not 0, the balancing stops once it has moved depots with this many chargers.
+	MaxMovedChargerCount uint32 `protobuf:"varint,5,opt,name=max_moved_charger_count,json=maxMovedChargerCount,proto3" json:"max_moved_charger_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ControllerCommand) Reset() {
@@ -419,6 +425,13 @@ func (x *ControllerCommand) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *ControllerCommand) GetMaxMovedChargerCount() uint32 {
+	if x != nil {
+		return x.MaxMovedChargerCount
+	}
+	return 0
 }
 
 // ExpectedNode is a controller, gateway or api node that has joined the cluster.
@@ -629,18 +642,20 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x126\n" +
 	"\x17oldest_pending_sequence\x18\x04 \x01(\x04R\x15oldestPendingSequence\x12\x19\n" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
-	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\x96\x02\n" +
+	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\xe2\x02\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"m\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x125\n" +
+	"\x17max_moved_charger_count\x18\x05 \x01(\rR\x14maxMovedChargerCount\"\x81\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x02\x12\x11\n" +
 	"\rACTION_EXPIRE\x10\x03\x12\x11\n" +
-	"\rACTION_RESUME\x10\x04\"P\n" +
+	"\rACTION_RESUME\x10\x04\x12\x12\n" +
+	"\x0eACTION_BALANCE\x10\x05\"P\n" +
 	"\fExpectedNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

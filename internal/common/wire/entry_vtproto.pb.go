@@ -134,6 +134,7 @@ func (m *ControllerCommand) CloneVT() *ControllerCommand {
 	r.Name = m.Name
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
+	r.MaxMovedChargerCount = m.MaxMovedChargerCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +409,9 @@ func (this *ControllerCommand) EqualVT(that *ControllerCommand) bool {
 		return false
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if this.MaxMovedChargerCount != that.MaxMovedChargerCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -799,6 +803,11 @@ func (m *ControllerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxMovedChargerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMovedChargerCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
 		copy(dAtA[i:], m.Address)
@@ -1117,6 +1126,9 @@ func (m *ControllerCommand) SizeVT() (n int) {
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxMovedChargerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMovedChargerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1988,6 +2000,25 @@ func (m *ControllerCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxMovedChargerCount", wireType)
+			}
+			m.MaxMovedChargerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxMovedChargerCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

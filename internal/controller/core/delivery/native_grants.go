@@ -76,12 +76,17 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 // serveFence asks the charger for a report that no earlier grant can overtake.
 func (n *native) serveFence(now unit.Instant) {
 	epoch := uint64(n.depot.Authority.GetEpoch(n.Index))
+	// A safety cut waits for its charger's fence, which must overtake the others of a takeover.
+	lane := wire.Lane_LANE_CUT
+	if n.depot.Authority.ExceedsSafetyCap(n.Index) {
+		lane = wire.Lane_LANE_SAFETY
+	}
+	isSent := n.IsAwaiting() && n.frame.GetFence().GetEpoch() == epoch
 	switch {
-	case !n.isResendDue:
-	case n.IsAwaiting() && n.frame.GetFence().GetEpoch() == epoch:
-		n.repeat(now, wire.Lane_LANE_CUT)
-	default:
-		n.send(now, wire.Lane_LANE_CUT, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch}})
+	case isSent && (n.isResendDue || lane > n.lane):
+		n.repeat(now, lane)
+	case n.isResendDue:
+		n.send(now, lane, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: epoch}})
 	}
 }
 

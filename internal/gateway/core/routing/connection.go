@@ -43,8 +43,8 @@ type connection struct {
 	// lastCutSequence is that of the latest grant above the routine lane, or 0
 	// after a fence.
 	lastCutSequence uint64
-	// lastSafetySequence is that of the latest grant in the safety lane.
-	lastSafetySequence uint64
+	// isSafetyFramePending is set from a frame in the safety lane until a Status shows a change.
+	isSafetyFramePending bool
 
 	lastSentAt     time.Duration
 	lastReceivedAt time.Duration
@@ -165,6 +165,7 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 		return
 	}
 	lane := c.selectUplinkLane(status)
+	c.isSafetyFramePending = c.isSafetyFramePending && lane != wire.Lane_LANE_SAFETY
 	c.status = status.CloneVT()
 	if c.stream != nil && c.stream.markChanged(c, lane) {
 		r.counters.SupersededStatuses++
@@ -174,7 +175,7 @@ func (r *Router) handleStatus(c *connection, status *chargerpb.Status) {
 // selectUplinkLane lets the answer to a safety cut overtake the attachments of a storm.
 func (c *connection) selectUplinkLane(status *chargerpb.Status) wire.Lane {
 	switch {
-	case c.status != nil && c.status.Sequence < c.lastSafetySequence && c.lastSafetySequence <= status.Sequence:
+	case c.isSafetyFramePending && (status.Epoch != c.status.GetEpoch() || status.Sequence != c.status.GetSequence()):
 		return wire.Lane_LANE_SAFETY
 	case c.isAwaited(status):
 		return wire.Lane_LANE_CUT
@@ -223,9 +224,7 @@ func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Down
 	if lane != wire.Lane_LANE_ROUTINE {
 		c.lastCutSequence = frame.Grant.GetSequence()
 	}
-	if lane == wire.Lane_LANE_SAFETY || frame.Fence != nil {
-		c.lastSafetySequence = frame.Grant.GetSequence()
-	}
+	c.isSafetyFramePending = c.isSafetyFramePending || lane == wire.Lane_LANE_SAFETY
 	return r.frames.Put(c.id, lane, queuedFrame{c, frame})
 }
 

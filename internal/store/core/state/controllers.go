@@ -60,6 +60,7 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	registered := s.findController(id)
 	isRegistration := command.Action == wire.ControllerCommand_ACTION_REGISTER
 	isResumption := command.Action == wire.ControllerCommand_ACTION_RESUME
+	isBalanceStep := command.Action == wire.ControllerCommand_ACTION_BALANCE
 	switch {
 	case isRegistration && registered == nil:
 		s.controllers[id.Name] = &controller{id: id, address: command.Address}
@@ -69,15 +70,22 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 		registered.isDraining = false
 	case command.Action == wire.ControllerCommand_ACTION_EXPIRE && registered != nil:
 		delete(s.controllers, id.Name)
+	case isBalanceStep && s.CanBalance():
 	default:
 		return
 	}
 	plan := s.newAssignmentPlan()
 	plan.assignUnowned()
-	if isRegistration || isResumption {
-		plan.balanceLoads()
+	if isRegistration || isResumption || isBalanceStep {
+		plan.balanceLoads(int(command.MaxMovedChargerCount))
 	}
 	s.executePlan(plan)
+}
+
+// CanBalance reports whether an ACTION_BALANCE would move a depot. It is read-only.
+func (s *State) CanBalance() bool {
+	plan := s.newAssignmentPlan()
+	return len(plan.loads) > 0 && plan.balanceLoads(1) > 0
 }
 
 // executePlan takes one revision.
@@ -158,8 +166,8 @@ func (p *assignmentPlan) assignUnowned() {
 
 // balanceLoads moves depots from the most to the least loaded controller while a
 // move does not reverse their order. Each move lowers the sum of the squared
-// loads, so the loop ends.
-func (p *assignmentPlan) balanceLoads() {
+// loads, so the loop ends. It ends sooner at maxChargerCount moved chargers, unless that is 0.
+func (p *assignmentPlan) balanceLoads(maxChargerCount int) (movedDepotCount int) {
 	// Depots with adjacent ids are often alike. In id order, one controller would get all
 	// the busy ones before any work has been measured.
 	if p.state.IsVersionAtLeast(Version2) {
@@ -167,17 +175,19 @@ func (p *assignmentPlan) balanceLoads() {
 			slices.SortStableFunc(load.depots, compareIDHashes)
 		}
 	}
-	for {
+	for chargerCount := 0; maxChargerCount == 0 || chargerCount < maxChargerCount; movedDepotCount++ {
 		source, destination := slices.MaxFunc(p.loads, compareLoads), slices.MinFunc(p.loads, compareLoads)
 		index := slices.IndexFunc(source.depots, func(depot *depot) bool {
 			return 2*p.state.getWeight(depot) <= source.weight-destination.weight
 		})
 		if index < 0 {
-			return
+			break
 		}
 		moved := source.depots[index]
+		chargerCount += len(moved.records)
 		source.depots = slices.Delete(source.depots, index, index+1)
 		source.weight -= p.state.getWeight(moved)
 		p.assignDepot(moved, destination)
 	}
+	return movedDepotCount
 }

@@ -47,7 +47,7 @@ func (s *State) applyDepotWork(work *wire.DepotWork) {
 		return
 	}
 	plan.assignUnowned()
-	plan.balanceLoads()
+	plan.balanceLoads(0)
 	if slices.ContainsFunc(s.sortedDepots, func(depot *depot) bool { return plan.owners[depot] != depot.owner }) {
 		s.executePlan(plan)
 	}
