@@ -185,7 +185,7 @@ func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []delivery.Deliv
 		if grant := sent.Frame.Grant; grant != nil && !sent.IsRepetition {
 			c.recordGrant(sent.ChargerID, grant)
 		}
-		if path := d.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame).Path; path.Exists() {
+		if path := d.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame, sent.IsRepetition).Path; path.Exists() {
 			path.Gateway.outbox.putFrame(path.ConnectionID, sent.Lane, sent.Frame)
 		}
 	}

@@ -90,7 +90,7 @@ func (p *Progress) scheduleResend(now unit.Instant, isRepetition bool) {
 	config := &p.depot.Config
 	// A lost safety cut should cost no round trip. A rule for many depots is exempt:
 	// the resends would delay its other cuts. See journal/cellular.md.
-	if !isRepetition && p.lane == wire.Lane_LANE_SAFETY && p.depot.IsSafetyRuleLocal {
+	if !isRepetition && p.frame.Grant != nil && p.lane == wire.Lane_LANE_SAFETY && p.depot.IsSafetyRuleLocal {
 		p.resendAt = now.Add(config.ResendDelay / earlyResendDivisor)
 		return
 	}

@@ -124,18 +124,13 @@ func (c *Charger[G]) RemovePath(path Path[G]) (wasInUse bool) {
 
 // SendFrame returns the transmission of a frame from the reconciler. Its Path does not
 // exist if the charger has none.
-func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink) Transmission[G] {
+func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink, isRepetition bool) Transmission[G] {
 	path := c.SelectPath()
-	if path == c.unanswered.Path && c.standby.path.isUsable() && isResend(frame, c.unanswered.Frame) {
+	if isRepetition && path == c.unanswered.Path && c.standby.path.isUsable() {
 		path = c.standby.path
 	}
 	c.unanswered = Transmission[G]{path, lane, frame}
 	return c.unanswered
-}
-
-// isResend is true for two fences too.
-func isResend(frame, previous *chargerpb.Downlink) bool {
-	return (frame.Grant == nil) == (previous.Grant == nil) && frame.Grant.GetLimitAmps() == previous.Grant.GetLimitAmps()
 }
 
 // SelectPath returns the path that a new frame takes.

@@ -28,7 +28,8 @@ func newStatus(clock int64, sequence uint64) *chargerpb.Status {
 }
 
 func sendGrant(c *Charger[*testGateway], sequence uint64, amps int32) testPath {
-	return c.SendFrame(wire.Lane_LANE_CUT, &chargerpb.Downlink{Grant: &chargerpb.Grant{Epoch: 5, Sequence: sequence, LimitAmps: amps}}).Path
+	isRepetition := c.unanswered.Frame.GetGrant().GetLimitAmps() == amps
+	return c.SendFrame(wire.Lane_LANE_CUT, &chargerpb.Downlink{Grant: &chargerpb.Grant{Epoch: 5, Sequence: sequence, LimitAmps: amps}}, isRepetition).Path
 }
 
 func TestResendsAlternateAndNewLimitsTakeTheConnection(t *testing.T) {

@@ -127,3 +127,24 @@ func TestRepeatedRestoresNeverReuseEpochs(t *testing.T) {
 		assert.Greater(t, h.state.GetRevision(), lostRevision)
 	}
 }
+
+func TestBalancingInStepsEndsLikeOneInFull(t *testing.T) {
+	h := newHarness(t)
+	h.putDepots(newFleet(60, 30, 2, 13)...)
+	a, b := h.connectController("a", 1), h.connectController("b", 1)
+	h.applyCommand(wire.ControllerCommand_ACTION_DRAIN, b.id)
+	applyStep := func(action wire.ControllerCommand_Action) {
+		previousCount := b.countChargers()
+		h.applyEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{
+			{Action: action, Name: b.id.Name, Incarnation: b.id.Incarnation, MaxMovedChargerCount: 100},
+		}})
+		require.Greater(t, b.countChargers(), previousCount)
+		require.Less(t, b.countChargers(), previousCount+100+30)
+	}
+	applyStep(wire.ControllerCommand_ACTION_RESUME)
+	for h.state.CanBalance() {
+		applyStep(wire.ControllerCommand_ACTION_BALANCE)
+	}
+	assert.InDelta(t, 450, a.countChargers(), 15)
+	assert.Equal(t, 900, a.countChargers()+b.countChargers())
+}
