@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -34,7 +33,7 @@ type directoryCache struct {
 	node    *node.Node
 	current atomic.Pointer[directory]
 	// connections is keyed by address and used by the watch's goroutine only.
-	connections map[string]*grpc.ClientConn
+	connections map[string]*node.Client
 }
 
 func newDirectoryCache(localNode *node.Node) *directoryCache {
@@ -77,7 +76,7 @@ func (c *directoryCache) update(entries *wire.Directory) {
 // connectControllers dials the new addresses and closes the unlisted ones.
 func (c *directoryCache) connectControllers(entries []*wire.ControllerEntry) map[string]rpc.ControllerClient {
 	clients := make(map[string]rpc.ControllerClient, len(entries))
-	connections := make(map[string]*grpc.ClientConn, len(entries))
+	connections := make(map[string]*node.Client, len(entries))
 	for _, entry := range entries {
 		connection := cmp.Or(connections[entry.Address], c.connections[entry.Address])
 		delete(c.connections, entry.Address)

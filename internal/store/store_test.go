@@ -96,6 +96,8 @@ func TestWriteWithoutMajorityIsNotSaved(t *testing.T) {
 
 func TestUnansweredWriteHasUnknownOutcome(t *testing.T) {
 	c := newCluster(t, 1)
+	// Without an open stream, the next write would not be sent, and so be certainly not saved.
+	c.saveWrite(newCreateWrite("first", "utility"))
 	defer c.findLeader().pauseProxy()()
 	_, err := c.api.Write(t.Context(), newCreateWrite("cap", "utility"))
 	assert.ErrorIs(t, err, storeclient.ErrOutcomeUnknown)

@@ -5,34 +5,51 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 )
 
-// transportCredentials puts package socket under TLS. Wrapping the listener and
-// the dialer instead would hide the *net.TCPConn on which gRPC sets TCP_USER_TIMEOUT.
+// transportCredentials authenticates the connections of gRPC and of package stream,
+// which share a node's port.
 type transportCredentials struct {
 	credentials.TransportCredentials
 	node *Node
 	// getConfig is called for each handshake, which thus has the current certificates.
 	getConfig func() *tls.Config
+	// streams is nil in a client.
+	streams *stream.Server
 }
 
-func (n *Node) newTransportCredentials(getConfig func() *tls.Config) transportCredentials {
-	return transportCredentials{credentials.NewTLS(getConfig()), n, getConfig}
+func (n *Node) newTransportCredentials(getConfig func() *tls.Config, streams *stream.Server) transportCredentials {
+	return transportCredentials{credentials.NewTLS(getConfig()), n, getConfig, streams}
 }
 
 func (t transportCredentials) ClientHandshake(ctx context.Context, authority string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return t.runHandshake(plain, func(current credentials.TransportCredentials, wrapped net.Conn) (net.Conn, credentials.AuthInfo, error) {
-		return current.ClientHandshake(ctx, authority, wrapped)
+	return t.runClientHandshake(ctx, authority, plain, grpcProtocols)
+}
+
+func (t transportCredentials) runClientHandshake(ctx context.Context, authority string, plain net.Conn, protocols []string) (net.Conn, credentials.AuthInfo, error) {
+	return t.runHandshake(plain, protocols, func(current credentials.TransportCredentials, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
+		return current.ClientHandshake(ctx, authority, plain)
 	})
 }
 
 func (t transportCredentials) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return t.runHandshake(plain, credentials.TransportCredentials.ServerHandshake)
+	socket, err := stream.NewSocket(plain)
+	if err != nil {
+		return nil, nil, err
+	}
+	secure, info, err := t.runHandshake(socket, slices.Concat(grpcProtocols, streamProtocols), credentials.TransportCredentials.ServerHandshake)
+	if err != nil || slices.Contains(grpcProtocols, info.(credentials.TLSInfo).State.NegotiatedProtocol) {
+		return secure, info, err
+	}
+	t.streams.Serve(socket, secure, &peer.Peer{Addr: plain.RemoteAddr(), LocalAddr: plain.LocalAddr(), AuthInfo: info})
+	return nil, nil, credentials.ErrConnDispatched
 }
 
 func (t transportCredentials) Clone() credentials.TransportCredentials {
@@ -41,13 +58,12 @@ func (t transportCredentials) Clone() credentials.TransportCredentials {
 
 // runHandshake returns a connection that closes itself when its peer is no longer trusted.
 func (t transportCredentials) runHandshake(
-	plain net.Conn, handshake func(credentials.TransportCredentials, net.Conn) (net.Conn, credentials.AuthInfo, error),
+	plain net.Conn, protocols []string, handshake func(credentials.TransportCredentials, net.Conn) (net.Conn, credentials.AuthInfo, error),
 ) (net.Conn, credentials.AuthInfo, error) {
-	wrapped, err := socket.Wrap(plain)
-	if err != nil {
-		return nil, nil, err
-	}
-	secure, info, err := handshake(credentials.NewTLS(offerVersions(t.getConfig())), wrapped)
+	// The configuration itself is modified, because its GetConfigForClient derives from it.
+	config := t.getConfig()
+	config.NextProtos = slices.Clone(protocols)
+	secure, info, err := handshake(credentials.NewTLS(config), plain)
 	if err != nil {
 		t.node.LogHandshakeFailure(plain.RemoteAddr().String(), err)
 		return nil, nil, err
@@ -55,7 +71,7 @@ func (t transportCredentials) runHandshake(
 	state := info.(credentials.TLSInfo).State
 	peer, err := pki.GetPeer(state)
 	if err == nil {
-		err = checkPeerVersion(peer, state)
+		err = checkPeerVersion(peer, state, protocols)
 	}
 	if err != nil {
 		t.node.LogHandshakeFailure(plain.RemoteAddr().String(), err)

@@ -16,10 +16,10 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 )
 
 const (
-	maxMessageBytes = 256 << 20
 	// Static windows turn off gRPC's bandwidth estimation, which sends a ping
 	// after nearly every message on a low-latency link. The stream window also
 	// bounds what can queue ahead of a safety cut when the receiver is slow.
@@ -37,12 +37,12 @@ const (
 var reconnectBackoff = backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 200 * time.Millisecond}
 
 // NewGRPCServer returns a server that accepts only nodes with an allowed role.
-// Its Stop waits for running handlers.
-func (n *Node) NewGRPCServer(allowed ...pki.Role) *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(n.newTransportCredentials(func() *tls.Config { return n.Credentials.ServerConfig(allowed...) })),
+func (n *Node) NewGRPCServer(allowed ...pki.Role) *Server {
+	streams := stream.NewServer()
+	return &Server{streams: streams, calls: grpc.NewServer(
+		grpc.Creds(n.newTransportCredentials(func() *tls.Config { return n.Credentials.ServerConfig(allowed...) }, streams)),
 		grpc.ForceServerCodecV2(codec{}),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxRecvMsgSize(stream.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
@@ -50,7 +50,7 @@ func (n *Node) NewGRPCServer(allowed ...pki.Role) *grpc.Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(handleQuery),
-	)
+	)}
 }
 
 // handleQuery keeps a unary call, which may cover the whole fleet, from delaying the streams.
@@ -62,12 +62,13 @@ func handleQuery(ctx context.Context, request any, _ *grpc.UnaryServerInfo, hand
 // Dial returns a client of the node at address, which must have the role server.
 // It connects in the background, at once, and reconnects when next used. The
 // caller closes it.
-func (n *Node) Dial(address string, server pki.Role) (*grpc.ClientConn, error) {
+func (n *Node) Dial(address string, server pki.Role) (*Client, error) {
+	transport := n.newTransportCredentials(func() *tls.Config { return n.Credentials.ClientConfig(server) }, nil)
 	// The passthrough scheme leaves name resolution to each dial.
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(n.newTransportCredentials(func() *tls.Config { return n.Credentials.ClientConfig(server) })),
+		grpc.WithTransportCredentials(transport),
 		grpc.WithContextDialer(n.DialTCP),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(stream.MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
@@ -78,7 +79,8 @@ func (n *Node) Dial(address string, server pki.Role) (*grpc.ClientConn, error) {
 		return nil, err
 	}
 	connection.Connect()
-	return connection, nil
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{ClientConn: connection, address: address, transport: transport, ctx: ctx, cancel: cancel}, nil
 }
 
 // DialTCP connects to address from Options.SourceAddress.

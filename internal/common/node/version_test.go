@@ -41,12 +41,12 @@ func TestNodeWithoutACommonVersionIsRefusedInBothDirections(t *testing.T) {
 		return <-serverErrors, clientErr
 	}
 
-	serverErr, clientErr := runHandshake(server.newTransportCredentials(getServerConfig), client.newTransportCredentials(getClientConfig))
+	serverErr, clientErr := runHandshake(server.newTransportCredentials(getServerConfig, nil), client.newTransportCredentials(getClientConfig, nil))
 	assert.NoError(t, serverErr)
 	assert.NoError(t, clientErr)
 	// The first release used gRPC's plain TLS credentials.
-	serverErr, _ = runHandshake(server.newTransportCredentials(getServerConfig), credentials.NewTLS(getClientConfig()))
+	serverErr, _ = runHandshake(server.newTransportCredentials(getServerConfig, nil), credentials.NewTLS(getClientConfig()))
 	assert.ErrorContains(t, serverErr, "api-1 runs a release that speaks none of this node's versions")
-	_, clientErr = runHandshake(credentials.NewTLS(getServerConfig()), client.newTransportCredentials(getClientConfig))
+	_, clientErr = runHandshake(credentials.NewTLS(getServerConfig()), client.newTransportCredentials(getClientConfig, nil))
 	assert.ErrorContains(t, clientErr, "store-1 runs a release that speaks none of this node's versions")
 }

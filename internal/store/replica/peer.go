@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -45,7 +46,7 @@ type peer struct {
 // peerLink is one TCP connection to a peer.
 type peerLink struct {
 	*peer
-	connection *grpc.ClientConn
+	connection *node.Client
 	queue      chan outgoingMessage
 	// lastAppend identifies the latest queued append. It needs the replica's mutex.
 	lastAppend appendID

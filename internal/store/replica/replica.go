@@ -137,7 +137,7 @@ func (r *Replica) closeFiles() error {
 }
 
 // Register adds the peer service to server, which must accept pki.RoleStore.
-func (r *Replica) Register(server *grpc.Server) {
+func (r *Replica) Register(server grpc.ServiceRegistrar) {
 	rpc.RegisterRaftServer(server, &service{replica: r})
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
@@ -70,8 +71,11 @@ func New(localNode *node.Node, addresses []string) (*Client, error) {
 			return nil, fmt.Errorf("store address %q: %w", address, err)
 		}
 	}
-	for _, lane := range client.lanes {
-		client.goroutines.Go(lane.run)
+	// Only api nodes write. Their streams open now, so that no write waits for a handshake.
+	if localNode.Credentials.Role == pki.RoleAPI {
+		for _, lane := range client.lanes {
+			client.goroutines.Go(lane.run)
+		}
 	}
 	return client, nil
 }

@@ -171,14 +171,9 @@ func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 	l.wakeSenderLocked()
 }
 
-// run opens one stream after another until the client is closed. A lane that is
-// never used, as in a gateway, opens none.
+// run opens one stream after another until the client is closed.
 func (l *writeLane) run() {
 	ctx := l.client.ctx
-	select {
-	case <-l.hasUnsent:
-	case <-ctx.Done():
-	}
 	for {
 		leader, err := l.client.tracker.waitForLeader(ctx)
 		if err != nil {

@@ -1,0 +1,246 @@
+// Package stream carries the gRPC methods in which the client sends a stream, each call
+// on a TLS connection of its own. It serves the generated clients and handlers unchanged.
+//
+// gRPC's transport passes every message through a writer and a reader goroutine, and
+// waking their threads costs more than the message. Here Recv reads the socket and Send
+// writes it, on the caller's goroutine. See journal/hot-path.md.
+//
+// A frame is a byte for its kind, four for its length, and the payload. Unlike with gRPC,
+// a stream has no metadata and no deadline, and a handler's context ends on the client's
+// departure only once Recv has seen it.
+package stream
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// MaxMessageBytes limits a message between nodes.
+	MaxMessageBytes = 256 << 20
+	headerBytes     = 5
+	// maxRetainedBytes keeps one large message from enlarging a connection's buffers for good.
+	maxRetainedBytes = 256 << 10
+	// Pings only close dead connections; each role detects a failed peer sooner with its
+	// own heartbeats.
+	pingInterval           = 5 * time.Second
+	maxSilentIntervalCount = 3
+)
+
+type frameKind byte
+
+const (
+	// frameOpen is the client's first frame, with the full name of the method.
+	frameOpen frameKind = iota
+	frameMessage
+	// frameEnd is a side's last frame, with a byte for the status code and then its message.
+	frameEnd
+	framePing
+)
+
+var errSilentPeer = status.Errorf(codes.Unavailable, "the peer has sent nothing for %v", maxSilentIntervalCount*pingInterval)
+
+// message has the methods that vtprotobuf generates.
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+	Reset()
+}
+
+type connectionKey struct{}
+
+// connection is what both ends of a stream share.
+type connection struct {
+	// The end of ctx closes the socket.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	socket *Socket
+	secure net.Conn
+
+	sendMutex  sync.Mutex
+	sendBuffer []byte
+
+	receiveMutex  sync.Mutex
+	reader        *bufio.Reader
+	receiveBuffer []byte
+}
+
+// newConnection takes ownership of secure, which is the TLS connection over socket.
+func newConnection(ctx context.Context, socket *Socket, secure net.Conn) *connection {
+	c := &connection{socket: socket, secure: secure, reader: bufio.NewReader(secure)}
+	c.ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, connectionKey{}, c))
+	socket.startBuffering()
+	go c.runPings()
+	return c
+}
+
+// runPings also closes the connection when its context ends.
+func (c *connection) runPings() {
+	defer c.secure.Close()
+	defer c.socket.Close()
+	for ticks := time.Tick(pingInterval); ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticks:
+		}
+		if c.socket.countSilentInterval() > maxSilentIntervalCount {
+			c.cancel(errSilentPeer)
+		}
+		if c.sendMutex.TryLock() {
+			// After a failure, the receiver reports the cause.
+			if c.writeFrameLocked(framePing, text("")) == nil {
+				_, _ = c.socket.flush(false)
+			}
+			c.sendMutex.Unlock()
+		}
+	}
+}
+
+type payload interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// text is the payload of every frame but a message.
+type text string
+
+func (t text) SizeVT() int { return len(t) }
+
+func (t text) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, t), nil }
+
+// writeFrameLocked encrypts a frame into the socket's buffer.
+func (c *connection) writeFrameLocked(kind frameKind, content payload) error {
+	if c.ctx.Err() != nil {
+		return io.EOF
+	}
+	sizeBytes := content.SizeVT()
+	frame := slices.Grow(c.sendBuffer, headerBytes+sizeBytes)[:headerBytes+sizeBytes]
+	c.sendBuffer = recycleBuffer(frame)
+	frame[0] = byte(kind)
+	binary.BigEndian.PutUint32(frame[1:], uint32(sizeBytes))
+	_, err := content.MarshalToSizedBufferVT(frame[headerBytes:])
+	if err == nil {
+		_, err = c.secure.Write(frame)
+	}
+	if err != nil {
+		c.cancel(status.Errorf(codes.Unavailable, "encode a frame: %v", err))
+		return io.EOF
+	}
+	return nil
+}
+
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// sendFrame returns once the kernel has the frame. As in gRPC, its only error is io.EOF,
+// and RecvMsg returns the cause.
+func (c *connection) sendFrame(kind frameKind, content payload) error {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	if err := c.writeFrameLocked(kind, content); err != nil {
+		return err
+	}
+	_, err := c.socket.flush(true)
+	return err
+}
+
+// sendEnd takes nil for success.
+func (c *connection) sendEnd(err error) error {
+	result, isStatus := status.FromError(err)
+	if !isStatus {
+		result = status.FromContextError(err)
+	}
+	return c.sendFrame(frameEnd, text(append([]byte{byte(result.Code())}, result.Message()...)))
+}
+
+// readFrameLocked returns a payload that is valid until the next call.
+func (c *connection) readFrameLocked() (frameKind, []byte, error) {
+	header, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return 0, nil, c.failRead(err)
+	}
+	kind, sizeBytes := frameKind(header[0]), int(binary.BigEndian.Uint32(header[1:]))
+	if sizeBytes > MaxMessageBytes {
+		c.cancel(status.Errorf(codes.ResourceExhausted, "a message has %d bytes; the limit is %d", sizeBytes, MaxMessageBytes))
+		return 0, nil, c.getError()
+	}
+	frame := slices.Grow(c.receiveBuffer, headerBytes+sizeBytes)[:headerBytes+sizeBytes]
+	c.receiveBuffer = recycleBuffer(frame)
+	if _, err := io.ReadFull(c.reader, frame); err != nil {
+		return 0, nil, c.failRead(err)
+	}
+	return kind, frame[headerBytes:], nil
+}
+
+func (c *connection) failRead(err error) error {
+	c.cancel(status.Errorf(codes.Unavailable, "read from the peer: %v", err))
+	return c.getError()
+}
+
+// getError returns why the context has ended, as a gRPC status or io.EOF.
+func (c *connection) getError() error {
+	cause := context.Cause(c.ctx)
+	if _, isStatus := status.FromError(cause); isStatus || errors.Is(cause, io.EOF) {
+		return cause
+	}
+	return status.FromContextError(c.ctx.Err()).Err()
+}
+
+// receiveMessage returns io.EOF after the peer's successful end.
+func (c *connection) receiveMessage(target message) error {
+	c.receiveMutex.Lock()
+	defer c.receiveMutex.Unlock()
+	for c.ctx.Err() == nil {
+		kind, content, err := c.readFrameLocked()
+		switch {
+		case err != nil:
+			return err
+		case kind == frameMessage:
+			target.Reset()
+			// UnmarshalVT copies strings and bytes, so the buffer may be reused.
+			if err = target.UnmarshalVT(content); err == nil {
+				return nil
+			}
+			c.cancel(status.Errorf(codes.Internal, "decode a message: %v", err))
+		case kind == frameEnd && len(content) > 0:
+			if code := codes.Code(content[0]); code != codes.OK {
+				return status.Error(code, string(content[1:]))
+			}
+			return io.EOF
+		case kind != framePing:
+			c.cancel(status.Errorf(codes.Internal, "unexpected frame of kind %d", kind))
+		}
+	}
+	return c.getError()
+}
+
+// SendMsg implements grpc.ClientStream and grpc.ServerStream.
+func (c *connection) SendMsg(value any) error {
+	return c.sendFrame(frameMessage, value.(message))
+}
+
+// noMetadata completes grpc.ClientStream and grpc.ServerStream.
+type noMetadata struct{}
+
+func (noMetadata) Header() (metadata.MD, error) { return nil, errors.ErrUnsupported }
+func (noMetadata) Trailer() metadata.MD         { return nil }
+func (noMetadata) SetHeader(metadata.MD) error  { return errors.ErrUnsupported }
+func (noMetadata) SendHeader(metadata.MD) error { return errors.ErrUnsupported }
+func (noMetadata) SetTrailer(metadata.MD)       {}
