@@ -83,6 +83,9 @@ func (m *machine) Apply(entries [][]byte) error {
 		if err := m.applyGroup(term, proposals[groupStart:index+1]); err != nil {
 			return err
 		}
+		if term != nil {
+			term.sendEffects()
+		}
 		if entry.RequestsChecksum {
 			m.queueChecksum(ids[index])
 		}
@@ -99,7 +102,7 @@ func endsGroup(entry *wire.Entry) bool {
 }
 
 // applyGroup publishes the effects only after the last entry, so that each stream
-// is woken once and sends one message. term is nil on a follower.
+// gets one message. term is nil on a follower.
 func (m *machine) applyGroup(term *leaderTerm, group []*proposal) (err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -187,16 +187,13 @@ func TestOffsetsAreDueOnceEachMinute(t *testing.T) {
 
 func TestOutboxOverflowEndsTheStream(t *testing.T) {
 	ctx, cancel := context.WithCancelCause(t.Context())
-	outbox := newOutbox[int](10, cancel)
+	outbox := newOutbox[int](ctx, cancel, 10)
 	outbox.pushItems(100, 1)
-	var sent []int
-	err := outbox.sendItems(ctx, func(items []int) error {
-		sent = append(sent, items...)
-		for item := range 3 {
-			outbox.pushItems(5, 2+item)
-		}
-		return nil
-	})
-	assert.ErrorIs(t, err, errOutboxOverflow)
+	sent := outbox.takeItems()
+	for item := range 3 {
+		outbox.pushItems(5, 2+item)
+	}
+	sent = append(sent, outbox.takeItems()...)
+	assert.ErrorIs(t, context.Cause(ctx), errOutboxOverflow)
 	assert.Equal(t, []int{1}, sent)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
@@ -28,47 +29,49 @@ var (
 // session is one controller's stream. Updates and confirmations share its outbox,
 // so a confirmation follows every change that was applied before it (S6, S9).
 type session struct {
-	id     state.ControllerID
-	term   *leaderTerm
-	stream rpc.Store_SessionServer
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	outbox *outbox[*wire.SessionUpdate]
+	id        state.ControllerID
+	term      *leaderTerm
+	transport rpc.Store_SessionServer
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	outbox    *outbox[*wire.SessionUpdate]
+	sender    *stream.Sender[wire.SessionUpdate]
 
 	// attached is closed once the complete update is in the outbox.
 	attached               chan struct{}
 	requestedConfirmation  atomic.Uint64
 	hasConfirmationRequest chan struct{}
-	// proposedAction belongs to the receiver, and sentRevision to the sender.
+	// proposedAction belongs to the receiver.
 	proposedAction wire.ControllerCommand_Action
-	sentRevision   uint64
+	// These belong to takeUpdate.
+	sentRevision    uint64
+	deferredUpdates []*wire.SessionUpdate
 }
 
-func (s *server) Session(stream rpc.Store_SessionServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleController)
+func (s *server) Session(transport rpc.Store_SessionServer) error {
+	term, err := s.requireLeader(transport.Context(), pki.RoleController)
 	if err != nil {
 		return err
 	}
-	first, err := stream.Recv()
+	first, err := transport.Recv()
 	if err != nil {
 		return err
 	}
-	session, err := term.openSession(stream, first.Open)
+	session, err := term.openSession(transport, first.Open)
 	if err != nil {
 		return err
 	}
 	s.runStream(session.ctx, session.cancel,
 		func() error { return session.receiveRequests(first) },
-		session.confirmRequests,
-		func() error { return session.outbox.sendItems(session.ctx, session.sendUpdates) })
-	term.detachSession(session, stream.Context().Err() != nil)
+		session.confirmRequests)
+	term.detachSession(session, transport.Context().Err() != nil)
 	return context.Cause(session.ctx)
 }
 
 // openSession proposes the controller's registration, which changes nothing for a
 // known incarnation. Its commit proves that the complete update is current.
-func (t *leaderTerm) openSession(stream rpc.Store_SessionServer, open *wire.SessionOpen) (*session, error) {
-	peer, err := node.GetPeer(stream.Context())
+func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.SessionOpen) (*session, error) {
+	peer, err := node.GetPeer(transport.Context())
 	id := state.ControllerID{Name: open.GetName(), Incarnation: open.GetIncarnation()}
 	switch {
 	case err != nil:
@@ -78,16 +81,17 @@ func (t *leaderTerm) openSession(stream rpc.Store_SessionServer, open *wire.Sess
 	case t.liveness.hasOtherLiveIncarnation(id, time.Now()):
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}
-	ctx, cancel := t.bindContext(stream.Context())
+	ctx, cancel := t.bindContext(transport.Context())
 	if err := t.waitForAdmission(ctx, id); err != nil {
 		return nil, err
 	}
 	opened := &session{
-		id: id, term: t, stream: stream, ctx: ctx, cancel: cancel,
-		outbox:                 newOutbox[*wire.SessionUpdate](maxSessionWeight, cancel),
+		id: id, term: t, transport: transport, ctx: ctx, cancel: cancel,
+		outbox:                 newOutbox[*wire.SessionUpdate](ctx, cancel, maxSessionWeight),
 		attached:               make(chan struct{}),
 		hasConfirmationRequest: make(chan struct{}, 1),
 	}
+	opened.sender = stream.NewSender(transport, opened.takeUpdate)
 	registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, id)
 	registration.entry.ControllerCommands[0].Address = open.Address
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
@@ -146,7 +150,7 @@ func (s *session) submitProposal(submitted *proposal) error {
 func (s *session) receiveRequests(request *wire.SessionRequest) (err error) {
 	for err == nil && s.ctx.Err() == nil {
 		if err = s.handleRequest(request); err == nil {
-			request, err = s.stream.Recv()
+			request, err = s.transport.Recv()
 		}
 	}
 	return err
@@ -195,6 +199,7 @@ func (s *session) confirmRequests() error {
 		}
 		unixMicros := max(time.Now().UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
 		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros})
+		s.sender.Flush()
 	}
 }
 
@@ -209,23 +214,27 @@ func (s *session) queueUpdate(update *wire.SessionUpdate) {
 	s.outbox.pushItems(weight, update)
 }
 
-// sendUpdates sends the updates as one, except that a complete one stays by itself.
-func (s *session) sendUpdates(updates []*wire.SessionUpdate) error {
-	merged := &wire.SessionUpdate{}
-	for index, update := range updates {
+// takeUpdate merges the queued updates, except that a complete one, which is the first
+// of its stream, stays by itself.
+func (s *session) takeUpdate() *wire.SessionUpdate {
+	updates := s.outbox.takeItems()
+	if len(s.deferredUpdates) > 0 {
+		updates, s.deferredUpdates = append(s.deferredUpdates, updates...), nil
+	}
+	if len(updates) == 0 || s.ctx.Err() != nil {
+		return nil
+	}
+	if updates[0].Complete {
+		updates, s.deferredUpdates = updates[:1], updates[1:]
+	}
+	merged := &wire.SessionUpdate{Complete: updates[0].Complete}
+	for _, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
-		merged.Revision, merged.Complete = s.sentRevision, update.Complete
 		if update.ConfirmationNumber > merged.ConfirmationNumber {
 			merged.ConfirmationNumber, merged.UnixMicros = update.ConfirmationNumber, update.UnixMicros
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
-		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)
-		if update.Complete || index == len(updates)-1 {
-			if err := merged.SendInFragments(s.stream.Send); err != nil {
-				return err
-			}
-			merged = &wire.SessionUpdate{}
-		}
 	}
-	return nil
+	merged.Revision = s.sentRevision
+	return merged
 }

@@ -1,10 +1,9 @@
 // Package store is the store role. It joins the state machine (core/state) to the
 // replicated log (replica) and serves the other roles over gRPC.
 //
-// A write passes three goroutines on the leader: the receiver of its stream checks
-// and proposes it, the log's applier queues the replies and session updates, and
-// the sender of each stream sends them. A sender's batch is whatever arrived while
-// the previous one was being sent.
+// A write passes three goroutines on the leader: the receiver of its stream checks and
+// proposes it, the log's writer sends it to the followers and syncs it, and the applier
+// applies it and sends the session updates and the replies.
 //
 // The lock order is machine.mutex, leaderTerm.mutex, then any other.
 package store

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -41,6 +44,8 @@ type leaderTerm struct {
 	liveness *livenessTable
 	// isTickPending is set while an entry of proposeTick awaits its commit.
 	isTickPending atomic.Bool
+	// replySenders has the write streams with queued replies. It belongs to the applier.
+	replySenders []*stream.Sender[wire.WriteReplies]
 
 	mutex sync.Mutex
 	// sessions holds the streams that have had their complete update, by name.
@@ -119,6 +124,20 @@ func (t *leaderTerm) publishEffectsLocked(applied *proposal, effects *state.Effe
 		applied.handleEffects(effects)
 	}
 	t.proposer.finishProposal(applied)
+}
+
+// sendEffects sends what publishEffectsLocked has queued, first the updates, for which cuts wait.
+func (t *leaderTerm) sendEffects() {
+	t.mutex.Lock()
+	sessions := slices.Collect(maps.Values(t.sessions))
+	t.mutex.Unlock()
+	for _, session := range sessions {
+		session.sender.Flush()
+	}
+	for _, sender := range t.replySenders {
+		sender.Flush()
+	}
+	t.replySenders = slices.Delete(t.replySenders, 0, len(t.replySenders))
 }
 
 // runTimers proposes what time alone causes, until the term ends.

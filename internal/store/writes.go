@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
@@ -29,30 +30,38 @@ type writeStream struct {
 	term    *leaderTerm
 	cancel  context.CancelCauseFunc
 	replies *outbox[*wire.WriteReply]
+	sender  *stream.Sender[wire.WriteReplies]
 }
 
-func (s *server) Write(stream rpc.Store_WriteServer) error {
-	term, err := s.requireLeader(stream.Context(), pki.RoleAPI)
+func (s *server) Write(transport rpc.Store_WriteServer) error {
+	term, err := s.requireLeader(transport.Context(), pki.RoleAPI)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := term.bindContext(stream.Context())
-	writes := &writeStream{server: s, term: term, cancel: cancel, replies: newOutbox[*wire.WriteReply](maxUnsentReplyCount, cancel)}
-	receiveBatches := func() error {
+	ctx, cancel := term.bindContext(transport.Context())
+	writes := &writeStream{server: s, term: term, cancel: cancel, replies: newOutbox[*wire.WriteReply](ctx, cancel, maxUnsentReplyCount)}
+	writes.sender = stream.NewSender(transport, writes.takeReplies)
+	s.runStream(ctx, cancel, func() error {
 		for {
-			batch, err := stream.Recv()
+			batch, err := transport.Recv()
 			if err != nil || ctx.Err() != nil {
 				return err
 			}
 			writes.handleBatch(batch)
 		}
-	}
-	sendReplies := func(replies []*wire.WriteReply) error { return stream.Send(&wire.WriteReplies{Replies: replies}) }
-	s.runStream(ctx, cancel, receiveBatches, func() error { return writes.replies.sendItems(ctx, sendReplies) })
+	})
 	return context.Cause(ctx)
 }
 
+func (w *writeStream) takeReplies() *wire.WriteReplies {
+	if replies := w.replies.takeItems(); len(replies) > 0 {
+		return &wire.WriteReplies{Replies: replies}
+	}
+	return nil
+}
+
 func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
+	defer w.sender.Flush()
 	var lanes [laneCount][]*wire.ClientWrite
 	for _, request := range batch.Requests {
 		write, refusal := w.server.prepareWrite(request.Write, w.term.proposer.addTimeZone)
@@ -121,6 +130,7 @@ func (w *writeStream) replyWithResults(writes []*wire.ClientWrite, results []*wi
 		replies = append(replies, &wire.WriteReply{Sequence: writes[index].Sequence, Result: result})
 	}
 	w.replies.pushItems(len(replies), replies...)
+	w.term.replySenders = append(w.term.replySenders, w.sender)
 }
 
 func (w *writeStream) handleFailure(writes []*wire.ClientWrite, lane lane, err error) {
@@ -132,4 +142,5 @@ func (w *writeStream) handleFailure(writes []*wire.ClientWrite, lane lane, err e
 	for _, write := range writes {
 		w.replies.pushItems(1, &wire.WriteReply{Sequence: write.Sequence})
 	}
+	w.sender.Flush()
 }

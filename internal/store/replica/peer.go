@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
@@ -48,6 +49,8 @@ type peerLink struct {
 	*peer
 	connection *node.Client
 	queue      chan outgoingMessage
+	// sender is nil while the link has no stream.
+	sender atomic.Pointer[stream.Sender[replicapb.Envelope]]
 	// lastAppend identifies the latest queued append. It needs the replica's mutex.
 	lastAppend appendID
 }
@@ -62,8 +65,8 @@ type outgoingMessage struct {
 	clusterID string
 }
 
-// sendMessages needs the mutex.
-func (r *Replica) sendMessages(messages []consensus.Message) {
+// queueMessages needs the mutex. It appends the links that the caller must flush.
+func (r *Replica) queueMessages(messages []consensus.Message, links []*peerLink) []*peerLink {
 	arePeersCurrent := false
 	for _, message := range messages {
 		// Beacons are periodic and follow every change of configuration.
@@ -78,9 +81,10 @@ func (r *Replica) sendMessages(messages []consensus.Message) {
 				r.update(func() { r.core.ReportSnapshot(message.Raft, isDelivered) })
 			})
 		} else if p != nil {
-			p.enqueue(outgoing)
+			links = append(links, p.enqueue(outgoing))
 		}
 	}
+	return links
 }
 
 // updatePeers connects to the core's addresses and to no others. It needs the mutex.
@@ -121,7 +125,7 @@ func (p *peer) startLink() (*peerLink, error) {
 }
 
 // enqueue needs the replica's mutex.
-func (p *peer) enqueue(message outgoingMessage) {
+func (p *peer) enqueue(message outgoingMessage) *peerLink {
 	link := p.controlLink
 	if raft := message.Raft; raft.GetType() == raftpb.MsgApp {
 		link = p.entryLink
@@ -129,7 +133,7 @@ func (p *peer) enqueue(message outgoingMessage) {
 		// heartbeat, which can be faster than the link.
 		id := appendID{raft.GetTo(), raft.GetTerm(), raft.GetIndex(), len(raft.GetEntries())}
 		if id == link.lastAppend && len(link.queue) > 0 {
-			return
+			return link
 		}
 		link.lastAppend = id
 	}
@@ -137,6 +141,13 @@ func (p *peer) enqueue(message outgoingMessage) {
 	case link.queue <- message:
 	default:
 		p.replica.metrics.droppedMessages.Inc()
+	}
+	return link
+}
+
+func (p *peerLink) flush() {
+	if sender := p.sender.Load(); sender != nil {
+		sender.Flush()
 	}
 }
 
@@ -153,37 +164,41 @@ func (p *peerLink) run() {
 			p.replica.config.Node.Logger.Warn("cannot send to a peer", "peer", p.name, "address", p.address, "error", err)
 		}
 		p.replica.update(func() { p.replica.core.ReportUnreachable(p.name) })
-		for range len(p.queue) {
-			<-p.queue
-			p.replica.metrics.droppedMessages.Inc()
+		for dropped := p.takeEnvelope(); dropped != nil; dropped = p.takeEnvelope() {
+			p.replica.metrics.droppedMessages.Add(float64(len(dropped.Messages)))
 		}
 		_ = wait.Sleep(p.lifetime, p.replica.coreConfig.HeartbeatInterval)
 	}
 }
 
-// streamMessages sends the queue over one stream until that fails.
+// streamMessages lets flush send the queue over one stream, until that fails.
 func (p *peerLink) streamMessages() error {
 	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
-	stream, err := rpc.NewRaftClient(p.connection).SendMessages(ctx)
+	messages, err := rpc.NewRaftClient(p.connection).SendMessages(ctx)
 	if err != nil {
 		return err
 	}
-	for {
-		envelope := &replicapb.Envelope{}
+	p.sender.Store(stream.NewSender(messages, p.takeEnvelope))
+	defer p.sender.Store(nil)
+	p.flush()
+	return cmp.Or(messages.RecvMsg(&replicapb.Receipt{}), io.EOF)
+}
+
+// takeEnvelope returns nil if the queue is empty.
+func (p *peerLink) takeEnvelope() (envelope *replicapb.Envelope) {
+	for sizeBytes := 0; sizeBytes < maxEnvelopeBytes; {
 		select {
-		case <-ctx.Done():
-			return ctx.Err()
 		case message := <-p.queue:
-			sizeBytes := addMessage(envelope, message)
-			for sizeBytes < maxEnvelopeBytes && len(p.queue) > 0 {
-				sizeBytes += addMessage(envelope, <-p.queue)
+			if envelope == nil {
+				envelope = &replicapb.Envelope{}
 			}
-		}
-		if err := stream.Send(envelope); err != nil {
-			return getStreamError(stream, err)
+			sizeBytes += addMessage(envelope, message)
+		default:
+			return envelope
 		}
 	}
+	return envelope
 }
 
 // addMessage returns the bytes that it added to envelope.
@@ -221,21 +236,21 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 	defer cancel()
 	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
 	defer stallTimer.Stop()
-	stream, err := rpc.NewRaftClient(p.entryLink.connection).SendSnapshot(ctx)
+	chunks, err := rpc.NewRaftClient(p.entryLink.connection).SendSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	chunk := &replicapb.SnapshotChunk{Envelope: &replicapb.Envelope{}}
 	addMessage(chunk.Envelope, message)
 	for {
-		if err := stream.Send(chunk); err != nil {
-			return getStreamError(stream, err)
+		if err := chunks.Send(chunk); err != nil {
+			return getStreamError(chunks, err)
 		}
 		stallTimer.Reset(snapshotStallTimeout)
 		data := make([]byte, snapshotChunkBytes)
 		count, err := file.Read(data)
 		if errors.Is(err, io.EOF) {
-			_, err = stream.CloseAndRecv()
+			_, err = chunks.CloseAndRecv()
 			return err
 		}
 		if err != nil {
@@ -246,9 +261,9 @@ func (p *peer) streamSnapshot(index uint64, message outgoingMessage) error {
 }
 
 // getStreamError returns the receiver's reason for a failed Send, if it gave one.
-func getStreamError[T any](stream grpc.ClientStreamingClient[T, replicapb.Receipt], sendErr error) error {
+func getStreamError(chunks rpc.Raft_SendSnapshotClient, sendErr error) error {
 	if errors.Is(sendErr, io.EOF) {
-		if _, err := stream.CloseAndRecv(); err != nil {
+		if _, err := chunks.CloseAndRecv(); err != nil {
 			return err
 		}
 	}

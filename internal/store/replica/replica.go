@@ -3,8 +3,8 @@
 //
 // One mutex guards the core. Whichever goroutine has an input takes the mutex,
 // calls the core and passes its outputs on, so a proposal crosses no event loop.
-// The slow work runs outside the mutex, on one goroutine each: the disk, the
-// state machine, snapshots, and every peer.
+// It also sends the messages. The slow work runs on one goroutine each: the disk,
+// the state machine and snapshots.
 package replica
 
 import (
@@ -205,13 +205,19 @@ func (r *Replica) runClock(ctx context.Context) error {
 // update runs change with the core locked and passes on the core's outputs. Once
 // the replica has stopped, it does nothing.
 func (r *Replica) update(change func()) {
+	links := make([]*peerLink, 0, 8)
+	defer func() {
+		for _, link := range links {
+			link.flush()
+		}
+	}()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.lifetime.Err() != nil {
 		return
 	}
 	change()
-	r.sendMessages(r.core.TakeMessages())
+	links = r.queueMessages(r.core.TakeMessages(), links)
 	if r.core.HasWrite() {
 		wait.Notify(r.writeSignal)
 	}
