@@ -25,6 +25,11 @@ controller judges schedules with the store's clock and offsets from the update, 
 function. A depot indexes only the few rules that win at some rating. A batch of 1,000 label rules
 takes 2.8 ms in the store with 400 depots and 4.0 ms with 4,000.
 
+Scheduled wide rules were missed at first: each depot planned all 1,000 and checked each for a start on
+the stream's receiver, and a stream of single writes rebuilt their scope each time. With 4,000 depots
+a cut then took up to 7 s. Depots now plan only the winners of each schedule, at intervals that grow
+with the number of depots, consecutive updates are merged, and the api spaces such writes.
+
 **Views.** Lists and dry runs read a shallow copy of the state. The pages of rules were already
 copy-on-write for snapshots. Sharing charger records too would make every depot copy them after each
 query, so only the queries that read them do.
@@ -46,6 +51,10 @@ its changes. 100,000 operations take 59 to 66 ms instead of 112 to 137, in alter
 depot is locked or the update is large, so that it never waits for one depot.
 
 ## What remains
+
+`ampgrant bench --workload abuse --duration 30s` at 5f8b9f5, on an idle 32-core machine, three seeds:
+safety cut p99 107, 123 and 143 ms (target 25; slowest cut 288 ms), convergence p99 173, 147 and 151 ms
+(target 100). No lease expired, no write failed, and each kind succeeded at least every 8 s.
 
 The store applies an entry at once, and a safety write behind it waits. That is 60 ms for the
 largest batch, and 43 ms for an edit of 10,000 chargers, or 122 ms if

@@ -35,9 +35,11 @@ const (
 	writeWorkBurst = 2 * maxWriteWork
 	// chargerWork is what an edit costs for each charger or circuit of its depot.
 	chargerWork = 4
-	// A write with a fleet or label rule makes the controllers visit every depot.
-	wideWriteWork = 100
-	wideRuleWork  = 10
+	// A write with a fleet or label rule makes each controller rebuild that scope's rules
+	// and visit every depot, which may take milliseconds however small the write is.
+	wideWritesPerSecond = 25
+	wideWriteBurst      = 100
+	wideRuleWork        = 10
 )
 
 // pacer delays the expensive requests of a token, so that they leave most of the
@@ -48,9 +50,18 @@ type pacer struct {
 	// write. adminDecoders keeps an admin's safety batch from waiting for other tokens.
 	codecs, adminDecoders *fair.Limiter
 
-	mutex      sync.Mutex
-	querySlots map[queryKey]*semaphore.Weighted
-	writeWork  map[string]*rate.Limiter // by token id
+	mutex        sync.Mutex
+	querySlots   map[queryKey]*semaphore.Weighted
+	writeBudgets map[string]writeBudget // by token id
+}
+
+type writeBudget struct {
+	work, wideWrites *rate.Limiter
+}
+
+// writeCost is what a write takes from a writeBudget.
+type writeCost struct {
+	work, wideWrites int
 }
 
 type queryKey struct {
@@ -63,7 +74,7 @@ func newPacer() *pacer {
 		codecs:        fair.NewLimiter(fair.Config{SlotCount: slotCount, Share: 0.1, Burst: time.Second, MaxDelay: pacingTimeout / 2}),
 		adminDecoders: fair.NewLimiter(fair.Config{SlotCount: slotCount}),
 		querySlots:    map[queryKey]*semaphore.Weighted{},
-		writeWork:     map[string]*rate.Limiter{},
+		writeBudgets:  map[string]writeBudget{},
 	}
 }
 
@@ -195,28 +206,36 @@ func (c pacedContext) Write(data []byte) (int, error) {
 	return c.humaContext.BodyWriter().Write(data)
 }
 
-// admitWrite waits until the token's budget covers the work of a write.
-func (p *pacer) admitWrite(ctx context.Context, caller *wire.Token, work int) error {
-	if work == 0 {
+// admitWrite waits until the token's budget covers the cost of a write.
+func (p *pacer) admitWrite(ctx context.Context, caller *wire.Token, cost writeCost) error {
+	if cost == (writeCost{}) {
 		return nil
 	}
-	p.mutex.Lock()
-	budget := p.writeWork[caller.Id]
-	if budget == nil {
-		budget = rate.NewLimiter(rate.Limit(maxWriteWork/pacingTimeout.Seconds()), writeWorkBurst)
-		p.writeWork[caller.Id] = budget
-	}
-	p.mutex.Unlock()
+	budget := p.getWriteBudget(caller.Id)
 	ctx, cancel := context.WithTimeout(ctx, pacingTimeout)
 	defer cancel()
-	if budget.WaitN(ctx, work) != nil {
+	if budget.work.WaitN(ctx, cost.work) != nil || cost.wideWrites > 0 && budget.wideWrites.Wait(ctx) != nil {
 		return newPacingProblem(caller)
 	}
 	return nil
 }
 
-// estimateWriteWork counts nothing for a new depot, since a fleet is created only once.
-func estimateWriteWork(write *wire.Write, d *directory) int {
+func (p *pacer) getWriteBudget(tokenID string) writeBudget {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	budget, exists := p.writeBudgets[tokenID]
+	if !exists {
+		budget = writeBudget{
+			work:       rate.NewLimiter(rate.Limit(maxWriteWork/pacingTimeout.Seconds()), writeWorkBurst),
+			wideWrites: rate.NewLimiter(wideWritesPerSecond, wideWriteBurst),
+		}
+		p.writeBudgets[tokenID] = budget
+	}
+	return budget
+}
+
+// estimateWriteCost counts nothing for a new depot, since a fleet is created only once.
+func estimateWriteCost(write *wire.Write, d *directory) writeCost {
 	operations := write.GetRules().GetOperations()
 	work, wideCount := len(operations), 0
 	for _, operation := range operations {
@@ -229,8 +248,6 @@ func estimateWriteWork(write *wire.Write, d *directory) int {
 			work += (len(depot.Chargers) + len(depot.Circuits)) * chargerWork
 		}
 	}
-	if work = max(work-freeWriteWork, 0); wideCount > 0 {
-		work += wideWriteWork + wideCount*wideRuleWork
-	}
-	return min(work, maxWriteWork-freeWriteWork)
+	work = max(work-freeWriteWork, 0) + wideCount*wideRuleWork
+	return writeCost{work: min(work, maxWriteWork-freeWriteWork), wideWrites: min(wideCount, 1)}
 }

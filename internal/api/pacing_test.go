@@ -44,12 +44,23 @@ func TestAWritesPriorityFollowsTheCallersRole(t *testing.T) {
 	}
 }
 
+func TestWritesOfWideRulesAreSpaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, write, startTime := newPacer(), newTierBatch(1, "operator"), time.Now()
+		write.GetRules().Operations[0].Rule.Scope = &wire.Scope{Fleet: true}
+		for range wideWriteBurst + wideWritesPerSecond {
+			require.NoError(t, p.admitWrite(t.Context(), &wire.Token{}, estimateWriteCost(write, &directory{})))
+		}
+		assert.Equal(t, time.Second, time.Since(startTime).Round(time.Millisecond))
+	})
+}
+
 func TestLargeBatchesWaitForTheirTokensBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPacer()
 		admit := func(tokenID string, operationCount int) (time.Duration, error) {
 			startTime := time.Now()
-			err := p.admitWrite(t.Context(), &wire.Token{Id: tokenID}, estimateWriteWork(newTierBatch(operationCount, "operator"), &directory{}))
+			err := p.admitWrite(t.Context(), &wire.Token{Id: tokenID}, estimateWriteCost(newTierBatch(operationCount, "operator"), &directory{}))
 			return time.Since(startTime), err
 		}
 		requireDelay := func(tokenID string, operationCount int, expected time.Duration) {

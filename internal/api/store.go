@@ -47,7 +47,7 @@ func (s *server) admitWrite(ctx context.Context, caller *wire.Token, write *wire
 	if err := s.backlog.admitRoutineWrite(ctx, write.Priority); err != nil {
 		return err
 	}
-	return s.pacer.admitWrite(ctx, caller, estimateWriteWork(write, s.directory.getLatest()))
+	return s.pacer.admitWrite(ctx, caller, estimateWriteCost(write, s.directory.getLatest()))
 }
 
 // applyWrite is writeStore for a handler that responds with only the version.

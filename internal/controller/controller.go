@@ -114,6 +114,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func newController(config Config, store sessionOpener) *Controller {
 	c := &Controller{config: config, startTime: time.Now(), depots: map[string]*depot{}, relays: map[*relay]struct{}{}}
+	c.config.Reconciler.CountDepots = c.countDepots
 	config.Node.SetHealthCheck(c.checkHealth)
 	c.wakeTimers, c.queries = make(chan struct{}, 1), newQueryLimiters()
 	c.session = newSession(c, store)
@@ -200,6 +201,12 @@ func (c *Controller) getDepot(id string) *depot {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.depots[id]
+}
+
+func (c *Controller) countDepots() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.depots)
 }
 
 func (c *Controller) listDepots() []*depot {

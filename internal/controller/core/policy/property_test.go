@@ -124,6 +124,7 @@ func TestSharedWideRulesMatchAScan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		subject, rules := policy.New(modelLayout, nil), map[string]*wire.Rule{}
 		var wide *policy.WideRules
+		var updates []*wire.WideRuleUpdate
 		for range 8 {
 			// It is noon in the depot's time zone, and 10:00 in UTC.
 			update := &wire.WideRuleUpdate{
@@ -135,7 +136,12 @@ func TestSharedWideRulesMatchAScan(t *testing.T) {
 				rules[id].Daily = rapid.SampledFrom([]*wire.DailyWindow{nil, {Start: "09:00", End: "11:00"}, {Start: "11:00", End: "13:00"}}).Draw(t, "daily")
 				update.PutRules = append(update.PutRules, rules[id])
 			}
+			// The same updates arrive one by one, and as one message.
+			updates = append(updates, update)
 			wide = wide.Apply(update)
+			if rapid.Bool().Draw(t, "merged") {
+				wide = (*policy.WideRules)(nil).ApplySession(&wire.SessionUpdate{WideUpdates: updates}, nil)
+			}
 			selection := wide.Select(map[string]string{"region": "east", "vehicles": "vans"}, "east")
 			subject.SetWideRules(selection)
 
@@ -156,7 +162,8 @@ func TestSharedWideRulesMatchAScan(t *testing.T) {
 			unshared.Delete("r0")
 			delete(active, "r0")
 			requireEffects(t, active, unshared)
-			require.ElementsMatch(t, scheduled, slices.Collect(selection.IterateScheduled()))
+			all, upcoming := policy.New(modelLayout, scheduled), policy.New(modelLayout, slices.Collect(selection.IterateUpcoming()))
+			require.Equal(t, []any{all.Caps, all.SafetyCaps, all.Chargers}, []any{upcoming.Caps, upcoming.SafetyCaps, upcoming.Chargers})
 		}
 	})
 }

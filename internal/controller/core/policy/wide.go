@@ -44,6 +44,12 @@ type widePhases struct {
 	firstRuleID       string
 	active, scheduled []*wire.Rule
 	decisive          decisiveRules
+	// upcoming has the decisive ones among the scheduled rules of each schedule.
+	upcoming []*wire.Rule
+	// started is one of the rules that the group's latest update has activated, or nil.
+	started *wire.Rule
+	// safetyVersion is the highest version of a scheduled safety rule.
+	safetyVersion uint64
 }
 
 // GetRevision returns the revision of the latest update.
@@ -79,7 +85,9 @@ func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
 	for _, id := range update.DeletedRuleIds {
 		removeRule(id)
 	}
+	isPut := make(map[*wire.Rule]bool, len(update.PutRules))
 	for _, rule := range update.PutRules {
+		isPut[rule] = true
 		removeRule(rule.Id)
 		key := markScope(rule)
 		next.rulesByID[rule.Id], candidates[key] = rule, append(candidates[key], rule)
@@ -87,7 +95,7 @@ func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
 	for key, list := range candidates {
 		if list = slices.DeleteFunc(list, func(rule *wire.Rule) bool { return next.rulesByID[rule.Id] != rule }); len(list) > 0 {
 			// A rule that is put again may be the same value.
-			next.groups[key] = newWideGroup(slices.Compact(sortRules(list)), update)
+			next.groups[key] = newWideGroup(slices.Compact(sortRules(list)), update, isPut)
 		}
 	}
 	next.indexGroups()
@@ -127,30 +135,47 @@ func sortRules(list []*wire.Rule) []*wire.Rule {
 	return list
 }
 
-func newWideGroup(list []*wire.Rule, update *wire.WideRuleUpdate) *wideGroup {
-	group := &wideGroup{scope: list[0].Scope, rules: list, phases: map[int32]*widePhases{0: newWidePhases(list, update.UnixMicros, 0)}}
+func newWideGroup(list []*wire.Rule, update *wire.WideRuleUpdate, isPut map[*wire.Rule]bool) *wideGroup {
+	group := &wideGroup{scope: list[0].Scope, rules: list, phases: map[int32]*widePhases{0: newWidePhases(list, update, isPut, 0)}}
 	if !slices.ContainsFunc(list, func(rule *wire.Rule) bool { return rule.Daily != nil }) {
 		return group
 	}
 	group.utcOffsetSeconds = update.UtcOffsetSeconds
 	for _, offsetSeconds := range update.UtcOffsetSeconds {
 		if group.phases[offsetSeconds] == nil {
-			group.phases[offsetSeconds] = newWidePhases(list, update.UnixMicros, offsetSeconds)
+			group.phases[offsetSeconds] = newWidePhases(list, update, isPut, offsetSeconds)
 		}
 	}
 	return group
 }
 
-func newWidePhases(list []*wire.Rule, unixMicros int64, utcOffsetSeconds int32) *widePhases {
+func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, isPut map[*wire.Rule]bool, utcOffsetSeconds int32) *widePhases {
 	phases := &widePhases{firstRuleID: list[0].Id}
+	bySchedule := map[rules.Schedule]*decisiveRules{}
 	for _, rule := range list {
-		if rule.GetSchedule().IsActive(unixMicros, utcOffsetSeconds) {
+		schedule := rule.GetSchedule()
+		if schedule.IsActive(update.UnixMicros, utcOffsetSeconds) {
 			phases.active = append(phases.active, rule)
 			phases.decisive.offerRule(rule)
-		} else {
-			phases.scheduled = append(phases.scheduled, rule)
+			// The store puts a rule again, without a new version, when its phase changes.
+			if isPut[rule] && rule.Version < update.Revision {
+				phases.started = rule
+			}
+			continue
+		}
+		phases.scheduled = append(phases.scheduled, rule)
+		if bySchedule[schedule] == nil {
+			bySchedule[schedule] = &decisiveRules{}
+		}
+		bySchedule[schedule].offerRule(rule)
+		if rule.IsSafety() {
+			phases.safetyVersion = max(phases.safetyVersion, rule.Version)
 		}
 	}
+	for _, decisive := range bySchedule {
+		phases.upcoming = append(phases.upcoming, decisive.appendRules(nil)...)
+	}
+	sortRules(phases.upcoming)
 	return phases
 }
 
@@ -199,25 +224,44 @@ func (s WideSelection) appendActive(list []*wire.Rule) []*wire.Rule {
 	return list
 }
 
-// CountScheduled returns the number of rules that are not active now.
-func (s WideSelection) CountScheduled() (count int) {
+// CountUpcoming returns the number of rules that IterateUpcoming yields.
+func (s WideSelection) CountUpcoming() (count int) {
 	for _, group := range s.groups {
-		count += len(group.scheduled)
+		count += len(group.upcoming)
 	}
 	return count
 }
 
-// IterateScheduled yields the rules that are not active now.
-func (s WideSelection) IterateScheduled() iter.Seq[*wire.Rule] {
+// IterateUpcoming yields those of the scheduled rules that have the effect of all.
+func (s WideSelection) IterateUpcoming() iter.Seq[*wire.Rule] {
 	return func(yield func(*wire.Rule) bool) {
 		for _, group := range s.groups {
-			for _, rule := range group.scheduled {
+			for _, rule := range group.upcoming {
 				if !yield(rule) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// FindStartedRule returns a rule that the store has activated since previous. It
+// returns nil if there is none, or if a later update has changed its scope again.
+func (s WideSelection) FindStartedRule(previous WideSelection) *wire.Rule {
+	for _, group := range s.groups {
+		if group.started != nil && previous.GetScheduledRule(group.started.Id).GetVersion() == group.started.Version {
+			return group.started
+		}
+	}
+	return nil
+}
+
+// GetScheduledSafetyVersion returns the highest version of a scheduled safety rule, or 0.
+func (s WideSelection) GetScheduledSafetyVersion() (version uint64) {
+	for _, group := range s.groups {
+		version = max(version, group.safetyVersion)
+	}
+	return version
 }
 
 // GetScheduledRule returns nil unless the rule with this id is scheduled.
@@ -241,8 +285,12 @@ func (s WideSelection) findRule(id string, getRules func(*widePhases) []*wire.Ru
 func (w *WideRules) ApplySession(update *wire.SessionUpdate, handle func(*wire.DepotUpdate, *WideRules)) *WideRules {
 	pending := update.WideUpdates
 	applyUpTo := func(revision uint64) {
-		for ; len(pending) > 0 && pending[0].Revision <= revision; pending = pending[1:] {
-			w = w.Apply(pending[0])
+		count := 0
+		for count < len(pending) && pending[count].Revision <= revision {
+			count++
+		}
+		if count > 0 {
+			w, pending = w.Apply(mergeWideUpdates(pending[:count])), pending[count:]
 		}
 	}
 	if update.Complete {
@@ -254,4 +302,30 @@ func (w *WideRules) ApplySession(update *wire.SessionUpdate, handle func(*wire.D
 	}
 	applyUpTo(math.MaxUint64)
 	return w
+}
+
+// mergeWideUpdates lets a burst of single writes rebuild each scope once. The last clock
+// is right for all rules, since one whose phase has changed since was put again.
+func mergeWideUpdates(updates []*wire.WideRuleUpdate) *wire.WideRuleUpdate {
+	last := updates[len(updates)-1]
+	if len(updates) == 1 {
+		return last
+	}
+	merged := &wire.WideRuleUpdate{Revision: last.Revision, UnixMicros: last.UnixMicros, UtcOffsetSeconds: last.UtcOffsetSeconds}
+	put := map[string]*wire.Rule{}
+	for _, update := range updates {
+		if update.ReplaceRules {
+			merged.ReplaceRules = true
+			clear(put)
+		}
+		merged.DeletedRuleIds = append(merged.DeletedRuleIds, update.DeletedRuleIds...)
+		for _, id := range update.DeletedRuleIds {
+			delete(put, id)
+		}
+		for _, rule := range update.PutRules {
+			put[rule.Id] = rule
+		}
+	}
+	merged.PutRules = slices.Collect(maps.Values(put))
+	return merged
 }

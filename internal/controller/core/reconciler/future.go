@@ -27,10 +27,13 @@ type future struct {
 	isStale         bool
 	nextPlanAt      unit.Instant
 	needsBudgets    bool
+	// Before nextSharedPlanAt, only the passage of time or a scheduled safety rule causes a plan.
+	nextSharedPlanAt unit.Instant
+	hasNewSafetyRule bool
 }
 
 func newFuture(timeZone string, scheduled schedule.Rules) future {
-	return future{timeZone: timeZone, rules: scheduled, isStale: true, nextPlanAt: unit.DistantPast}
+	return future{timeZone: timeZone, rules: scheduled, isStale: true, nextPlanAt: unit.DistantPast, nextSharedPlanAt: unit.DistantPast}
 }
 
 func (f *future) hasHorizons() bool {
@@ -51,6 +54,7 @@ func (f *future) getCalendar() schedule.Calendar {
 // updateFuture follows an update that removes deletedIDs from the active rules.
 func (r *Reconciler) updateFuture(update *wire.DepotUpdate, deletedIDs []string) {
 	f := &r.future
+	f.hasNewSafetyRule = f.hasNewSafetyRule || slices.ContainsFunc(update.ScheduledRules, (*wire.Rule).IsSafety)
 	if update.ReplaceRules {
 		f.rules, f.isStale = schedule.NewRules(update.ScheduledRules, r.selection), true
 		return
@@ -89,6 +93,10 @@ func (r *Reconciler) updatePlan(now unit.Instant) (hasNewHorizons bool) {
 	if !f.isStale && !isOutdated || now < f.nextPlanAt {
 		return false
 	}
+	if !isOutdated && !f.hasNewSafetyRule && now < f.nextSharedPlanAt {
+		return false
+	}
+	f.nextSharedPlanAt, f.hasNewSafetyRule = now.Add(r.getSharedPlanInterval()), false
 	hadHorizons := f.hasHorizons() || f.plan == nil
 	f.plan = schedule.NewPlan(r.layout, r.policy, f.rules, f.getCalendar(), storeTime)
 	f.plannedRevision, f.isStale = r.shared.Revision, false

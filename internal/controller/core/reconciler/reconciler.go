@@ -27,6 +27,8 @@ import (
 type Config struct {
 	Authority authority.Config
 	Delivery  delivery.Config
+	// CountDepots, unless it is nil, returns the number of depots that share the process.
+	CountDepots func() int
 }
 
 // DefaultConfig is the configuration of a controller without flags.

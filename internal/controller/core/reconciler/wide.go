@@ -1,9 +1,14 @@
 package reconciler
 
 import (
+	"time"
+
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
+
+// sharedPlanIntervalPerRule lets the plans of all depots take about a fifth of one processor.
+const sharedPlanIntervalPerRule = planIntervalPerRule / 4
 
 // applyWideRules reports whether the policy changed.
 func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
@@ -26,12 +31,20 @@ func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
 	if !selection.HasSameScheduledRules(previous) || f.hasHorizons() && f.plan.IsNear() {
 		f.isStale = true
 	}
+	f.hasNewSafetyRule = f.hasNewSafetyRule || selection.GetScheduledSafetyVersion() > previous.GetScheduledSafetyVersion()
 	if f.hasHorizons() {
-		for rule := range previous.IterateScheduled() {
-			if r.policy.GetRule(rule.Id).GetVersion() == rule.Version {
-				r.handleRuleStart(rule)
-			}
+		if started := selection.FindStartedRule(previous); started != nil {
+			r.handleRuleStart(started)
 		}
 	}
 	return hasChanged
+}
+
+// getSharedPlanInterval spaces the plans that wide rules make expensive. Every depot plans
+// the same ones, so together they would otherwise occupy all processors.
+func (r *Reconciler) getSharedPlanInterval() time.Duration {
+	if r.config.CountDepots == nil {
+		return 0
+	}
+	return time.Duration(r.selection.CountUpcoming()*r.config.CountDepots()) * sharedPlanIntervalPerRule
 }

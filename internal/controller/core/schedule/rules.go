@@ -70,13 +70,13 @@ func (r Rules) GetRule(id string) *wire.Rule {
 
 // GetCount returns the number of rules.
 func (r Rules) GetCount() int {
-	return r.byID.Len() + r.wide.CountScheduled()
+	return r.byID.Len() + r.wide.CountUpcoming()
 }
 
-// Iterate yields the wide rules, and then the others in id order.
+// Iterate yields the wide rules that decide an effect, and then the others in id order.
 func (r Rules) Iterate() iter.Seq[*wire.Rule] {
 	return func(yield func(*wire.Rule) bool) {
-		for rule := range r.wide.IterateScheduled() {
+		for rule := range r.wide.IterateUpcoming() {
 			if !yield(rule) {
 				return
 			}

@@ -42,6 +42,8 @@ type controllerView struct {
 	revision    uint64
 	depots      map[string]*depotView
 	wide        *policy.WideRules
+	// wideRuleIDs has every id that wide has ever had.
+	wideRuleIDs map[string]bool
 }
 
 type depotView struct {
@@ -178,8 +180,13 @@ func (v *controllerView) applyUpdate(t testingT, update *wire.SessionUpdate) {
 		depot.applyUpdate(t, change)
 	}
 	v.wide = v.wide.ApplySession(update, func(*wire.DepotUpdate, *policy.WideRules) {})
+	for _, wide := range update.WideUpdates {
+		for _, rule := range wide.PutRules {
+			v.wideRuleIDs[rule.Id] = true
+		}
+	}
 	for _, depot := range v.depots {
-		depot.addWideRules(t, v.wide)
+		depot.addWideRules(t, v.wide, v.wideRuleIDs)
 	}
 	v.revision = update.Revision
 }
@@ -211,7 +218,7 @@ func (d *depotView) applyUpdate(t testingT, change *wire.DepotUpdate) {
 	}
 }
 
-func (d *depotView) addWideRules(t testingT, wide *policy.WideRules) {
+func (d *depotView) addWideRules(t testingT, wide *policy.WideRules, wideRuleIDs map[string]bool) {
 	d.rules, d.scheduledRules = maps.Clone(d.ownRules), maps.Clone(d.ownScheduledRules)
 	config := d.assignment.Depot
 	if len(config.Circuits) == 0 {
@@ -226,8 +233,10 @@ func (d *depotView) addWideRules(t testingT, wide *policy.WideRules) {
 	for _, rule := range active.ListRules() {
 		addRule(d.rules, rule)
 	}
-	for rule := range selection.IterateScheduled() {
-		addRule(d.scheduledRules, rule)
+	for id := range wideRuleIDs {
+		if rule := selection.GetScheduledRule(id); rule != nil {
+			addRule(d.scheduledRules, rule)
+		}
 	}
 }
 
@@ -242,7 +251,7 @@ func (h *harness) connectController(name string, incarnation uint64) *controller
 	id := state.ControllerID{Name: name, Incarnation: incarnation}
 	view := h.controllers[name]
 	if view == nil || view.id != id {
-		view = &controllerView{id: id, depots: map[string]*depotView{}}
+		view = &controllerView{id: id, depots: map[string]*depotView{}, wideRuleIDs: map[string]bool{}}
 		h.controllers[name] = view
 	}
 	view.isConnected = false
