@@ -152,9 +152,11 @@ func (o *oracle) needsReport(c *capacity, owner *controller, depot *ownedDepot) 
 	switch {
 	case depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID:
 		return false
-	case c.isScheduled() && (o.store.hasClockJumped || owner.storeUnixMicros < c.phaseStartMicros):
-		// No schedule holds by a wrong clock, and an owner that lags may report on an earlier window.
+	case c.rule != nil && o.store.hasClockJumped:
+		// By a clock that is ahead, an owner takes steps for passed. Only ratings must hold then.
 		return false
+	case c.isScheduled() && owner.storeUnixMicros < c.phaseStartMicros:
+		return false // The report may be on an earlier window.
 	case c.isScheduled() && !c.isActive:
 		return !c.isSecured && c.nextChangeMicros != rules.Never
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 const (
@@ -44,10 +45,14 @@ func (w *world) getSlowestResponse() (slowest time.Duration) {
 }
 
 func (w *world) getConvergenceTimeout() time.Duration {
-	if slowest := w.getSlowestResponse(); w.hasSlowChargers || w.maxSettle > 0 {
-		return convergenceTimeout + slowAnswerCount*slowest
+	timeout := convergenceTimeout
+	if w.hasSlowChargers || w.maxSettle > 0 {
+		timeout += slowAnswerCount * w.getSlowestResponse()
 	}
-	return convergenceTimeout
+	if w.store.hasClockJumped {
+		timeout += state.MaxClockHold
+	}
+	return timeout
 }
 
 // isNearBoundary reports whether a rule starts or ends within lead.
@@ -94,7 +99,7 @@ func (w *world) findMismatch() string {
 	for _, c := range w.oracle.caps {
 		isInScope := c.slot == nil && !w.site.isDeleted[c.depotIndex] || c.slot != nil && c.slot.record != nil
 		switch {
-		case !isInScope, c.isScheduled() && w.store.hasClockJumped:
+		case !isInScope, c.rule != nil && w.store.hasClockJumped:
 		case c.isScheduled() && !c.isActive:
 			if !c.isSecured && w.canSecure(c) {
 				return c.name + " is not secured"

@@ -9,6 +9,14 @@ const (
 	bindingFile      = "internal/controller/core/authority/binding.go"
 	clockFile        = "internal/controller/core/authority/clock.go"
 	grantFile        = "internal/controller/core/authority/grant.go"
+	enforcementFile  = "internal/controller/core/authority/enforcement.go"
+	evidenceFile     = "internal/controller/core/authority/evidence.go"
+	horizonsFile     = "internal/controller/core/authority/horizons.go"
+	recordFile       = "internal/controller/core/authority/record.go"
+	termsFile        = "pkg/charger/terms.go"
+	layoutFile       = "internal/controller/core/layout/layout.go"
+	deliveryFile     = "internal/controller/core/delivery/delivery.go"
+	targetsFile      = "internal/controller/core/reconciler/targets.go"
 	writerFile       = "internal/controller/core/authority/writer.go"
 	anchorsFile      = "internal/controller/core/delivery/anchors.go"
 	nativeFile       = "internal/controller/core/delivery/native.go"
@@ -66,6 +74,15 @@ var mutations = []mutation{
 	{"S4 expiry releases the fallback", []edit{
 		{reservationFile, "r.LimitAmps = r.FallbackAmps\n", "*r = Reservation{}\n"},
 	}},
+	{"S4 current is released before the vehicle has settled", []edit{
+		{evidenceFile, "return now.Add(settle)", "return now"},
+	}},
+	{"S4 settle time has no margin for the owner's drift", []edit{
+		{layoutFile, " * 101 / 100", ""},
+	}},
+	{"S4 expiry does not wait for the vehicle to settle", []edit{
+		{deliveryFile, "nativeHold + config.Settle", "nativeHold"},
+	}},
 	{"S5 increase needs no headroom", []edit{
 		{serveFile, "min(targetAmps, r.authority.GetExposure(index)+headroomAmps)", "targetAmps"},
 		{grantFile, "range a.layout.Chargers[index].Counters {\n\t\theadroomAmps", "range []int32{} {\n\t\theadroomAmps"},
@@ -98,6 +115,27 @@ var mutations = []mutation{
 	{"S7 restore trusts the ceilings of the backup", []edit{
 		{recoveryFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
 	}},
+	{"S7 lease outlasts the stored hold", []edit{
+		{grantFile, "return heldUntil <= usable.heldUntil ||", "return true || heldUntil <= usable.heldUntil ||"},
+	}},
+	{"S7 stored hold counts from an earlier write", []edit{
+		{recordFile, "now.Add(time.Duration(stored.HoldMs) * time.Millisecond)", "now.Add(time.Duration(stored.HoldMs)*time.Millisecond - holdWritePeriod)"},
+	}},
+	{"S7 store accepts a write for an earlier layout", []edit{
+		{depotFile, "max(write.LayoutRevision, write.Epoch) != d.getLayoutRevision()", "false"},
+	}},
+	{"S8 successor takes rules after the enforced revision for enforced", []edit{
+		{enforcementFile, "rule.Version > assignment.EnforcedRevision || ", ""},
+	}},
+	{"S8 successor takes a rule that started after the enforced revision for enforced", []edit{
+		{enforcementFile, "assignment.ActivationRevision > assignment.EnforcedRevision", "false"},
+	}},
+	{"S8 enforced revision outlasts an edit", []edit{
+		{enforcementFile, "max(assignment.EditRevision, 1)", "1"},
+	}},
+	{"S8 enforced revision passes a pending cap", []edit{
+		{enforcementFile, "revision = min(revision, p.heldRevision)", "_ = p"},
+	}},
 	{"S8 ceilings are not inherited", []edit{
 		{authorityFile, "LimitAmps: inherited.limitAmps, FallbackAmps: inherited.fallbackAmps, ", ""},
 	}},
@@ -117,6 +155,10 @@ var mutations = []mutation{
 		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.controllers[id.Name] != nil:
 			s.controllers[id.Name].id = id
 		case isRegistration && registered == nil:`},
+	}},
+	{"S10 charger that an edit adds gets the depot's epoch", []edit{
+		{authorityFile, " unit.Epoch(a.layoutRevision),\n", " a.epoch,\n"},
+		{evidenceFile, "if c.epoch < epoch && epoch < unit.Epoch(a.layoutRevision) {", "if false {"},
 	}},
 	{"S10 restore reuses epochs", []edit{
 		{generationFile, "s.revision = uint64(unixMicros)", "s.revision++"},
@@ -146,5 +188,72 @@ var mutations = []mutation{
 	}},
 	{"S13 drain ends before it is acknowledged", []edit{
 		{depotFile, "r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0", "r.targetAmps == 0"},
+	}},
+	{"S14 charger ignores steps", []edit{
+		{chargerFile, "copySteps(grant.Steps)", "nil"},
+	}},
+	{"S14 charger boots above its lowest step", []edit{
+		{termsFile, "amps = min(amps, s.maxAmps)", "_ = s"},
+	}},
+	{"S14 no margin for the charger's drift", []edit{
+		{nativeGrantsFile, "return delay - delay/100 - min(delay/100, charger.DriftMargin)", "return delay"},
+	}},
+	{"S14 step is released without a margin for drift", []edit{
+		{nativeGrantsFile, "return delay + delay/99*2 + time.Microsecond", "return delay"},
+	}},
+	{"S14 step does not allow for the settle time", []edit{
+		{nativeGrantsFile, "step.StartsAt) - settle)", "step.StartsAt))"},
+	}},
+	{"S14 lease without steps outlasts the start", []edit{
+		{nativeGrantsFile, "grant.ExpiresAt = min(grant.ExpiresAt, clock)", ""},
+	}},
+	{"S14 step ceiling needs no headroom", []edit{
+		{horizonsFile, "if hasStep || !keepsFallback {", "if false && hasStep {"},
+	}},
+	{"S14 step ceiling of a charger without steps needs no headroom", []edit{
+		{horizonsFile, "if hasStep || !keepsFallback {", "if _ = hasStep; !keepsFallback {"},
+	}},
+	{"S14 step ceiling falls before the charger has the step", []edit{
+		{horizonsFile, "max(amps, a.GetExposureAt(index, h.StartsAt))", "amps"},
+	}},
+	{"S14 earlier cap replaces the step ceilings of a secured one", []edit{
+		{horizonsFile, "if isBetween && ", "if false && isBetween && "},
+	}},
+	{"S14 grant exceeds the step ceilings", []edit{
+		{grantFile, "bounds := slices.Clone(a.writer.records[index].usable.steps)", "var bounds []ledger.Step"},
+		removeAssertions,
+	}},
+	{"S14 step ceilings are not inherited", []edit{
+		{recordFile, "range stored.StepCeilings {", "range stored.StepCeilings[:0] {"},
+	}},
+	{"S14 step is released by the store's clock", []edit{
+		{clockFile, "	return a.ledger.Expire(a.clock.ConfirmedAt)", `for index := range a.chargers {
+			for position, step := range a.ledger.GetLatestSteps(index) {
+				if step.StartsAt <= a.clock.passedTime {
+					a.ledger.GetLatestSteps(index)[position].HeldUntil = a.clock.ConfirmedAt
+					a.ledger.CopyAccount(index, a.ledger, index)
+				}
+			}
+		}
+		return a.ledger.Expire(a.clock.ConfirmedAt)`},
+	}},
+	{"S15 limit rises before a restore is confirmed", []edit{
+		{grantFile, "headroomAmps < 0 || a.isUnconfirmed", "headroomAmps < 0"},
+		removeAssertions,
+	}},
+	{"S15 fallback rises before a restore is confirmed", []edit{
+		{grantFile, "min(fallbackAmps, a.ledger.GetStandingFallback(index))", "fallbackAmps + 0"},
+	}},
+	{"P4 hold is not stored", []edit{
+		{recordFile, "result.heldUntil = holdEnd", ""},
+	}},
+	{"P4 slow charger counts as silent", []edit{
+		{"internal/controller/core/reconciler/chargers.go", "case progress.State == delivery.Silent:", "case progress.State == delivery.Silent || progress.IsSlow():"},
+	}},
+	{"P8 inherited ceiling is a fixed load", []edit{
+		{targetsFile, "!a.IsFenced(index) && !l.isUnderPendingCap", "false"},
+	}},
+	{"P8 vehicle stops to cover for a lagging charger", []edit{
+		{targetsFile, "amps = max(amps, p.getLowerAmps(index, demands))", ""},
 	}},
 }

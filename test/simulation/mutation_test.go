@@ -25,9 +25,8 @@ const (
 	maxMutationSchedules = 1_000_000
 )
 
-var violationPattern = regexp.MustCompile(`seed \d+ violates P[135] .*`)
-
-// mutation removes one safety rule, or one clause of it, from the source.
+// mutation removes one safety rule, or one clause of it, from the source. One that is
+// named after a promise instead removes something that only that promise needs.
 type mutation struct {
 	name  string
 	edits []edit
@@ -70,7 +69,7 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
-	for number := 1; number <= 13; number++ {
+	for number := 1; number <= 15; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
 }
@@ -83,8 +82,13 @@ func TestMutationsAreCaught(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			property, isSafetyRule := "P[135]", strings.HasPrefix(m.name, "S")
+			if !isSafetyRule {
+				property = strings.Fields(m.name)[0]
+			}
+			violationPattern := regexp.MustCompile(`seed \d+ violates ` + property + ` .*`)
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-timeout=0", ".",
-				"-run", "^TestSchedules$", "-safety-only", "-schedules", fmt.Sprint(maxMutationSchedules)).CombinedOutput()
+				"-run", "^TestSchedules$", fmt.Sprintf("-safety-only=%t", isSafetyRule), "-schedules", fmt.Sprint(maxMutationSchedules)).CombinedOutput()
 			require.Error(t, err, "the mutation survived %d schedules", maxMutationSchedules)
 			require.Regexp(t, violationPattern, string(output))
 			t.Logf("%.140s", violationPattern.Find(output))

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -52,15 +53,29 @@ func (w *world) runStory() {
 	w.statistics.ActionCounts[next.name]++
 	next.run(w)
 	w.oracle.keepsEnforcement = false
-	for _, d := range w.devices {
-		d.observation.mustKeepCharging = false
-	}
+	w.endProtection()
 }
 
 // protectVehicles requires that all charging vehicles go on charging.
 func (w *world) protectVehicles() {
 	for _, d := range w.devices {
 		d.observation.mustKeepCharging = d.demand.MaxAmps > 0 && d.commandAmps > 0
+	}
+}
+
+// protectVehiclesUntilRelease is protectVehicles for a story in which chargers go silent now. The
+// current that one gives up may admit a paused vehicle, which may then displace a running one.
+func (w *world) protectVehiclesUntilRelease() {
+	const shortestRemainingLease = 10 * time.Second
+	w.protectVehicles()
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.demand.MaxAmps > 0 && d.commandAmps == 0 }) {
+		w.schedule(w.now+shortestRemainingLease, nil, w.endProtection)
+	}
+}
+
+func (w *world) endProtection() {
+	for _, d := range w.devices {
+		d.observation.mustKeepCharging = false
 	}
 }
 
@@ -126,7 +141,7 @@ func (w *world) runOutageAcrossStart() {
 }
 
 func (w *world) runTakeoverWithSilentChargers() {
-	w.protectVehicles()
+	w.protectVehiclesUntilRelease()
 	w.oracle.keepsEnforcement = true
 	until := w.now + w.drawDuration(5*time.Second, 45*time.Second)
 	for range 1 + w.random.IntN(2) {
@@ -194,7 +209,7 @@ func (w *world) runChangeBesideLaggingChargers() {
 
 // runRepeatedEditsOrTakeovers requires that a silent charger's current is released, and that the others keep their leases.
 func (w *world) runRepeatedEditsOrTakeovers() {
-	w.protectVehicles()
+	w.protectVehiclesUntilRelease()
 	disturb, period := w.changeLabel, w.drawLogDuration(time.Second, 20*time.Second)
 	// A successor counts a stored hold from its own start, and rounds it up.
 	releaseTime := charger.LeaseDuration + 10*time.Second

@@ -15,6 +15,19 @@ type observableState struct {
 	demand      charger.Demand
 	isConnected bool
 	isImpaired  bool
+	slowness    slowness
+}
+
+// slowness tells a slow charger, which is healthy, from one that loses messages.
+type slowness struct {
+	applyDelayMs, roundTripMs int32
+	isLossy                   bool
+}
+
+func (d *device) getSlownessLocked() slowness {
+	up, down := &d.uplink.impairment, &d.downlink.impairment
+	roundUp := func(duration time.Duration) int32 { return int32((duration + time.Millisecond - 1) / time.Millisecond) }
+	return slowness{roundUp(d.applyDelay), roundUp(up.delay + up.jitter + down.delay + down.jitter), up.lossProbability > 0 || down.lossProbability > 0}
 }
 
 // recordStateLocked adds an event to the history if the state has changed.
@@ -26,6 +39,7 @@ func (d *device) recordStateLocked(now time.Time) {
 		demand:      d.demand,
 		isConnected: d.isConnectedLocked(),
 		isImpaired:  d.applyDelay > 0 || d.uplink.impairment != impairment{} || d.downlink.impairment != impairment{},
+		slowness:    d.getSlownessLocked(),
 	}
 	if state == d.recorded {
 		return
@@ -52,6 +66,9 @@ func (d *device) recordStateLocked(now time.Time) {
 		Connected:       state.isConnected,
 		Impaired:        state.isImpaired,
 		LeaseExpired:    hasExpired,
+		ApplyDelayMs:    state.slowness.applyDelayMs,
+		RoundTripMs:     state.slowness.roundTripMs,
+		Lossy:           state.slowness.isLossy,
 
 		PreviousStatusClock: d.statusClock,
 	}
