@@ -18,11 +18,15 @@ type faultKind struct {
 	name, summary string
 	// weight is the relative frequency in the mix.
 	weight int
+	// prepare, if not nil, runs while the cluster is still healthy.
+	prepare func(*injection, context.Context) error
 	// inject returns once it has removed the cause of the fault.
 	inject func(*injection, context.Context) error
 
 	// isOutage allows failed writes and expired leases.
 	isOutage bool
+	// mayFailWrites allows only the first of those.
+	mayFailWrites bool
 	// isSingleFailure requires P7: at most one server is down or cut off at a time.
 	isSingleFailure bool
 	// keepsLimits requires that no limit of the idle depots changes.
@@ -58,7 +62,7 @@ var catalog = []faultKind{
 
 	{name: "majority-loss", summary: "lose the store majority for longer than a lease", weight: 1, inject: (*injection).loseMajorityPastLease, isOutage: true},
 	{name: "brief-majority-loss", summary: "lose the store majority for a few seconds", weight: 3, inject: (*injection).loseMajorityBriefly, isOutage: true},
-	{name: "restart-all", summary: "kill all servers and start them again", weight: 2, inject: (*injection).restartAllServers, isOutage: true},
+	{name: "restart-all", summary: "kill all servers and start them within 10 s", weight: 2, inject: (*injection).restartAllServers, mayFailWrites: true, keepsLimits: true},
 	{name: "power-loss", summary: "the same, and the stores lose their runtime directories", weight: 2, inject: (*injection).losePower, isOutage: true},
 
 	{name: "abuse", summary: "send the most expensive requests for longer than a lease", weight: 1, inject: (*injection).sendAbuse, keepsLimits: true},
@@ -68,6 +72,9 @@ var catalog = []faultKind{
 	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
 	{name: "ocpp-faults", summary: "make OCPP chargers reject or lose profiles, and step their clocks", weight: 5, inject: (*injection).breakOCPPChargers, needsOCPP: true},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
+	{name: "slow-chargers", summary: "cap a depot whose chargers take seconds to answer", weight: 1, inject: (*injection).slowChargersDown},
+	{name: "scheduled-cap", summary: "cut chargers off across the start of a scheduled cap", weight: 2, prepare: (*injection).scheduleCap, inject: (*injection).cutOffAcrossStart},
+	{name: "edits", summary: "edit depots 40 times a second for longer than a lease", weight: 1, inject: (*injection).editDepots, keepsLimits: true, isSingleFailure: true},
 }
 
 // DescribeScenarios returns one line for each scenario.

@@ -189,9 +189,12 @@ func (r *run) getBusyDepots() []topology.Depot {
 	return depots[:len(depots)-idleDepotCount]
 }
 
+func (r *run) getIdleDepots() []topology.Depot {
+	return r.config.Workload.Fleet.Depots[len(r.getBusyDepots()):]
+}
+
 func (r *run) evaluateHistory() (*Result, error) {
-	idleDepots := r.config.Workload.Fleet.Depots[len(r.getBusyDepots()):]
-	if err := checkChargerHistory(r.config.HistoryDirectory, idleDepots, r.faults, &r.expectations); err != nil {
+	if err := checkChargerHistory(r.config.HistoryDirectory, r.getIdleDepots(), r.faults, &r.expectations); err != nil {
 		return nil, err
 	}
 	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{ListOutages: true, RecoveryTime: settleTime})

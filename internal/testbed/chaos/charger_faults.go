@@ -74,21 +74,26 @@ func (i *injection) drawDrift() *int32 {
 }
 
 func (i *injection) patchChargersFor(ctx context.Context, duration time.Duration, drawPatch func() sim.ChargerPatch) error {
+	repair, err := i.patchChargers(ctx, i.drawChargers(), drawPatch)
+	if err != nil {
+		return err
+	}
+	return undoAfter(ctx, duration, repair)
+}
+
+func (i *injection) patchChargers(ctx context.Context, ids []string, drawPatch func() sim.ChargerPatch) (repair func() error, err error) {
 	zero := new(0.0)
 	healthy := sim.ChargerPatch{
 		UplinkLoss: zero, DownlinkLoss: zero, Duplicate: zero,
 		DelayMs: zero, JitterMs: zero, ApplyDelayMs: zero, ClockDriftPPM: new(int32(0)), ProfileFault: new(ocppcharger.NoFault),
 	}
 	var impairments, repairs []sim.BatchItem
-	for _, id := range i.drawChargers() {
+	for _, id := range ids {
 		impairments = append(impairments, sim.BatchItem{ID: id, ChargerPatch: drawPatch()})
 		repairs = append(repairs, sim.BatchItem{ID: id, ChargerPatch: healthy})
 	}
-	i.logStep("impair %d chargers for %v", len(impairments), duration)
-	if err := i.generator.PatchChargers(ctx, impairments); err != nil {
-		return err
-	}
-	return undoAfter(ctx, duration, func() error { return i.generator.PatchChargers(ctx, repairs) })
+	i.logStep("impair %d chargers", len(impairments))
+	return func() error { return i.generator.PatchChargers(ctx, repairs) }, i.generator.PatchChargers(ctx, impairments)
 }
 
 func (i *injection) rebootChargers(ctx context.Context) error {

@@ -18,15 +18,16 @@ import (
 
 // What a fault must leave intact, beyond the promises that the verifier checks.
 const (
-	expectRecovery      = "recovers_by_itself"
-	expectNoCrash       = "no_crash"
-	expectCleanExit     = "clean_exit_on_sigterm"
-	expectNoFailedWrite = "no_failed_write"
-	expectNoLeaseExpiry = "no_lease_expiry"
-	expectNoLimitChange = "no_limit_change"
-	expectRefusal       = "writes_refused_within_5s"
-	expectConvergence   = "converges_within_1s"
-	expectFallback      = "fallbacks_within_30s"
+	expectRecovery        = "recovers_by_itself"
+	expectNoCrash         = "no_crash"
+	expectCleanExit       = "clean_exit_on_sigterm"
+	expectNoFailedWrite   = "no_failed_write"
+	expectNoLeaseExpiry   = "no_lease_expiry"
+	expectNoLimitChange   = "no_limit_change"
+	expectSlowConvergence = "slow_chargers_converge"
+	expectRefusal         = "writes_refused_within_5s"
+	expectConvergence     = "converges_within_1s"
+	expectFallback        = "fallbacks_within_30s"
 )
 
 type expectationLog struct {

@@ -30,8 +30,9 @@ type injection struct {
 	*run
 	// random belongs to this fault, so a different store leader cannot shift
 	// the draws of later faults.
-	random *rand.Rand
-	record *FaultRecord
+	random    *rand.Rand
+	record    *FaultRecord
+	scheduled scheduledCap
 }
 
 // logStep adds a step to the fault's record and to the progress output.

@@ -88,7 +88,8 @@ func (i *injection) failSeveralRoles(ctx context.Context) error {
 }
 
 func (i *injection) restartAllServers(ctx context.Context) error {
-	return i.disruptFor(ctx, i.killNodes, i.drawBriefDuration(), i.cluster.GetNodes(serverRoles...)...)
+	downtime := drawElement([]time.Duration{i.drawBriefDuration(), maxRestartDowntime}, i.random)
+	return i.disruptFor(ctx, i.killNodes, downtime, i.cluster.GetNodes(serverRoles...)...)
 }
 
 // losePower keeps the page cache, so it loses no unsynced write.

@@ -79,6 +79,11 @@ func (r *run) injectFaults(ctx context.Context) error {
 func (i *injection) runFault(ctx context.Context) (hasRecovered bool, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, faultTimeout, fmt.Errorf("the fault has not ended after %v", faultTimeout))
 	defer cancel()
+	if prepare := i.record.kind.prepare; prepare != nil {
+		if err := prepare(i, ctx); err != nil {
+			return false, err
+		}
+	}
 	failedBefore := i.generator.GetStatistics().FailedWriteCount
 	description := fmt.Sprintf("%d %s", i.record.Number, i.record.Kind)
 	i.generator.RecordMarker(history.MarkerFaultStart, description)
@@ -100,7 +105,7 @@ func (i *injection) runFault(ctx context.Context) (hasRecovered bool, err error)
 	}
 	crashErr := i.takeCrashes()
 	i.check(expectNoCrash, crashErr)
-	if !i.record.kind.isOutage {
+	if !i.record.kind.isOutage && !i.record.kind.mayFailWrites {
 		i.check(expectNoFailedWrite, checkNoNewFailures(i.generator.GetStatistics().FailedWriteCount-failedBefore))
 	}
 	return recoveryErr == nil && crashErr == nil, nil
