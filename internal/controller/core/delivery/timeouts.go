@@ -61,6 +61,9 @@ func (p *Progress) checkLiveness(now unit.Instant) {
 		}
 	case p.State == Late && now.Sub(p.getSilenceStart()) >= max(silenceTimeout, 2*p.answerTime):
 		p.State = Silent
+	case p.State == Late && now.Sub(p.awaitedSince) >= 2*max(maxAnswerTime, p.answerTime):
+		// A slow charger's periodic Status passes for the answer to a repetition even if its downlink is dead.
+		p.State = Silent
 	}
 }
 
