@@ -115,7 +115,7 @@ func (c *testCluster) verifyHistory() {
 	report, err := verify.Check(c.historyDirectory, verify.Options{})
 	if assert.NoError(c.t, err) {
 		assert.Positive(c.t, report.Promises["P1"].CheckedCount)
-		for _, promise := range []string{"P1", "P2", "P3", "P5"} {
+		for _, promise := range []string{"P1", "P2", "P3", "P5", "P8"} {
 			assert.Zero(c.t, report.Promises[promise].ViolationCount, "%s is violated:\n%s", promise, report.FormatPromises())
 		}
 	}

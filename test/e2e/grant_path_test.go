@@ -31,7 +31,6 @@ func startCheckedCluster(t *testing.T, checkReport func(*verify.Report), depot t
 	// Cleanups run in reverse order, so this one follows the cluster's stop.
 	t.Cleanup(func() {
 		if report, err := verify.Check(directory, verify.Options{}); assert.NoError(t, err) && !t.Failed() {
-			assert.Zero(t, report.Promises["P8"].ViolationCount, report.FormatPromises())
 			checkReport(report)
 		}
 	})

@@ -82,6 +82,7 @@ func TestMutationsAreCaught(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel() // Most of the time is spent in the compiler and the linker.
 			property, isSafetyRule := "P[135]", strings.HasPrefix(m.name, "S")
 			if !isSafetyRule {
 				property = strings.Fields(m.name)[0]
