@@ -54,11 +54,11 @@ func removeFallbacks(depot topology.Depot) topology.Depot {
 	return depot
 }
 
-func (c *testCluster) waitForRuleStatus(ruleID string, isExpected func(client.RuleStatus) bool) {
+func (c *testCluster) waitForCapStatus(isExpected func(client.RuleStatus) bool) {
 	c.t.Helper()
 	waitUntil(c.t, func() error {
 		var status client.RuleStatus
-		if err := c.Request(c.t.Context(), http.MethodGet, c.APIURL+"/v1/rules/"+ruleID+"/status", nil, &status); err != nil || isExpected(status) {
+		if err := c.Request(c.t.Context(), http.MethodGet, c.APIURL+"/v1/rules/cap/status", nil, &status); err != nil || isExpected(status) {
 			return err
 		}
 		return fmt.Errorf("unexpected status %+v", status)
@@ -135,7 +135,7 @@ func TestScheduledCapHoldsFromItsFirstInstant(t *testing.T) {
 			c.waitForLimits(limits{"a": maxAmps})
 			start := time.Now().Add(36 * time.Second)
 			c.putRule("cap", newScheduledCap(test.capAmps, start))
-			c.waitForRuleStatus("cap", isSecured)
+			c.waitForCapStatus(isSecured)
 
 			c.holdLimits(limits{"a": maxAmps}, time.Until(start)-test.cutOffLead)
 			assert.EqualValues(t, fallbackAmps, c.getCharger("a").FallbackAmps)
@@ -144,7 +144,7 @@ func TestScheduledCapHoldsFromItsFirstInstant(t *testing.T) {
 			time.Sleep(time.Until(start))
 			view := c.getCharger("a")
 			assert.LessOrEqual(t, max(view.ActiveAmps, view.FallbackAmps), int32(test.capAmps))
-			c.waitForRuleStatus("cap", isEnforced)
+			c.waitForCapStatus(isEnforced)
 		})
 	}
 }
@@ -156,11 +156,11 @@ func TestScheduledCapNamesTheChargersThatHaveNotConfirmedIt(t *testing.T) {
 	c.waitForLimits(limits{"a": maxAmps, "b": maxAmps})
 	c.setLinkLoss("a", 1)
 	c.putRule("cap", newScheduledCap(0, time.Now().Add(23*time.Hour)))
-	c.waitForRuleStatus("cap", func(status client.RuleStatus) bool {
+	c.waitForCapStatus(func(status client.RuleStatus) bool {
 		return assert.ObjectsAreEqual([]client.UnsecuredDepot{{ID: "north", UnconfirmedChargers: []string{"a"}}}, status.UnsecuredDepots)
 	})
 	c.setLinkLoss("a", 0)
-	c.waitForRuleStatus("cap", isSecured)
+	c.waitForCapStatus(isSecured)
 	assert.NoError(t, c.checkLimits(limits{"a": maxAmps, "b": maxAmps}))
 }
 
@@ -169,7 +169,10 @@ func TestSlowChargersCharge(t *testing.T) {
 	slownesses := map[string]object{
 		"a": {"apply_delay_ms": 1100}, "b": {"apply_delay_ms": 5000}, "c": {"apply_delay_ms": 11_000}, "d": {"delay_ms": 1500},
 	}
-	c := startClusterWithoutStops(t, removeFallbacks(newDepot("north", 200, "a", "b", "c", "d")))
+	c := startCheckedCluster(t, func(report *verify.Report) {
+		assert.Positive(t, report.Promises["P4"].Checks["slow_chargers"].CheckedCount)
+		assert.Zero(t, report.StopCount)
+	}, removeFallbacks(newDepot("north", 200, "a", "b", "c", "d")))
 	for chargerID, slowness := range slownesses {
 		c.patchCharger(chargerID, slowness)
 		c.plug(chargerID)
@@ -213,7 +216,7 @@ func TestTakeoverStopsNoVehicleBesideASilentCharger(t *testing.T) {
 			c.plug("healthy", "silent")
 			if test.newRule != nil {
 				c.putRule("cap", test.newRule())
-				c.waitForRuleStatus("cap", isEnforced)
+				c.waitForCapStatus(isEnforced)
 			}
 			c.waitForLimits(limits{"healthy": 7, "silent": 7})
 			time.Sleep(storedStateDelay)
@@ -258,7 +261,7 @@ func TestEditsDoNotKeepASilentChargersCurrentReserved(t *testing.T) {
 	c, depot := startBesideASilentCharger(t)
 	c.editLabels(depot, 20*time.Second)
 	c.waitForLimits(limits{"silent": 0, "waiting": 20})
-	c.waitForRuleStatus("cap", isEnforced)
+	c.waitForCapStatus(isEnforced)
 }
 
 func TestTakeoversDoNotKeepASilentChargersCurrentReserved(t *testing.T) {

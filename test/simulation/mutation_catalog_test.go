@@ -248,7 +248,7 @@ var mutations = []mutation{
 		{recordFile, "result.heldUntil = holdEnd", ""},
 	}},
 	{"P4 slow charger counts as silent", []edit{
-		{"internal/controller/core/reconciler/chargers.go", "case progress.State == delivery.Silent:", "case progress.State == delivery.Silent || progress.IsSlow():"},
+		{"internal/controller/core/reconciler/chargers.go", "case progress.State == delivery.Silent ||", "case progress.State == delivery.Silent || progress.IsSlow() ||"},
 	}},
 	{"P8 inherited ceiling is a fixed load", []edit{
 		{targetsFile, "!a.IsFenced(index) && !l.isUnderPendingCap", "false"},
