@@ -142,14 +142,21 @@ func (t *enforcementTracker) update(ctx context.Context, d *directory, read *wir
 		t.finish(client.RuleSuperseded)
 		return
 	case len(read.ActiveDepotIds) > 0:
+		pendingBudgets := listPendingBudgets(read.Total, false)
+		for _, budget := range pendingBudgets {
+			delete(t.reports, budget.DepotId)
+		}
 		t.collectReports(ctx, d, rule, read.ActiveDepotIds)
+		applyPendingBudgets(t.reports, pendingBudgets)
 		t.summarizeReports(read.ActiveDepotIds)
 	case len(read.ScheduledDepotIds) > 0:
 		t.finish(client.RuleScheduled)
 	default:
 		t.finish(client.RuleInactive)
 	}
-	t.checkSecured(ctx, d, rule, read.ScheduledDepotIds)
+	t.checkSecured(ctx, d, rule, read)
+	t.addTotal(read.Total)
+	t.status.CapScope = getCapScope(rule)
 }
 
 func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) {

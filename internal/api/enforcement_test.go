@@ -37,12 +37,12 @@ func TestWaitEndsWhenEveryDepotIsEnforced(t *testing.T) {
 	status, err := f.admin.GetRuleStatus(t.Context(), "cut", 0)
 	require.NoError(t, err)
 	assert.Equal(t, &client.RuleStatus{
-		ID: "cut", Version: f.store.getRevision(), Status: client.RuleBlocked, DepotCount: 2, PendingDepots: blockedNorth,
+		ID: "cut", Version: f.store.getRevision(), Status: client.RuleBlocked, DepotCount: 2, PendingDepots: blockedNorth, CapScope: client.CapEachDepot,
 	}, status)
 	require.Empty(t, results)
 
 	controller.blockedDepotID.Store("")
-	assert.Equal(t, &client.WriteResult{Version: status.Version, Status: client.RuleEnforced}, <-results)
+	assert.Equal(t, &client.WriteResult{Version: status.Version, Status: client.RuleEnforced, CapScope: client.CapEachDepot}, <-results)
 	assert.Equal(t, http.StatusOK, f.send("viewer", "GET /v1/rules/cut/status?wait=enforced&timeout=20", "").status)
 }
 
@@ -63,7 +63,7 @@ func TestDrainEndsAWaitWithItsBlockers(t *testing.T) {
 	f := newFixture(t)
 	results := f.startBlockedWait(f.startController("controller-1"))
 	f.stop()
-	assert.Equal(t, &client.WriteResult{Version: f.store.getRevision(), Status: client.RuleBlocked, PendingDepots: blockedNorth}, <-results)
+	assert.Equal(t, &client.WriteResult{Version: f.store.getRevision(), Status: client.RuleBlocked, PendingDepots: blockedNorth, CapScope: client.CapEachDepot}, <-results)
 }
 
 func TestRuleIsNotEnforcedWhileAnOwnerIsSilent(t *testing.T) {

@@ -66,7 +66,12 @@ func describeConstraint(status *client.ChargerStatus) string {
 func describeCircuitConstraint(status *client.ChargerStatus) string {
 	constraint := status.Constraint
 	source := "its rating"
-	if constraint.Rule != "" {
+	switch {
+	case constraint.CapScope == client.CapTotal:
+		source = "its depot's budget of the total of rule " + constraint.Rule
+	case constraint.CapScope == client.CapEachDepot:
+		source = "rule " + constraint.Rule + ", which caps each depot"
+	case constraint.Rule != "":
 		source = "rule " + constraint.Rule
 	}
 	circuit := fmt.Sprintf("circuit %s, limited to %d A by %s,", constraint.Circuit, constraint.Amps, source)

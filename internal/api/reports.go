@@ -58,6 +58,7 @@ func convertCircuitReport(circuit *wire.CircuitReport) client.CircuitStatus {
 		RatingAmps:   circuit.RatingAmps,
 		CapAmps:      circuit.CapAmps,
 		CapRule:      circuit.CapRuleId,
+		CapScope:     client.CapScope(circuit.CapScope),
 		ExposureAmps: circuit.ExposureAmps,
 	}
 }
@@ -82,10 +83,11 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 		SessionEnergyWh: charger.SessionEnergyWh,
 		Priority:        charger.Priority,
 		Constraint: client.Constraint{
-			Kind:    charger.Constraint.GetKind(),
-			Amps:    charger.Constraint.GetAmps(),
-			Circuit: charger.Constraint.GetCircuitId(),
-			Rule:    charger.Constraint.GetRuleId(),
+			Kind:     charger.Constraint.GetKind(),
+			Amps:     charger.Constraint.GetAmps(),
+			Circuit:  charger.Constraint.GetCircuitId(),
+			Rule:     charger.Constraint.GetRuleId(),
+			CapScope: client.CapScope(charger.Constraint.GetCapScope()),
 		},
 		Protocol:           cmp.Or(charger.Protocol, string(topology.ProtocolNative)),
 		UncontrolledReason: charger.UncontrolledReason,

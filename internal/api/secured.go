@@ -11,11 +11,13 @@ import (
 
 // checkSecured adds to the status whether the rule's next start is secured in the
 // depots where that is ahead. A depot whose owner does not answer is not secured.
-func (t *enforcementTracker) checkSecured(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) {
+func (t *enforcementTracker) checkSecured(ctx context.Context, d *directory, rule *wire.Rule, read *wire.ReadResult) {
+	depotIDs := read.ScheduledDepotIds
 	if len(depotIDs) == 0 {
 		return
 	}
 	reports := fetchEnforcement(ctx, d, rule, depotIDs)
+	applyPendingBudgets(reports, listPendingBudgets(read.Total, true))
 	for _, id := range depotIDs {
 		// The rule may have started since the store was read.
 		if report := reports[id]; !report.GetSecured() && !report.GetEnforced() {

@@ -92,6 +92,29 @@ type RuleStatus struct {
 	// caps will hold from that instant, even for chargers that are cut off by then.
 	Secured         *bool            `json:"secured,omitempty"`
 	UnsecuredDepots []UnsecuredDepot `json:"unsecured_depots,omitempty"`
+	// CapScope is CapEachDepot if the rule has max_amps, max_percent or max_watts for a fleet or label scope.
+	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot"`
+	// Budgets is set for a rule with a total.
+	Budgets []DepotBudget `json:"budgets,omitempty"`
+}
+
+// CapScope says how the cap of a rule with a fleet or label scope applies to its depots.
+type CapScope string
+
+// The values of a CapScope. It is empty for any other cap.
+const (
+	// CapEachDepot means that each depot may draw the whole cap.
+	CapEachDepot CapScope = "each_depot"
+	// CapTotal means that the cap is the depot's budget of a total.
+	CapTotal CapScope = "total"
+)
+
+// DepotBudget is a depot's present part of a total, on each phase.
+type DepotBudget struct {
+	Depot string `json:"depot"`
+	Amps  int32  `json:"amps"`
+	// HeldAmps is what counts against the total. It exceeds Amps until a decrease is enforced.
+	HeldAmps int32 `json:"held_amps"`
 }
 
 // UnsecuredDepot is a depot in which an outage could keep a scheduled cap from holding at its start.

@@ -124,8 +124,9 @@ type CircuitStatus struct {
 	RatingAmps int32  `json:"rating_amps"`
 	CapAmps    int32  `json:"cap_amps"`
 	// CapRule is the id of the rule that sets CapAmps, or empty for the rating.
-	CapRule      string `json:"cap_rule,omitempty"`
-	ExposureAmps int32  `json:"exposure_amps"`
+	CapRule      string   `json:"cap_rule,omitempty"`
+	CapScope     CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
+	ExposureAmps int32    `json:"exposure_amps"`
 }
 
 // ChargerStatus is the live state of a charger and the reason for it.
@@ -171,7 +172,8 @@ type Constraint struct {
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
 	// Rule is empty for a circuit that is limited by its rating.
-	Rule string `json:"rule,omitempty"`
+	Rule     string   `json:"rule,omitempty"`
+	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
 }
 
 // PendingIncrease is what a charger's increase waits for.

@@ -31,9 +31,10 @@ type WriteOptions struct {
 type WriteResult struct {
 	// Version is the revision of the write. It is absent after a dry run.
 	Version uint64 `json:"version,omitempty"`
-	// Status and PendingDepots are set after a wait, as in RuleStatus.
+	// Status, PendingDepots and CapScope are set after a wait, as in RuleStatus.
 	Status        RuleState      `json:"status,omitempty"`
 	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
+	CapScope      CapScope       `json:"cap_scope,omitempty" enum:"each_depot"`
 	DryRun        bool           `json:"dry_run,omitempty"`
 	// TargetChanges is set after a dry run of a rule write. Vehicles that would
 	// be paused come first, then the other vehicles, each by the size of the cut.

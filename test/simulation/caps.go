@@ -70,6 +70,7 @@ func (o *oracle) updateCaps(revision uint64) {
 		}
 	}
 	o.followSchedules()
+	o.updateTotals()
 }
 
 // isSameAs is false for a rule whose ids have come to denote another circuit.

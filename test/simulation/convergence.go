@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -93,7 +94,7 @@ func (w *world) findMismatch() string {
 			return s.id + " has no bound device"
 		}
 	}
-	if mismatch := w.findDeviceMismatch(nil); mismatch != "" {
+	if mismatch := cmp.Or(w.findDeviceMismatch(nil), w.findTotalMismatch()); mismatch != "" {
 		return mismatch
 	}
 	for _, c := range w.oracle.caps {
@@ -141,6 +142,10 @@ func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
 // bound devices' true demands. Other devices get no entry, which is 0 A. The
 // allocator has its own tests; here it checks the delivery of its inputs and results.
 func (w *world) computeReference(fixedAmps map[*device]int32) (targets, fallbacks map[*device]int32) {
+	return w.computeReferenceWith(fixedAmps, w.listBudgets)
+}
+
+func (w *world) computeReferenceWith(fixedAmps map[*device]int32, listBudgets func(depotID string) []*wire.Rule) (targets, fallbacks map[*device]int32) {
 	targets, fallbacks = map[*device]int32{}, map[*device]int32{}
 	for _, depot := range w.site.buildConfigs() {
 		compiled := layout.New(depot, nil)
@@ -159,7 +164,7 @@ func (w *world) computeReference(fixedAmps map[*device]int32) (targets, fallback
 			}
 		}
 		amps := make([]unit.Amps, len(devices))
-		allocator.New(compiled).Allocate(policy.New(compiled, active), demands, fixed, amps)
+		allocator.New(compiled).Allocate(policy.New(compiled, append(active, listBudgets(depot.Id)...)), demands, fixed, amps)
 		for index, d := range devices {
 			targets[d], fallbacks[d] = int32(amps[index]), int32(min(amps[index], compiled.Chargers[index].FallbackAmps))
 			if fallbacks[d] < d.getLowerAmps() {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -66,6 +67,11 @@ func (w *world) injectFaults(end time.Duration) {
 			for range actions[index].weight * drawOne(w.scheduler, 1, 1, 1, 5) {
 				enabled = append(enabled, &actions[index])
 			}
+		}
+	}
+	for index := range totalActions {
+		if w.options.HasTotals {
+			enabled = append(enabled, slices.Repeat([]*action{&totalActions[index]}, totalActions[index].weight)...)
 		}
 	}
 	maxGap := drawOne(w.scheduler, 4*time.Second, 10*time.Second, 30*time.Second)

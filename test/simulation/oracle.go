@@ -52,6 +52,7 @@ func (v *Violation) Error() string {
 type oracle struct {
 	*world
 	caps            []*capacity
+	totals          []*total
 	lastConfirmedAt time.Duration
 	// restoreRevision is that of the latest restore.
 	restoreRevision uint64
@@ -147,6 +148,7 @@ func (o *oracle) checkSafety() {
 			}
 		}
 	}
+	o.checkTotals()
 	for _, c := range o.caps {
 		var exposureAmps int32
 		if c.slot != nil {

@@ -123,6 +123,7 @@ func (o *oracle) followSchedules() {
 
 // forgetSchedules drops all reports on scheduled caps.
 func (o *oracle) forgetSchedules() {
+	o.forgetTotals()
 	for _, c := range o.caps {
 		c.capSchedule = capSchedule{}
 	}

@@ -23,6 +23,8 @@ type Options struct {
 	// SkipsInvariants omits PropertyCeilings and PropertyAdmission, which fail
 	// earlier and more often than a circuit is overdrawn.
 	SkipsInvariants bool
+	// HasTotals selects the schedules of two depots under caps on their sum.
+	HasTotals bool
 }
 
 // Statistics show what schedules have exercised.
@@ -32,8 +34,10 @@ type Statistics struct {
 	EnforcedCapCount int
 	// SecuredCapCount counts the starts of scheduled caps that had been reported as secured.
 	SecuredCapCount int
-	SimulatedTime   time.Duration
-	ActionCounts    map[string]int
+	// These two are likewise for totals.
+	EnforcedTotalCount, SecuredTotalCount int
+	SimulatedTime                         time.Duration
+	ActionCounts                          map[string]int
 }
 
 // settings differ between schedules and never affect safety.
@@ -94,6 +98,9 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	w.createSite()
 	w.runUntil(w.drawDuration(0, 4*time.Second))
 	switch kind := w.random.Float64(); {
+	case options.HasTotals:
+		w.changeTotal()
+		w.injectFaults(w.now + drawOne(w.scheduler, 20*time.Second, 90*time.Second))
 	case kind < 0.12:
 		w.injectLongFault()
 	case kind < 0.32:

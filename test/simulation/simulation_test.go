@@ -46,6 +46,8 @@ func (s *summary) add(statistics Statistics, violation *Violation) {
 	s.GrantCount += statistics.GrantCount
 	s.EnforcedCapCount += statistics.EnforcedCapCount
 	s.SecuredCapCount += statistics.SecuredCapCount
+	s.EnforcedTotalCount += statistics.EnforcedTotalCount
+	s.SecuredTotalCount += statistics.SecuredTotalCount
 	s.SimulatedTime += statistics.SimulatedTime
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count
@@ -56,7 +58,7 @@ func (s *summary) add(statistics Statistics, violation *Violation) {
 }
 
 // runSchedules uses all CPUs, and starts no further schedule after a violation.
-func runSchedules(firstSeed, count uint64) summary {
+func runSchedules(firstSeed, count uint64, hasTotals bool) summary {
 	result := summary{Statistics: Statistics{ActionCounts: map[string]int{}}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -64,7 +66,7 @@ func runSchedules(firstSeed, count uint64) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly})
+				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasTotals: hasTotals})
 				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
 					violation = nil
 				}
@@ -81,34 +83,46 @@ func runSchedules(firstSeed, count uint64) summary {
 	return result
 }
 
-func recordTrace(seed uint64) (string, Statistics) {
+func recordTrace(seed uint64, hasTotals bool) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasTotals: hasTotals})
 	return trace.String(), statistics
 }
 
-func failWithTrace(t *testing.T, violation *Violation) {
-	trace, _ := recordTrace(violation.Seed)
+func failWithTrace(t *testing.T, violation *Violation, hasTotals bool) {
+	trace, _ := recordTrace(violation.Seed, hasTotals)
 	lines := strings.SplitAfter(trace, "\n")
 	if !*printsTrace {
 		lines = lines[max(len(lines)-traceTailLineCount, 0):]
 	}
 	_, err := os.Stdout.WriteString(strings.Join(lines, ""))
 	require.NoError(t, err)
-	t.Fatalf("%v\nreplay: go test ./test/simulation -run TestSchedules -first-seed %d -schedules 1 -trace-events", violation, violation.Seed)
+	t.Fatalf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -schedules 1 -trace-events", violation, t.Name(), violation.Seed)
 }
 
 func TestSchedules(t *testing.T) {
-	result := runSchedules(*firstSeed, *scheduleCount)
+	result := runSchedules(*firstSeed, *scheduleCount, false)
 	if result.violation != nil {
-		failWithTrace(t, result.violation)
+		failWithTrace(t, result.violation, false)
 	}
 	t.Logf("%d schedules, %.0f simulated hours, %d events, %d grants, %d lowered caps enforced, %d secured caps started, actions: %v", result.scheduleCount,
 		result.SimulatedTime.Hours(), result.EventCount, result.GrantCount, result.EnforcedCapCount, result.SecuredCapCount, result.ActionCounts)
 }
 
+func TestTotalSchedules(t *testing.T) {
+	result := runSchedules(*firstSeed, *scheduleCount, true)
+	if result.violation != nil {
+		failWithTrace(t, result.violation, true)
+	}
+	t.Logf("%d schedules, %d totals enforced, %d secured totals started", result.scheduleCount, result.EnforcedTotalCount, result.SecuredTotalCount)
+	if result.scheduleCount >= 300 {
+		require.Positive(t, result.EnforcedTotalCount)
+		require.Positive(t, result.SecuredTotalCount)
+	}
+}
+
 func TestSchedulesExerciseEveryAction(t *testing.T) {
-	result := runSchedules(1, 300)
+	result := runSchedules(1, 300, false)
 	for _, action := range actions {
 		require.Positive(t, result.ActionCounts[action.name], action.name)
 	}
@@ -123,8 +137,8 @@ func TestSchedulesExerciseEveryAction(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	previousTrace := ""
 	for seed := range uint64(100) {
-		expectedTrace, expectedStatistics := recordTrace(seed)
-		actualTrace, _ := recordTrace(seed)
+		expectedTrace, expectedStatistics := recordTrace(seed, false)
+		actualTrace, _ := recordTrace(seed, false)
 		require.Equal(t, expectedTrace, actualTrace, "seed %d", seed)
 		require.NotEqual(t, previousTrace, actualTrace)
 		untracedStatistics, _ := Run(Options{Seed: seed})

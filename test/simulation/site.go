@@ -59,6 +59,9 @@ type placement struct {
 // needs another charger's cut.
 func (w *world) createSite() {
 	depotCount := drawOne(w.scheduler, 1, 1, maxDepotCount)
+	if w.options.HasTotals {
+		depotCount = maxDepotCount
+	}
 	for _, id := range depotIDs[:depotCount] {
 		w.site.depots = append(w.site.depots, &wire.Depot{Id: id, ReserveStandby: w.drawBool(0.2), Circuits: []*wire.Circuit{
 			{Id: circuitIDs[0], RatingAmps: w.drawRating()},

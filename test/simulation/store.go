@@ -173,7 +173,9 @@ func (s *store) commitCommand(action wire.ControllerCommand_Action, id state.Con
 func (s *store) proposeDepotWrite(writer *controller, write *wire.DepotWrite) {
 	commit := func() {
 		effects := s.commit(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
-		isAccepted := effects.GetSessionUpdate(writer.getID()) != nil
+		isAccepted := slices.ContainsFunc(effects.GetSessionUpdate(writer.getID()).GetDepots(), func(update *wire.DepotUpdate) bool {
+			return update.DepotId == write.DepotId && update.CommittedWriteNumber == write.Number && !update.ReplaceRules
+		})
 		if s.isTracing() {
 			s.logf(s, "commits write %d of %s epoch %d, accepted: %t", write.Number, write.DepotId, write.Epoch, isAccepted)
 		}

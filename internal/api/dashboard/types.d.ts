@@ -50,6 +50,7 @@ interface CircuitStatus {
   rating_amps: number;
   cap_amps: number;
   cap_rule?: string;
+  cap_scope?: "each_depot" | "total";
   exposure_amps: number;
 }
 
@@ -84,6 +85,8 @@ interface RuleEffects {
   max_amps?: number;
   max_percent?: number;
   max_watts?: number;
+  total_max_amps?: number;
+  total_max_watts?: number;
   charger_max_amps?: number;
   priority?: number;
   floor_amps?: number;
@@ -202,6 +205,8 @@ interface Effect {
   minimum: number;
   maximum: number;
   isCap?: boolean;
+  /** It needs a fleet or label scope. */
+  isTotal?: boolean;
   /** The only tier that may have the effect. */
   tier?: string;
   describe(value: string, scope: Scope): string;

@@ -105,6 +105,7 @@ func newRuleStatusCommand() *cobra.Command {
 		err = s.printResult(status, func(r *report) {
 			r.startTable("RULE", "VERSION", "STATUS", "ACTIVE DEPOTS", "PENDING DEPOTS")
 			r.addRow(status.ID, status.Version, status.Status, status.DepotCount, len(status.PendingDepots))
+			r.addCapScope(status)
 			r.addPendingDepots(status.PendingDepots)
 			r.addSecured(status)
 		})

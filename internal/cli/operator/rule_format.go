@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ type effect struct {
 func listEffects(rule *client.Rule) []effect {
 	return []effect{
 		{"max_amps", rule.MaxAmps}, {"max_percent", rule.MaxPercent}, {"max_watts", rule.MaxWatts},
+		{"total_max_amps", rule.TotalMaxAmps}, {"total_max_watts", rule.TotalMaxWatts},
 		{"charger_max_amps", rule.ChargerMaxAmps}, {"priority", rule.Priority}, {"floor_amps", rule.FloorAmps},
 	}
 }
@@ -24,11 +26,52 @@ func listEffects(rule *client.Rule) []effect {
 func formatEffects(rule *client.Rule) string {
 	var texts []string
 	for _, effect := range listEffects(rule) {
-		if effect.value != nil {
-			texts = append(texts, fmt.Sprintf("%s=%d", effect.name, *effect.value))
+		if effect.value == nil {
+			continue
+		}
+		texts = append(texts, fmt.Sprintf("%s=%d", effect.name, *effect.value))
+		if effect.capsEachDepot(rule.Scope) {
+			texts = append(texts, "(each depot)")
 		}
 	}
 	return strings.Join(texts, " ")
+}
+
+func (e effect) capsEachDepot(scope client.Scope) bool {
+	spansDepots := scope.Fleet || len(scope.Labels) > 0
+	return e.value != nil && spansDepots && strings.HasPrefix(e.name, "max_")
+}
+
+// addEachDepotNote is for a user who has meant a feeder's cap, and would get a multiple of it.
+func (r *report) addEachDepotNote(rule *client.Rule) {
+	hasTotal := rule.TotalMaxAmps != nil || rule.TotalMaxWatts != nil
+	if !hasTotal && slices.ContainsFunc(listEffects(rule), func(e effect) bool { return e.capsEachDepot(rule.Scope) }) {
+		r.addLine("The cap applies to each depot. To cap their sum, use --total-max-amps or --total-max-watts.")
+	}
+}
+
+// formatCapRule returns "" for an empty ruleID.
+func formatCapRule(ruleID string, scope client.CapScope) string {
+	switch scope {
+	case client.CapEachDepot:
+		return ruleID + " (each depot)"
+	case client.CapTotal:
+		return ruleID + " (budget of a total)"
+	default:
+		return ruleID
+	}
+}
+
+func (r *report) addCapScope(status *client.RuleStatus) {
+	if status.CapScope == client.CapEachDepot {
+		r.addLine("Its max_amps, max_percent or max_watts applies to each depot, not to their sum.")
+	}
+	if len(status.Budgets) > 0 {
+		r.startTable("DEPOT", "BUDGET", "HELD")
+	}
+	for _, budget := range status.Budgets {
+		r.addRow(budget.Depot, formatAmps(budget.Amps), formatAmps(budget.HeldAmps))
+	}
 }
 
 func formatScope(scope client.Scope) string {

@@ -54,9 +54,12 @@ one of another scope or tier needs --replace, or --loosen-safety for a safety ru
 
 SCOPE is --fleet, --labels, --depot, --depot with --circuit, or --charger.
 EFFECT is --max-amps, --max-percent, --max-watts, --charger-max-amps, --priority or --floor-amps.
+With --fleet or --labels these apply in each depot; --total-max-amps and --total-max-watts
+cap the sum over the depots.
 SCHEDULE is any of --daily, --weekdays, --start-time and --end-time.`,
 		Example: `  ampgrant rule set hot-panel --tier safety --depot north --circuit panel-1 --max-amps 120 --wait
   ampgrant rule set day-tariff --tier utility --fleet --max-percent 40 --daily 06:00-22:00 --weekdays mon-fri --dry-run
+  ampgrant rule set curtailment --tier utility --labels feeder=f7 --total-max-watts 500000 --wait
   ampgrant rule set early-bus --tier operator --charger north-001 --priority 10 --end-time +2h`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: s.completeIDs(listRuleIDs),
@@ -101,6 +104,7 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 			r.addLine("Replaced version %d: %s.", stored.Version, formatRule(&stored.Rule))
 		}
 		r.addRuleWriteResult(result)
+		r.addEachDepotNote(&rule)
 	})
 	return cmp.Or(err, s.checkEnforced(id, result.Status))
 }
@@ -118,6 +122,8 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	addEffectFlag(command, &rule.MaxAmps, document.RoundDown, "max-amps", "cap the sum in the scope at these `amps` on each phase")
 	addEffectFlag(command, &rule.MaxPercent, document.RoundDown, "max-percent", "cap the sum in the scope at this `percentage` of the rating")
 	addEffectFlag(command, &rule.MaxWatts, document.RoundDown, "max-watts", "cap the sum in the scope at these `watts` over three phases")
+	addEffectFlag(command, &rule.TotalMaxAmps, document.RoundDown, "total-max-amps", "cap the sum over all depots of --fleet or --labels at these `amps`")
+	addEffectFlag(command, &rule.TotalMaxWatts, document.RoundDown, "total-max-watts", "cap the sum over all depots of --fleet or --labels at these `watts`")
 	addEffectFlag(command, &rule.ChargerMaxAmps, document.RoundDown, "charger-max-amps", "cap each charger at these `amps`")
 	addEffectFlag(command, &rule.Priority, document.RoundNever, "priority", "`priority` from -100 to 100; the highest is served first")
 	addEffectFlag(command, &rule.FloorAmps, document.RoundDown, "floor-amps", "give each charger these `amps` before any is filled")

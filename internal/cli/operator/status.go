@@ -124,7 +124,8 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 	r.addDepots([]client.DepotSummary{status.DepotSummary})
 	r.startTable("CIRCUIT", "PARENT", "EXPOSURE", "CAP", "RATING", "CAP RULE")
 	for _, circuit := range status.Circuits {
-		r.addRow(circuit.ID, circuit.Parent, formatAmps(circuit.ExposureAmps), formatAmps(circuit.CapAmps), formatAmps(circuit.RatingAmps), circuit.CapRule)
+		r.addRow(circuit.ID, circuit.Parent, formatAmps(circuit.ExposureAmps), formatAmps(circuit.CapAmps), formatAmps(circuit.RatingAmps),
+			formatCapRule(circuit.CapRule, circuit.CapScope))
 	}
 	if len(status.ActiveRules) > 0 {
 		r.addRules(status.ActiveRules)
@@ -183,7 +184,7 @@ func formatChargerState(charger *client.ChargerStatus) string {
 func formatConstraint(constraint client.Constraint) string {
 	switch {
 	case constraint.Rule != "":
-		return "rule " + constraint.Rule
+		return "rule " + formatCapRule(constraint.Rule, constraint.CapScope)
 	case constraint.Circuit != "":
 		return "circuit " + constraint.Circuit
 	default:

@@ -543,7 +543,10 @@ type CircuitReport struct {
 	// The rule that sets cap_amps, or empty if it is the rating.
 	CapRuleId string `protobuf:"bytes,5,opt,name=cap_rule_id,json=capRuleId,proto3" json:"cap_rule_id,omitempty"`
 	// On the most loaded phase.
-	ExposureAmps  int32 `protobuf:"varint,6,opt,name=exposure_amps,json=exposureAmps,proto3" json:"exposure_amps,omitempty"`
+	ExposureAmps int32 `protobuf:"varint,6,opt,name=exposure_amps,json=exposureAmps,proto3" json:"exposure_amps,omitempty"`
+	// "each_depot" if the cap's rule has a fleet or label scope, "total" if the cap is
+	// the depot's budget of that rule's total, and otherwise empty.
+	CapScope      string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +621,13 @@ func (x *CircuitReport) GetExposureAmps() int32 {
 		return x.ExposureAmps
 	}
 	return 0
+}
+
+func (x *CircuitReport) GetCapScope() string {
+	if x != nil {
+		return x.CapScope
+	}
+	return ""
 }
 
 type ChargerReport struct {
@@ -839,7 +849,9 @@ type Constraint struct {
 	Amps      int32  `protobuf:"varint,2,opt,name=amps,proto3" json:"amps,omitempty"`
 	CircuitId string `protobuf:"bytes,3,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
 	// Empty for a circuit that is limited by its rating.
-	RuleId        string `protobuf:"bytes,4,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	RuleId string `protobuf:"bytes,4,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	// As in a CircuitReport.
+	CapScope      string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +910,13 @@ func (x *Constraint) GetCircuitId() string {
 func (x *Constraint) GetRuleId() string {
 	if x != nil {
 		return x.RuleId
+	}
+	return ""
+}
+
+func (x *Constraint) GetCapScope() string {
+	if x != nil {
+		return x.CapScope
 	}
 	return ""
 }
@@ -1535,7 +1554,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0eExposureSample\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x19\n" +
 	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12#\n" +
-	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\xb8\x01\n" +
+	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\xd5\x01\n" +
 	"\rCircuitReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
@@ -1543,7 +1562,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"ratingAmps\x12\x19\n" +
 	"\bcap_amps\x18\x04 \x01(\x05R\acapAmps\x12\x1e\n" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
-	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\"\xf6\x05\n" +
+	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
+	"\tcap_scope\x182 \x01(\tR\bcapScope\"\xf6\x05\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1572,14 +1592,15 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x04slow\x18( \x01(\bR\x04slow\x12\x1a\n" +
 	"\bprotocol\x182 \x01(\tR\bprotocol\x12/\n" +
 	"\x13uncontrolled_reason\x183 \x01(\tR\x12uncontrolledReason\x12\x14\n" +
-	"\x05fault\x184 \x01(\tR\x05fault\"l\n" +
+	"\x05fault\x184 \x01(\tR\x05fault\"\x89\x01\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x1d\n" +
 	"\n" +
 	"circuit_id\x18\x03 \x01(\tR\tcircuitId\x12\x17\n" +
-	"\arule_id\x18\x04 \x01(\tR\x06ruleId\"\x88\x01\n" +
+	"\arule_id\x18\x04 \x01(\tR\x06ruleId\x12\x1b\n" +
+	"\tcap_scope\x182 \x01(\tR\bcapScope\"\x88\x01\n" +
 	"\x0fPendingIncrease\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +

@@ -197,6 +197,7 @@ func (m *CircuitReport) CloneVT() *CircuitReport {
 	r.CapAmps = m.CapAmps
 	r.CapRuleId = m.CapRuleId
 	r.ExposureAmps = m.ExposureAmps
+	r.CapScope = m.CapScope
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -254,6 +255,7 @@ func (m *Constraint) CloneVT() *Constraint {
 	r.Amps = m.Amps
 	r.CircuitId = m.CircuitId
 	r.RuleId = m.RuleId
+	r.CapScope = m.CapScope
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -791,6 +793,9 @@ func (this *CircuitReport) EqualVT(that *CircuitReport) bool {
 	if this.ExposureAmps != that.ExposureAmps {
 		return false
 	}
+	if this.CapScope != that.CapScope {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -896,6 +901,9 @@ func (this *Constraint) EqualVT(that *Constraint) bool {
 		return false
 	}
 	if this.RuleId != that.RuleId {
+		return false
+	}
+	if this.CapScope != that.CapScope {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1727,6 +1735,15 @@ func (m *CircuitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CapScope) > 0 {
+		i -= len(m.CapScope)
+		copy(dAtA[i:], m.CapScope)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CapScope)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.ExposureAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExposureAmps))
 		i--
@@ -1985,6 +2002,15 @@ func (m *Constraint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CapScope) > 0 {
+		i -= len(m.CapScope)
+		copy(dAtA[i:], m.CapScope)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CapScope)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.RuleId) > 0 {
 		i -= len(m.RuleId)
@@ -2788,6 +2814,10 @@ func (m *CircuitReport) SizeVT() (n int) {
 	if m.ExposureAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExposureAmps))
 	}
+	l = len(m.CapScope)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2892,6 +2922,10 @@ func (m *Constraint) SizeVT() (n int) {
 	l = len(m.RuleId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.CapScope)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4518,6 +4552,38 @@ func (m *CircuitReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapScope", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CapScope = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5236,6 +5302,38 @@ func (m *Constraint) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RuleId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapScope", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CapScope = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -24,7 +24,8 @@ const (
 )
 
 // BudgetReport is what an owner says of a depot that has budgets. All currents in
-// this file are those of the most loaded phase of the depot's root circuit.
+// this file are those of the most loaded phase of the depot's root circuit. Like any
+// cap, a budget includes the base load.
 type BudgetReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Demand        *DepotDemand           `protobuf:"bytes,1,opt,name=demand,proto3" json:"demand,omitempty"`
@@ -77,7 +78,7 @@ func (x *BudgetReport) GetUsages() []*BudgetUsage {
 	return nil
 }
 
-// DepotDemand is what a depot would take if it had no budgets.
+// DepotDemand is what a depot would take beside its fixed current if it had no budgets.
 type DepotDemand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No vehicle is paused with this much.
@@ -186,8 +187,9 @@ type BudgetUsage struct {
 	HeldAmps int32 `protobuf:"varint,3,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
 	// 0 for an active budget, and the start of a scheduled one.
 	HeldFromUnixMicros int64 `protobuf:"varint,4,opt,name=held_from_unix_micros,json=heldFromUnixMicros,proto3" json:"held_from_unix_micros,omitempty"`
-	// The part that the owner cannot cut.
+	// The part that the owner cannot cut: the base load and the silent chargers.
 	FixedAmps     int32 `protobuf:"varint,5,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
+	BaseLoadAmps  int32 `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *BudgetUsage) GetFixedAmps() int32 {
 	return 0
 }
 
+func (x *BudgetUsage) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
+	}
+	return 0
+}
+
 // Budget is a depot's part of one total.
 type Budget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -273,6 +282,7 @@ type Budget struct {
 	HeldAmps           int32 `protobuf:"varint,6,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
 	HeldFromUnixMicros int64 `protobuf:"varint,7,opt,name=held_from_unix_micros,json=heldFromUnixMicros,proto3" json:"held_from_unix_micros,omitempty"`
 	FixedAmps          int32 `protobuf:"varint,8,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
+	BaseLoadAmps       int32 `protobuf:"varint,11,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	IsScheduled        bool  `protobuf:"varint,9,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
 	// It was lowered while the total was exceeded, and not only to serve another depot.
 	IsEnforcing   bool `protobuf:"varint,10,opt,name=is_enforcing,json=isEnforcing,proto3" json:"is_enforcing,omitempty"`
@@ -362,6 +372,13 @@ func (x *Budget) GetHeldFromUnixMicros() int64 {
 func (x *Budget) GetFixedAmps() int32 {
 	if x != nil {
 		return x.FixedAmps
+	}
+	return 0
+}
+
+func (x *Budget) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
 	}
 	return 0
 }
@@ -573,14 +590,15 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfallback_amps\x18\x04 \x01(\x05R\ffallbackAmps\x12*\n" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
-	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xaf\x01\n" +
+	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xd5\x01\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
 	"\theld_amps\x18\x03 \x01(\x05R\bheldAmps\x121\n" +
 	"\x15held_from_unix_micros\x18\x04 \x01(\x03R\x12heldFromUnixMicros\x12\x1d\n" +
 	"\n" +
-	"fixed_amps\x18\x05 \x01(\x05R\tfixedAmps\"\xd8\x02\n" +
+	"fixed_amps\x18\x05 \x01(\x05R\tfixedAmps\x12$\n" +
+	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\"\xfe\x02\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -590,7 +608,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\theld_amps\x18\x06 \x01(\x05R\bheldAmps\x121\n" +
 	"\x15held_from_unix_micros\x18\a \x01(\x03R\x12heldFromUnixMicros\x12\x1d\n" +
 	"\n" +
-	"fixed_amps\x18\b \x01(\x05R\tfixedAmps\x12!\n" +
+	"fixed_amps\x18\b \x01(\x05R\tfixedAmps\x12$\n" +
+	"\x0ebase_load_amps\x18\v \x01(\x05R\fbaseLoadAmps\x12!\n" +
 	"\fis_scheduled\x18\t \x01(\bR\visScheduled\x12!\n" +
 	"\fis_enforcing\x18\n" +
 	" \x01(\bR\visEnforcing\"\x9d\x01\n" +

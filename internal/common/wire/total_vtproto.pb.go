@@ -76,6 +76,7 @@ func (m *BudgetUsage) CloneVT() *BudgetUsage {
 	r.HeldAmps = m.HeldAmps
 	r.HeldFromUnixMicros = m.HeldFromUnixMicros
 	r.FixedAmps = m.FixedAmps
+	r.BaseLoadAmps = m.BaseLoadAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -100,6 +101,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.HeldAmps = m.HeldAmps
 	r.HeldFromUnixMicros = m.HeldFromUnixMicros
 	r.FixedAmps = m.FixedAmps
+	r.BaseLoadAmps = m.BaseLoadAmps
 	r.IsScheduled = m.IsScheduled
 	r.IsEnforcing = m.IsEnforcing
 	if len(m.unknownFields) > 0 {
@@ -281,6 +283,9 @@ func (this *BudgetUsage) EqualVT(that *BudgetUsage) bool {
 	if this.FixedAmps != that.FixedAmps {
 		return false
 	}
+	if this.BaseLoadAmps != that.BaseLoadAmps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -325,6 +330,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.IsEnforcing != that.IsEnforcing {
+		return false
+	}
+	if this.BaseLoadAmps != that.BaseLoadAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -604,6 +612,11 @@ func (m *BudgetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FixedAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixedAmps))
 		i--
@@ -663,6 +676,11 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsEnforcing {
 		i--
@@ -974,6 +992,9 @@ func (m *BudgetUsage) SizeVT() (n int) {
 	if m.FixedAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FixedAmps))
 	}
+	if m.BaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1014,6 +1035,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.IsEnforcing {
 		n += 2
+	}
+	if m.BaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1525,6 +1549,25 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
+			}
+			m.BaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1781,6 +1824,25 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEnforcing = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
+			}
+			m.BaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,8 @@ import { listWritableTiers } from "./rule_text.js";
 import { conditions, createConditionBadge, renderDepotTotals } from "./summary.js";
 import { renderTable } from "./table.js";
 
+const capScopeNotes = { own: "", each_depot: " (each depot)", total: " (this depot's part of a total)" };
+
 /** @typedef {CircuitStatus & {path: string[]}} CircuitRow The path has the ids from the root to the circuit. */
 
 /** Buttons that open the form with these defaults. @type {{text: string, defaults: Partial<Rule>}[]} */
@@ -38,7 +40,7 @@ function listCircuitColumns(context) {
     { title: "Exposure (A)", className: "number", render: (circuit) => circuit.exposure_amps },
     { title: "Cap (A)", className: "number", render: (circuit) => circuit.cap_amps },
     { title: "Rating (A)", className: "number", render: (circuit) => circuit.rating_amps },
-    { title: "Capped by", className: "text", render: (circuit) => circuit.cap_rule ?? "" },
+    { title: "Capped by", className: "text", render: (circuit) => (circuit.cap_rule ?? "") + capScopeNotes[circuit.cap_scope ?? "own"] },
     { title: "Actions", className: "actions", render: ({ id }) => createActions(context, [{ text: "Cap", defaults: {} }], id, { depot: context.id, circuit: id }) },
   ];
 }

@@ -4,7 +4,7 @@
 import { cloneTemplate, createElement, getElement } from "./dom.js";
 import { FieldError } from "./fields.js";
 import { formatLabels, formatNumber } from "./format.js";
-import { effects, getScopeKind, getTimeZone, listEffects, listWritableTiers } from "./rule_text.js";
+import { effects, getScopeKind, getTimeZone, listEffects, listWritableTiers, spansDepots } from "./rule_text.js";
 import { browserZone, findInstants, formatWallClock } from "./time.js";
 
 const weekdays = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
@@ -201,6 +201,7 @@ export class RuleForm {
     for (const { effect, select, input } of this.listEffectRows()) {
       if (values[effect.field] !== undefined) throw new FieldError(select, "The rule has this effect already.");
       if (effect.tier && effect.tier !== tier) throw new FieldError(select, `Only a rule of the ${effect.tier} tier can have this effect.`);
+      if (effect.isTotal && !spansDepots(this.readScope())) throw new FieldError(select, "This effect needs a rule for several depots.");
       values[effect.field] = readInteger(input, effect);
     }
     return values;

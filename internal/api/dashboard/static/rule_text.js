@@ -49,6 +49,14 @@ export const effects = [
     describe: (value, scope) => `at most ${value} W${describeSum(scope)}`,
   },
   {
+    field: "total_max_amps", label: "Cap the current of the depots together", unit: "A", minimum: 0, maximum: 100_000_000, isCap: true, isTotal: true,
+    describe: (value) => `at most ${value} A for the depots together`,
+  },
+  {
+    field: "total_max_watts", label: "Cap the power of the depots together", unit: "W", minimum: 0, maximum: 2_000_000_000, isCap: true, isTotal: true,
+    describe: (value) => `at most ${value} W for the depots together`,
+  },
+  {
     field: "charger_max_amps", label: "Cap each charger", unit: "A", minimum: 0, maximum: 1000, isCap: true,
     describe: (value) => `at most ${value} A for each charger`,
   },

@@ -25,6 +25,10 @@ type Rule struct {
 	MaxPercent *int32 `json:"max_percent,omitempty" round:"down"`
 	// MaxWatts is like MaxAmps, over three phases at the depot's voltage.
 	MaxWatts *int32 `json:"max_watts,omitempty" round:"down"`
+	// TotalMaxAmps caps the sum over all depots of a fleet or label scope, each counted by its most loaded phase.
+	TotalMaxAmps *int32 `json:"total_max_amps,omitempty" round:"down"`
+	// TotalMaxWatts is like TotalMaxAmps, over three phases at each depot's voltage.
+	TotalMaxWatts *int32 `json:"total_max_watts,omitempty" round:"down"`
 	// ChargerMaxAmps caps each charger in the scope.
 	ChargerMaxAmps *int32 `json:"charger_max_amps,omitempty" round:"down"`
 	// Priority, from -100 to 100, orders the chargers. Operator tier only.

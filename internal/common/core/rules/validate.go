@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -13,6 +14,8 @@ const (
 	MaxPriority = 100
 	// MaxWatts is the highest cap in watts.
 	MaxWatts = 2_000_000_000
+	// MaxTotalAmps is the highest total_max_amps.
+	MaxTotalAmps = 100_000_000
 	// MaxReasonBytes is the size limit of a rule's reason.
 	MaxReasonBytes = 1024
 )
@@ -64,6 +67,8 @@ func (r *Rule) validateEffects() error {
 		{"max_amps", r.MaxAmps, 0, topology.MaxCircuitAmps, false},
 		{"max_percent", r.MaxPercent, 0, 100, false},
 		{"max_watts", r.MaxWatts, 0, MaxWatts, false},
+		{"total_max_amps", r.TotalMaxAmps, 0, MaxTotalAmps, false},
+		{"total_max_watts", r.TotalMaxWatts, 0, MaxWatts, false},
 		{"charger_max_amps", r.ChargerMaxAmps, 0, topology.MaxChargerAmps, false},
 		{"priority", r.Priority, -MaxPriority, MaxPriority, true},
 		{"floor_amps", r.FloorAmps, 0, topology.MaxChargerAmps, true},
@@ -79,10 +84,14 @@ func (r *Rule) validateEffects() error {
 		if effect.operatorOnly && (r.Tier == TierSafety || r.Tier == TierUtility) {
 			errs.Add(invalid.Errorf(effect.field, *effect.value, "is allowed in the operator tier only"))
 		}
+		if ownField, isTotal := strings.CutPrefix(effect.field, "total_"); isTotal && (r.Scope.Depot != "" || r.Scope.Charger != "") {
+			errs.Add(invalid.Errorf(effect.field, *effect.value, "needs a fleet or label scope; for a depot, circuit or charger, use %s", ownField))
+		}
 		errs.Add(invalid.CheckRange(effect.field, *effect.value, effect.minimum, effect.maximum))
 	}
 	if effectCount == 0 {
-		return invalid.Errorf("max_amps", "", "a rule needs at least one of max_amps, max_percent, max_watts, charger_max_amps, priority and floor_amps")
+		return invalid.Errorf("max_amps", "",
+			"a rule needs at least one of max_amps, max_percent, max_watts, total_max_amps, total_max_watts, charger_max_amps, priority and floor_amps")
 	}
 	return errs.Err()
 }

@@ -37,6 +37,9 @@ type writer struct {
 	unresolved []write
 	// needsRepetition is set while the outcome of a forgotten write is unknown.
 	needsRepetition bool
+	// budgetReport goes with every write, and hasNewReport is set until one has had it.
+	budgetReport *wire.BudgetReport
+	hasNewReport bool
 }
 
 // recordState brackets the ceiling that a successor would find: the stored one, or
@@ -84,7 +87,7 @@ func (a *Authority) isWriteDue(now unit.Instant) bool {
 	}
 	// Every write carries the enforced revision, so a busy depot needs none for it alone.
 	hasNewRevision := a.getEnforcedRevision() != w.enforcedRevision && (a.caps.hasNewEnforcement || idleTime >= a.config.WriteBehindDelay)
-	return len(w.urgent.Indexes) > 0 || now >= w.flushAt || w.needsRepetition || hasNewRevision && idleTime >= a.config.WriteBehindDelay/4
+	return len(w.urgent.Indexes) > 0 || now >= w.flushAt || w.needsRepetition || w.hasNewReport || hasNewRevision && idleTime >= a.config.WriteBehindDelay/4
 }
 
 // BuildWrite returns the write that is due, or nil. It includes all unresolved
@@ -115,6 +118,7 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 		LayoutRevision: uint64(a.layoutRevision), EnforcedRevision: uint64(w.enforcedRevision),
 		Records: make([]*wire.ChargerRecord, len(w.urgent.Indexes)),
 	}
+	message.BudgetReport, w.hasNewReport = w.budgetReport, false
 	encoded := make([]wire.ChargerRecord, len(w.urgent.Indexes))
 	for position, index := range w.urgent.Indexes {
 		current, _ := a.buildRecord(index)
@@ -131,6 +135,13 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 	w.urgent.Clear()
 	w.unresolved = append(w.unresolved, pending)
 	return message
+}
+
+// SetBudgetReport schedules a write if the report has changed. It is nil for a depot without budgets.
+func (a *Authority) SetBudgetReport(report *wire.BudgetReport) {
+	if w := &a.writer; !w.budgetReport.EqualVT(report) {
+		w.budgetReport, w.hasNewReport = report, report != nil
+	}
 }
 
 // holdWritePeriod is the most by which a takeover lengthens a silent charger's hold.

@@ -15,6 +15,9 @@ import (
 // are within its caps, or whether it is scheduled and secured. Both then stay so.
 func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	result := &wire.Enforcement{DepotId: s.summary.DepotId}
+	if rule.IsTotal() {
+		defer s.addBudgetBlockers(result, rule.Id)
+	}
 	if scheduled := s.scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version {
 		result.Scheduled = true
 		result.Secured, result.UnconfirmedChargerIds = s.checkScheduledCaps(scheduled)

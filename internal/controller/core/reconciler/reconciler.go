@@ -93,6 +93,7 @@ type layoutState struct {
 	authority *authority.Authority
 	planner   *planner
 	future    future
+	totals    totals
 
 	// These are indexed like layout.Chargers.
 	chargers  []chargerState
@@ -170,6 +171,7 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 		deletedIDs = listRuleIDs(deletedIDs[:len(deletedIDs):len(deletedIDs)], update.ScheduledRules)
 	}
 	r.updateFuture(update, deletedIDs)
+	r.totals.addBudgets(update)
 	hasChanged := r.policy.Apply(update.PutRules, deletedIDs) || haveWideCapsChanged
 	r.authority.HandleRuleChange(now, r.shared.Revision, hasChanged)
 	if !hasChanged {
@@ -257,6 +259,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 		r.nextPassAt = now.Add(r.passInterval)
 	}
 	r.scheduleStep(now, isPassDue)
+	r.reportBudgets(now)
 
 	output = Output{Deliveries: r.shared.Deliveries, NeedsConfirmation: r.shared.NeedsConfirmation, ExpiryCount: expiryCount}
 	r.shared.NeedsConfirmation = false

@@ -94,12 +94,14 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 	result := &wire.DepotReport{Summary: s.summary}
 	for index, circuit := range s.layout.Circuits {
 		capAmps, ruleID := s.policy.GetCircuitCap(index)
+		ruleID, capScope := s.describeCapRule(ruleID)
 		result.Circuits = append(result.Circuits, &wire.CircuitReport{
 			Id:           circuit.ID,
 			Parent:       circuit.ParentID,
 			RatingAmps:   int32(circuit.RatingAmps),
 			CapAmps:      int32(capAmps),
 			CapRuleId:    ruleID,
+			CapScope:     capScope,
 			ExposureAmps: int32(s.getCircuitAmps(s.sums, index)),
 		})
 	}
@@ -110,7 +112,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 		}
 	}
 	if chargerID == "" {
-		result.ActiveRules = s.policy.ListRules()
+		result.ActiveRules = slices.DeleteFunc(s.policy.ListRules(), isBudgetRule)
 	}
 	return result
 }

@@ -70,6 +70,7 @@ func (r *Reconciler) reallocate() {
 	}
 	r.targets, p.targets = p.targets, r.targets
 	r.updateBudgets()
+	r.totals.demand = nil
 	r.needsAllocation, r.hasNewSafetyRule = false, false
 }
 

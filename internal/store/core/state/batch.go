@@ -25,7 +25,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
-		return s.previewRuleBatch(edits)
+		return s.previewRuleBatch(token, edits)
 	}
 	s.revision++
 	s.recordBatchAudit(token.Id, edits)
@@ -71,7 +71,10 @@ func (s *State) findBatchRefusal(edits []ruleEdit, operationRefusal *wire.Refusa
 	if operationRefusal != nil {
 		return operationRefusal
 	}
-	return s.checkRuleCounts(edits)
+	if refusal := s.checkRuleCounts(edits); refusal != nil {
+		return refusal
+	}
+	return s.checkTotalCounts(edits)
 }
 
 // recordBatchAudit changes only the audit trail, and reads no rule but those in edits.

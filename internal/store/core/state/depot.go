@@ -30,6 +30,9 @@ type depot struct {
 	writeNumber uint64
 	// These are as in a wire.Assignment.
 	editRevision, enforcedRevision, activationRevision uint64
+	loads                                              depotLoads
+	// demand is nil unless the owner has reported on a budget. It is replaced, never modified.
+	demand *wire.DepotDemand
 	// latestRuleUpdate is for recordRuleChange.
 	latestRuleUpdate *wire.DepotUpdate
 }
@@ -136,6 +139,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 		return
 	}
 	target.writeNumber, target.enforcedRevision = write.Number, write.EnforcedRevision
+	s.applyBudgetReport(target, write.BudgetReport)
 	records := target.getWritableRecords()
 	endsDrain := false
 	for _, written := range write.Records {

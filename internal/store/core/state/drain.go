@@ -81,6 +81,7 @@ func (s *State) publishEdits(layouts []*depotLayout, hasRemovedDepots bool) {
 	if hasRemovedDepots || len(s.sortedDepots) != len(s.depots) {
 		s.sortedDepots = getSortedValues(s.depots)
 	}
+	s.totals.noteTopologyChange()
 	var newOwners map[*depot]*controller
 	if slices.ContainsFunc(layouts, func(layout *depotLayout) bool { return layout.depot.owner == nil }) {
 		plan := s.newAssignmentPlan()

@@ -120,6 +120,7 @@ func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.Dep
 			addRuleToUpdate(update, rule, phase)
 		}
 	}
+	s.addBudgetsToUpdate(update, depot)
 	return update
 }
 

@@ -48,5 +48,8 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 		s.startEpoch(depot, nil)
 	}
 	s.recordAudit("", actionRestore, "")
+	s.totals.forgetReports()
+	s.updateTotals(unixMicros)
+	s.releaseRuleUpdates()
 	return nil
 }

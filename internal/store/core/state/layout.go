@@ -115,7 +115,7 @@ func (l *depotLayout) saveLayout() {
 	}
 	l.depot.departedChargerIDs = stored.DepartedChargerIds
 	l.depot.layout, l.depot.activeCount = appendMessage(nil, stored), len(stored.ActiveIndexes)
-	l.depot.summary = summarizeConfig(l.config)
+	l.depot.summary, l.depot.loads = summarizeConfig(l.config), l.summarizeLoads()
 }
 
 // encodeDraining makes the owner count the charger wherever it may be wired.

@@ -195,7 +195,7 @@ func findCapLoosening(rule *wire.Rule, before, after *configView) string {
 	switch {
 	case raisesPercentage(rule, oldCircuit.RatingAmps, newCircuit.RatingAmps):
 		return "it is a percentage of the rating of " + subject + ", which is higher"
-	case capsSum(rule) && newCircuit.MaxBaseLoadAmps < oldCircuit.MaxBaseLoadAmps:
+	case (capsSum(rule) || rule.IsTotal()) && newCircuit.MaxBaseLoadAmps < oldCircuit.MaxBaseLoadAmps:
 		return "the max_base_load_amps of " + subject + " is lower"
 	}
 	return findSiteLoosening(rule, before.config, after.config)

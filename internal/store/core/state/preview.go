@@ -14,7 +14,7 @@ type batchPreview struct {
 	wideScopes map[string]bool
 }
 
-func (s *State) previewRuleBatch(edits []ruleEdit) *wire.WriteResult {
+func (s *State) previewRuleBatch(caller *wire.Token, edits []ruleEdit) *wire.WriteResult {
 	preview := &batchPreview{state: s, depots: map[string]*wire.DepotPreview{}, wide: s.newWideUpdate(), wideScopes: map[string]bool{}}
 	for index := range edits {
 		if s.isQueryCanceled() {
@@ -22,6 +22,7 @@ func (s *State) previewRuleBatch(edits []ruleEdit) *wire.WriteResult {
 		}
 		preview.addEdit(&edits[index])
 	}
+	preview.addBudgets(caller, edits)
 	result := &wire.WriteResult{Previews: getSortedValues(preview.depots)}
 	if len(preview.wideScopes) > 0 {
 		result.WidePreview = preview.wide

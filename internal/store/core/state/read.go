@@ -83,7 +83,7 @@ func (s *State) readRule(caller *wire.Token, id string) *wire.ReadResult {
 	if rule == nil || !s.canSeeRule(caller, rule) {
 		return &wire.ReadResult{Refusal: refuse(wire.Refusal_CODE_NOT_FOUND, "id", id, "no such rule")}
 	}
-	result := &wire.ReadResult{Rules: []*wire.Rule{rule}}
+	result := &wire.ReadResult{Rules: []*wire.Rule{rule}, Total: s.readTotal(caller, id)}
 	for _, depot := range s.appendTargetDepots(nil, resolved) {
 		switch phase := s.clock.getRulePhase(rule, depot); {
 		case !s.canAccessDepot(caller, depot.id):

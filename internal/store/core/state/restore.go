@@ -39,6 +39,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 		s.rules.addRule(rule, encoded)
 		s.scheduleRule(rule)
 	}
+	s.restoreTotals(snapshot.Totals)
 	s.restoreLogs(snapshot)
 	return s, nil
 }
@@ -49,6 +50,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	depot.editRevision, depot.enforcedRevision, depot.activationRevision = stored.EditRevision, stored.EnforcedRevision, stored.ActivationRevision
+	depot.demand = stored.Demand
 	layout := newLayout(depot, stored)
 	layout.saveLayout()
 	records := make([]boundRecord, len(layout.slots))

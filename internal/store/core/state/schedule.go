@@ -271,12 +271,12 @@ func (s *State) findExcessEndedRule() *wire.Rule {
 	return oldest.rule
 }
 
-// IsScheduleDue reports whether an entry with this time may start, end or expire a rule.
+// IsScheduleDue reports whether an entry with this time may start, end or expire a rule, or change a budget.
 // The leader then proposes one, even if it is empty. It also proposes one whenever
 // a UTC offset may have changed. IsScheduleDue is read-only.
 func (s *State) IsScheduleDue(unixMicros int64) bool {
 	next, exists := s.timers.pending.Min()
-	return exists && next.unixMicros <= unixMicros || s.findExcessEndedRule() != nil
+	return exists && next.unixMicros <= unixMicros || s.findExcessEndedRule() != nil || s.totals.isDivisionDue(unixMicros)
 }
 
 // GetUnixMicros returns the time by which schedules are judged. It is read-only.

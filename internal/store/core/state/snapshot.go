@@ -51,6 +51,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			UnixMicros:       s.clock.unixMicros,
 			Tokens:           getSortedValues(s.tokens),
 			RevokedKeyIds:    s.revokedKeyIDs,
+			Totals:           s.totals.encode(),
 			Recovery:         s.recovery,
 			RemovedBindings:  getSortedValues(s.removedBindings),
 			Controllers:      s.ListControllers(),
@@ -138,6 +139,7 @@ func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
 		EditRevision: d.editRevision, EnforcedRevision: d.enforcedRevision, ActivationRevision: d.activationRevision,
+		Demand: d.demand,
 	})
 	data = append(data, d.layout...)
 	encoded := &wire.ChargerRecord{}

@@ -36,6 +36,7 @@ type State struct {
 
 	rules       ruleSet
 	timers      ruleTimers
+	totals      totalTable
 	controllers map[string]*controller
 	// depotWork holds the average of each depot's wire.DepotWork, unless that is 0.
 	depotWork     map[string]uint32
@@ -106,6 +107,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	}
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
+	s.updateTotals(entry.UnixMicros)
 	s.publishWideUpdates()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision

@@ -52,8 +52,10 @@ func (s *State) TakeView(read *wire.Read) *View {
 	if copied.removedBindings = nil; !isTopologyOrAudit && !isAboutRules {
 		copied.removedBindings = maps.Clone(s.removedBindings)
 	}
+	copied.totals = s.totals.cloneForRead(read)
+	readsRecords := !isTopologyOrAudit && !isAboutRules || s.totals.changesTotals(read.GetDryRun().GetRules())
 	for index, depot := range s.sortedDepots {
-		if view.depots[index] = *depot; isTopologyOrAudit || isAboutRules {
+		if view.depots[index] = *depot; !readsRecords {
 			view.depots[index].records = nil
 		} else {
 			depot.isRecordsShared = true

@@ -25,6 +25,7 @@ func (s *State) newWideUpdate() *wire.WideRuleUpdate {
 
 // recordWideChange puts or deletes a rule in the update of the current revision.
 func (s *State) recordWideChange(rule *wire.Rule, isPut bool) {
+	s.totals.noteWideChange(rule)
 	updates := &s.effects.wideUpdates
 	if len(*updates) == 0 || (*updates)[len(*updates)-1].Revision != s.revision {
 		*updates = append(*updates, s.newWideUpdate())

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// Owners know only their budgets, which move while the total holds. So whether a total
+// is enforced or secured comes from the store, and owners only name the chargers.
+
+// listPendingBudgets returns the budgets that keep the total from being enforced, or with
+// isScheduled from being secured. total is nil for a rule without one.
+func listPendingBudgets(total *wire.TotalStatus, isScheduled bool) (pending []*wire.Budget) {
+	if isScheduled && total.GetIsSecured() || !isScheduled && total.GetIsEnforced() {
+		return nil
+	}
+	for _, budget := range total.GetBudgets() {
+		if budget.IsScheduled == isScheduled && (!budget.IsReported() || budget.HeldAmps > budget.Amps) {
+			pending = append(pending, budget)
+		}
+	}
+	return pending
+}
+
+// applyPendingBudgets withdraws what the owners' reports say of a depot that exceeds its budget.
+func applyPendingBudgets(reports map[string]*wire.Enforcement, pending []*wire.Budget) {
+	for _, budget := range pending {
+		if report := reports[budget.DepotId]; report != nil {
+			report.Enforced, report.Secured = false, false
+			report.Applied = report.Applied && budget.IsReported()
+			report.ExcessAmps = max(report.ExcessAmps, budget.HeldAmps-budget.Amps)
+		}
+	}
+}
+
+// addTotal completes the status of a rule with a total. The depots that block it may
+// be outside the caller's token or filter.
+func (t *enforcementTracker) addTotal(total *wire.TotalStatus) {
+	if total == nil {
+		return
+	}
+	if t.status.Status == client.RuleEnforced && !total.IsEnforced {
+		t.status.Status = client.RuleBlocked
+	}
+	if t.status.Secured != nil && !total.IsSecured {
+		t.status.Secured = new(false)
+	}
+	t.status.Budgets = convertAll(total.Budgets, func(budget *wire.Budget) client.DepotBudget {
+		return client.DepotBudget{Depot: budget.DepotId, Amps: budget.Amps, HeldAmps: budget.HeldAmps}
+	})
+}
+
+// getCapScope returns client.CapEachDepot for a rule that caps a sum in several depots separately.
+func getCapScope(rule *wire.Rule) client.CapScope {
+	if rule.IsWide() && (rule.MaxAmps != nil || rule.MaxPercent != nil || rule.MaxWatts != nil) {
+		return client.CapEachDepot
+	}
+	return ""
+}

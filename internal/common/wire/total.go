@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+)
+
+// budgetSuffix has a character that no rule id may have.
+const budgetSuffix = "/budget"
+
+// IsTotal reports whether the rule exists and caps a sum over depots.
+func (r *Rule) IsTotal() bool {
+	return r != nil && (r.TotalMaxAmps != nil || r.TotalMaxWatts != nil)
+}
+
+// GetBudgetID returns the id under which owners get their budgets of a rule's total.
+func GetBudgetID(totalID string) string {
+	return totalID + budgetSuffix
+}
+
+// ParseBudgetID is the inverse of GetBudgetID. It returns any other id unchanged.
+func ParseBudgetID(id string) (ruleID string, isBudget bool) {
+	return strings.CutSuffix(id, budgetSuffix)
+}
+
+// BuildRule returns the ordinary cap as which the depot's owner gets a budget of total.
+func (b *Budget) BuildRule(total *Rule) *Rule {
+	// A cut that only serves another depot must not take the safety lane, or pause
+	// a vehicle to be in force sooner (P8).
+	tier := string(rules.TierOperator)
+	if b.IsEnforcing {
+		tier = total.Tier
+	}
+	return &Rule{
+		Id: GetBudgetID(total.Id), Version: b.Version, Tier: tier, Scope: &Scope{Depot: b.DepotId}, MaxAmps: new(b.Amps),
+		StartUnixMicros: total.StartUnixMicros, EndUnixMicros: total.EndUnixMicros, Daily: total.Daily,
+	}
+}
+
+// IsReported is false until the owner has said what the depot holds under the budget.
+// Of a start that is too far ahead for the chargers to be told, it can say nothing.
+func (b *Budget) IsReported() bool {
+	return b.ReportedVersion != 0 && b.HeldFromUnixMicros != rules.Never
+}
+
+// AddVehicle accounts for a vehicle that charges from startAmps on, in all but the sums.
+func (d *DepotDemand) AddVehicle(startAmps int32, sessionEnergyWh int64) {
+	energyStep := sessionEnergyWh / charger.EnergyStepWh
+	if d.HighestStartAmps == 0 {
+		d.LowestStartAmps, d.LowestEnergyStep = startAmps, energyStep
+	}
+	d.LowestStartAmps, d.HighestStartAmps = min(d.LowestStartAmps, startAmps), max(d.HighestStartAmps, startAmps)
+	d.LowestEnergyStep = min(d.LowestEnergyStep, energyStep)
+}

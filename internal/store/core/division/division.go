@@ -1,0 +1,155 @@
+// Package division divides totals among depots by demand. It decides what each
+// depot should have; package state decides when it may have it.
+package division
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// The stages of a claim. Every claim is served one stage before any is served the next.
+const (
+	// StageFixed is current that cannot be cut.
+	StageFixed = iota
+	// StageMinimum pauses no vehicle.
+	StageMinimum
+	// StageVehicles is all that the vehicles accept.
+	StageVehicles
+	// StageStandby adds the fallbacks of idle chargers.
+	StageStandby
+	stageCount
+)
+
+// maxRoundCount bounds the proportional rounds of a stage. A round exhausts every limit
+// that shares no claim with a tighter one, so only deep overlaps have more left after these.
+const maxRoundCount = 4
+
+// Weight says how a claim counts against one limit.
+type Weight struct {
+	LimitIndex int
+	// UnitsPerAmp is 1 for a limit in amperes, and watts for one in watts.
+	UnitsPerAmp int64
+}
+
+// Claim is what one depot asks for under all limits that cover it.
+type Claim struct {
+	// StageAmps is cumulative.
+	StageAmps [stageCount]int32
+	// Less than LowestStartAmps starts no vehicle, and each HighestStartAmps starts another.
+	LowestStartAmps, HighestStartAmps int32
+	// Rank orders the claims for what cannot be divided in proportion. The lowest is first.
+	Rank    int64
+	Weights []Weight
+
+	// ShareAmps is the result.
+	ShareAmps int32
+}
+
+// Free has what is left of each limit.
+type Free []int64
+
+// GetHeadroom returns how much more fits all limits of weights. It is negative if one is exceeded.
+func (f Free) GetHeadroom(weights []Weight) int32 {
+	amps := int64(math.MaxInt32)
+	for _, weight := range weights {
+		if f[weight.LimitIndex] < 0 {
+			return -1
+		}
+		amps = min(amps, f[weight.LimitIndex]/weight.UnitsPerAmp)
+	}
+	return int32(amps)
+}
+
+// Take subtracts amps from all limits of weights.
+func (f Free) Take(weights []Weight, amps int32) {
+	for _, weight := range weights {
+		f[weight.LimitIndex] -= weight.UnitsPerAmp * int64(amps)
+	}
+}
+
+// Divide sets the share of each claim and subtracts it from free. Afterwards no claim
+// that lacks anything has headroom that it could use.
+func Divide(free Free, claims []*Claim) {
+	ranked := slices.Clone(claims)
+	slices.SortStableFunc(ranked, func(a, b *Claim) int { return cmp.Compare(a.Rank, b.Rank) })
+	for stage := range stageCount {
+		s := stageDivision{free: free, stage: stage, claims: slices.Clone(ranked)}
+		for range maxRoundCount {
+			if !s.divideInProportion() {
+				break
+			}
+		}
+		s.divideRemainder()
+	}
+}
+
+type stageDivision struct {
+	free   Free
+	stage  int
+	claims []*Claim
+}
+
+func (s *stageDivision) getLackingAmps(claim *Claim) int32 {
+	return claim.StageAmps[s.stage] - claim.ShareAmps
+}
+
+// getStepAmps keeps 400 depots from getting 2 A each, at which no vehicle charges.
+func (s *stageDivision) getStepAmps(claim *Claim) int32 {
+	if s.stage == StageMinimum {
+		return max(claim.HighestStartAmps, 1)
+	}
+	return 1
+}
+
+// getUsableAmps returns the most, up to limitAmps, that the claim can take and use.
+func (s *stageDivision) getUsableAmps(claim *Claim, limitAmps int32) int32 {
+	amps := max(min(limitAmps, s.getLackingAmps(claim), s.free.GetHeadroom(claim.Weights)), 0)
+	if s.stage == StageFixed {
+		return amps
+	}
+	firstVehicleAmps := min(claim.StageAmps[StageFixed]+claim.LowestStartAmps, claim.StageAmps[StageMinimum])
+	if claim.ShareAmps+amps < firstVehicleAmps {
+		return 0
+	}
+	return amps
+}
+
+func (s *stageDivision) give(claim *Claim, amps int32) {
+	claim.ShareAmps += amps
+	s.free.Take(claim.Weights, amps)
+}
+
+// divideInProportion gives each claim the fraction of what it lacks that its tightest limit can give to all.
+func (s *stageDivision) divideInProportion() (hasGiven bool) {
+	s.claims = slices.DeleteFunc(s.claims, func(claim *Claim) bool { return s.getUsableAmps(claim, math.MaxInt32) == 0 })
+	available, lacking := slices.Clone(s.free), make([]int64, len(s.free))
+	for _, claim := range s.claims {
+		for _, weight := range claim.Weights {
+			lacking[weight.LimitIndex] += weight.UnitsPerAmp * int64(s.getLackingAmps(claim))
+		}
+	}
+	for _, claim := range s.claims {
+		lackingAmps := int64(s.getLackingAmps(claim))
+		amps := lackingAmps
+		for _, weight := range claim.Weights {
+			amps = min(amps, lackingAmps*available[weight.LimitIndex]/lacking[weight.LimitIndex])
+		}
+		if amps < lackingAmps {
+			amps -= amps % int64(s.getStepAmps(claim))
+		}
+		s.give(claim, int32(amps))
+		hasGiven = hasGiven || amps > 0
+	}
+	return hasGiven
+}
+
+// divideRemainder gives each claim one more step, and then all that it can use.
+func (s *stageDivision) divideRemainder() {
+	for _, claim := range s.claims {
+		s.give(claim, s.getUsableAmps(claim, s.getStepAmps(claim)))
+	}
+	for _, claim := range s.claims {
+		s.give(claim, s.getUsableAmps(claim, math.MaxInt32))
+	}
+}

@@ -1,0 +1,70 @@
+package division_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/veltra-depots/ampgrant/internal/store/core/division"
+)
+
+// newClaim asks for vans of 6 to 32 A under limits in amperes.
+func newClaim(fixedAmps, vanCount int32, limitIndexes ...int) *division.Claim {
+	claim := &division.Claim{LowestStartAmps: 6, HighestStartAmps: 6}
+	claim.StageAmps = [...]int32{fixedAmps, fixedAmps + 6*vanCount, fixedAmps + 32*vanCount, fixedAmps + 32*vanCount}
+	for _, index := range limitIndexes {
+		claim.Weights = append(claim.Weights, division.Weight{LimitIndex: index, UnitsPerAmp: 1})
+	}
+	return claim
+}
+
+func TestDivide(t *testing.T) {
+	waiting, lowVoltage, highVoltage := newClaim(0, 1, 0), newClaim(0, 1, 0), newClaim(0, 1, 0)
+	waiting.Rank, lowVoltage.Weights[0].UnitsPerAmp, highVoltage.Weights[0].UnitsPerAmp = -1, 360, 690
+	for name, test := range map[string]struct {
+		limits       division.Free
+		claims       []*division.Claim
+		expectedAmps []int32
+	}{
+		"enough for all":                 {division.Free{200}, []*division.Claim{newClaim(0, 1, 0), newClaim(0, 2, 0)}, []int32{32, 64}},
+		"equal vans get equal current":   {division.Free{80}, []*division.Claim{newClaim(0, 1, 0), newClaim(0, 3, 0)}, []int32{20, 60}},
+		"fixed current comes first":      {division.Free{40}, []*division.Claim{newClaim(0, 1, 0), newClaim(30, 0, 0)}, []int32{10, 30}},
+		"fixed current above the limit":  {division.Free{20}, []*division.Claim{newClaim(0, 1, 0), newClaim(30, 0, 0)}, []int32{0, 20}},
+		"no share below a van's minimum": {division.Free{14}, []*division.Claim{newClaim(0, 1, 0), newClaim(0, 1, 0), waiting}, []int32{7, 0, 7}},
+		"inner limit frees current":      {division.Free{50, 20}, []*division.Claim{newClaim(0, 2, 0, 1), newClaim(0, 1, 0)}, []int32{20, 30}},
+		"watts at two voltages":          {division.Free{21_000}, []*division.Claim{lowVoltage, highVoltage}, []int32{20, 20}},
+	} {
+		division.Divide(test.limits, test.claims)
+		for index, claim := range test.claims {
+			require.Equal(t, test.expectedAmps[index], claim.ShareAmps, "%s: claim %d", name, index)
+		}
+	}
+}
+
+func TestSharesFitEveryLimitAndLeaveNothingUsable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		limits := division.Free(rapid.SliceOfN(rapid.Int64Range(0, 500), 1, 8).Draw(t, "limits"))
+		var claims []*division.Claim
+		for range rapid.IntRange(1, 30).Draw(t, "count") {
+			indexes := rapid.SliceOfNDistinct(rapid.IntRange(0, len(limits)-1), 1, len(limits), rapid.ID).Draw(t, "indexes")
+			claims = append(claims, newClaim(rapid.SampledFrom([]int32{0, 0, 0, 16}).Draw(t, "fixed"), rapid.Int32Range(0, 5).Draw(t, "vans"), indexes...))
+		}
+		free := slices.Clone(limits)
+		division.Divide(free, claims)
+		for _, claim := range claims {
+			limits.Take(claim.Weights, claim.ShareAmps)
+			fixedAmps, headroomAmps := claim.StageAmps[division.StageFixed], free.GetHeadroom(claim.Weights)
+			switch {
+			case claim.ShareAmps == fixedAmps && claim.StageAmps[division.StageVehicles] > fixedAmps:
+				require.Less(t, headroomAmps, int32(6))
+			case claim.ShareAmps > fixedAmps:
+				require.GreaterOrEqual(t, claim.ShareAmps, fixedAmps+6)
+				require.True(t, claim.ShareAmps == claim.StageAmps[division.StageVehicles] || headroomAmps == 0)
+			}
+		}
+		require.Equal(t, limits, free)
+		require.GreaterOrEqual(t, slices.Min(free), int64(0))
+	})
+}

@@ -1,0 +1,274 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A total caps the sum over several depots (S16). The store gives each depot a budget,
+// which its owner gets as an ordinary cap, and counts what each depot may still hold.
+// A budget rises only into what those counts leave of the total, and a count falls only
+// by the owner's report of a version after which the budget has not risen.
+
+// divisionInterval spaces the divisions that follow demand. Current moves from one depot
+// to another in two of them: one lowers a budget, and one raises the other.
+const divisionInterval = 200 * time.Millisecond
+
+// totalTable has the totals that have not ended.
+type totalTable struct {
+	// list is in rule id order.
+	list []*total
+	// dividedMicros and dueMicros are the entry times of the latest and the next division.
+	// They do not follow the state's clock, which may stand still after a failover.
+	dividedMicros, dueMicros int64
+	// isOutdated is set within an entry that changes a total's rule, phase or depots.
+	isOutdated bool
+}
+
+type total struct {
+	rule *wire.Rule
+	// budgets is in depot id order.
+	budgets []*wire.Budget
+}
+
+func (t *totalTable) findTotal(ruleID string) *total {
+	index, exists := slices.BinarySearchFunc(t.list, ruleID, func(total *total, id string) int { return cmp.Compare(total.rule.Id, id) })
+	if !exists {
+		return nil
+	}
+	return t.list[index]
+}
+
+// findBudget accepts a nil total.
+func (t *total) findBudget(depotID string) *wire.Budget {
+	if t == nil {
+		return nil
+	}
+	index, exists := slices.BinarySearchFunc(t.budgets, depotID, func(budget *wire.Budget, id string) int { return cmp.Compare(budget.DepotId, id) })
+	if !exists {
+		return nil
+	}
+	return t.budgets[index]
+}
+
+func (t *total) clone() *total {
+	clone := &total{rule: t.rule, budgets: make([]*wire.Budget, len(t.budgets))}
+	for index, budget := range t.budgets {
+		clone.budgets[index] = budget.CloneVT()
+	}
+	return clone
+}
+
+// noteWideChange is called for every wide rule that is saved, deleted, started or ended.
+func (t *totalTable) noteWideChange(rule *wire.Rule) {
+	t.isOutdated = t.isOutdated || rule.IsTotal() || t.findTotal(rule.Id) != nil
+}
+
+func (t *totalTable) noteTopologyChange() {
+	t.isOutdated = t.isOutdated || len(t.list) > 0
+}
+
+func (t *totalTable) scheduleDivision() {
+	t.dueMicros = min(t.dueMicros, t.dividedMicros+divisionInterval.Microseconds())
+}
+
+// isDivisionDue is also true after the leader's clock was set back.
+func (t *totalTable) isDivisionDue(unixMicros int64) bool {
+	return len(t.list) > 0 && (unixMicros >= t.dueMicros || unixMicros < t.dividedMicros-divisionInterval.Microseconds())
+}
+
+// updateTotals ends each entry. Its changes get revisions of their own, so that no owner
+// can report a revision as enforced of which it has seen only a part.
+func (s *State) updateTotals(entryMicros int64) {
+	if !s.totals.isOutdated && !s.totals.isDivisionDue(entryMicros) {
+		return
+	}
+	if s.totals.isOutdated {
+		s.rebuildTotals()
+	}
+	s.totals.dividedMicros, s.totals.dueMicros = entryMicros, never
+	s.divideTotals()
+	if len(s.totals.list) == 0 {
+		s.totals = totalTable{}
+	}
+}
+
+// rebuildTotals brings the table in line with the rules, the clock and the topology. It
+// sends the starts and removals of budgets, and leaves the other changes to the division.
+func (s *State) rebuildTotals() {
+	previous := s.totals
+	s.totals = totalTable{}
+	s.rules.wide.Scan(func(_ string, rule *wire.Rule) bool {
+		if rule.IsTotal() && !s.clock.hasRuleEnded(rule) {
+			s.totals.list = append(s.totals.list, s.buildTotal(rule, previous.findTotal(rule.Id)))
+		}
+		return true
+	})
+	revision := s.revision + 1
+	for _, old := range previous.list {
+		current := s.totals.findTotal(old.rule.Id)
+		for _, before := range old.budgets {
+			switch after := current.findBudget(before.DepotId); {
+			case after == nil:
+				s.sendBudget(revision, old, before, phaseAbsent)
+			case after.Version == before.Version && before.IsScheduled && !after.IsScheduled:
+				// An owner recognizes the start of a cap by its unchanged version.
+				s.sendBudget(revision, current, after, phaseActive)
+				s.depots[after.DepotId].activationRevision = revision
+			}
+		}
+	}
+	s.forgetUnusedDemands()
+}
+
+// buildTotal takes over the budgets of previous, which may be nil and is left unchanged.
+// A budget that the owner has yet to get has the version 0.
+func (s *State) buildTotal(rule *wire.Rule, previous *total) *total {
+	built, schedule := &total{rule: rule}, rule.GetSchedule()
+	for _, depot := range s.sortedDepots {
+		old := previous.findBudget(depot.id)
+		// The chargers of a removed depot draw current until they have drained.
+		if isDraining := depot.summary == nil && old != nil; !isDraining && !depot.summary.isInScope(rule.Scope) {
+			continue
+		}
+		isActive := schedule.IsActive(s.clock.unixMicros, s.getUTCOffset(depot))
+		budget := &wire.Budget{DepotId: depot.id}
+		if old != nil && s.continuesBudget(old, isActive, schedule == previous.rule.GetSchedule()) {
+			budget = old.CloneVT()
+		}
+		budget.IsScheduled = !isActive
+		if old != nil && rule.Version != previous.rule.Version {
+			budget.Version = 0
+		}
+		built.budgets = append(built.budgets, budget)
+	}
+	return built
+}
+
+// continuesBudget reports whether what the owner has reported of old is still true.
+func (s *State) continuesBudget(old *wire.Budget, isActive, hasSameSchedule bool) bool {
+	switch {
+	case !old.IsScheduled:
+		return isActive
+	case isActive:
+		// A step of the clock or another time zone may start it earlier than the chargers were told.
+		return hasSameSchedule && old.HeldFromUnixMicros <= s.clock.unixMicros
+	default:
+		return hasSameSchedule
+	}
+}
+
+func (s *State) getUTCOffset(depot *depot) int32 {
+	if depot.summary == nil {
+		return 0
+	}
+	return s.clock.offsetSeconds[depot.summary.timeZone]
+}
+
+func (s *State) forgetUnusedDemands() {
+	hasBudget := map[string]bool{}
+	for _, total := range s.totals.list {
+		for _, budget := range total.budgets {
+			hasBudget[budget.DepotId] = true
+		}
+	}
+	for _, depot := range s.sortedDepots {
+		if !hasBudget[depot.id] {
+			depot.demand = nil
+		}
+	}
+}
+
+// sendBudget skips a removed depot, which has no rules.
+func (s *State) sendBudget(revision uint64, total *total, budget *wire.Budget, phase rulePhase) {
+	s.revision = revision
+	if depot := s.depots[budget.DepotId]; depot != nil && depot.summary != nil {
+		addRuleToUpdate(s.recordRuleChange(depot), budget.BuildRule(total.rule), phase)
+	}
+}
+
+func getBudgetPhase(budget *wire.Budget) rulePhase {
+	if budget.IsScheduled {
+		return phaseScheduled
+	}
+	return phaseActive
+}
+
+// addBudgetsToUpdate completes an update that replaces the depot's rules.
+func (s *State) addBudgetsToUpdate(update *wire.DepotUpdate, depot *depot) {
+	for _, total := range s.totals.list {
+		if budget := total.findBudget(depot.id); budget != nil && depot.summary != nil {
+			addRuleToUpdate(update, budget.BuildRule(total.rule), getBudgetPhase(budget))
+		}
+	}
+}
+
+// forgetReports counts every depot at its ceilings, because a restore may have lost increases of budgets.
+func (t *totalTable) forgetReports() {
+	for _, total := range t.list {
+		for _, budget := range total.budgets {
+			budget.ReportedVersion = 0
+		}
+	}
+	t.isOutdated = true
+}
+
+// applyBudgetReport takes the report of an accepted write. It may be nil.
+func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
+	if depot.summary == nil && len(s.totals.list) > 0 {
+		s.totals.scheduleDivision() // A removed depot counts at its ceilings.
+	}
+	for _, usage := range report.GetUsages() {
+		budget := s.totals.findTotal(usage.RuleId).findBudget(depot.id)
+		if budget == nil {
+			continue
+		}
+		hasNewDemand := !depot.demand.EqualVT(report.Demand)
+		depot.demand = report.Demand
+		if hasNewUsage := s.applyBudgetUsage(depot, budget, usage); hasNewUsage || hasNewDemand {
+			s.totals.scheduleDivision()
+		}
+	}
+}
+
+func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage) (hasChanged bool) {
+	// The value of a late report may be that of the present budget, and yet the owner
+	// has been allowed more in between.
+	if usage.Version < budget.RaisedVersion || budget.IsScheduled != (usage.HeldFromUnixMicros != 0) {
+		return false
+	}
+	heldAmps := max(usage.HeldAmps, budget.Amps)
+	// A new owner reports its inherited ceilings, though the grants below them have fitted.
+	// Only a restore, chargers of another depot on these wires, or a base load can add to them.
+	mayHoldMore := budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
+	if !mayHoldMore {
+		heldAmps = min(heldAmps, budget.HeldAmps+max(usage.BaseLoadAmps-budget.BaseLoadAmps, 0))
+	}
+	hasChanged = heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion
+	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
+	budget.ReportedVersion, budget.BaseLoadAmps = usage.Version, usage.BaseLoadAmps
+	return hasChanged
+}
+
+// encode returns nil for an empty table.
+func (t *totalTable) encode() *wire.StoredTotals {
+	if len(t.list) == 0 {
+		return nil
+	}
+	stored := &wire.StoredTotals{DividedUnixMicros: t.dividedMicros, DueUnixMicros: t.dueMicros}
+	for _, total := range t.list {
+		stored.Totals = append(stored.Totals, &wire.StoredTotal{RuleId: total.rule.Id, Budgets: total.clone().budgets})
+	}
+	return stored
+}
+
+// restoreTotals needs the rules to be restored.
+func (s *State) restoreTotals(stored *wire.StoredTotals) {
+	s.totals = totalTable{dividedMicros: stored.GetDividedUnixMicros(), dueMicros: stored.GetDueUnixMicros()}
+	for _, entry := range stored.GetTotals() {
+		s.totals.list = append(s.totals.list, &total{s.rules.getRule(entry.RuleId), entry.Budgets})
+	}
+}

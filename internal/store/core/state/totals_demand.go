@@ -1,0 +1,138 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/division"
+)
+
+// depotLoads is the part of a layout that turns records into the load of the root
+// circuit. It is replaced, never modified.
+type depotLoads struct {
+	voltage int32
+	// baseLoadAmps is that of the root circuit alone. The owner's report corrects it.
+	baseLoadAmps    int32
+	hasForeignSlots bool
+	// slots is parallel to the records.
+	slots []slotLoad
+}
+
+type slotLoad struct {
+	phaseMask             uint8
+	minAmps, fallbackAmps int16
+}
+
+func (l *depotLayout) summarizeLoads() depotLoads {
+	loads := depotLoads{voltage: l.config.ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
+	for _, circuit := range l.config.GetCircuits() {
+		if circuit.Parent == "" {
+			loads.baseLoadAmps = circuit.MaxBaseLoadAmps
+		}
+	}
+	for index, slot := range l.slots {
+		phaseMask := slot.charger.PhaseMask | slot.displacement.GetPhaseMask()
+		loads.slots[index] = slotLoad{uint8(phaseMask), int16(slot.charger.MinAmps), int16(slot.charger.FallbackAmps)}
+		loads.hasForeignSlots = loads.hasForeignSlots || slot.isForeign
+	}
+	return loads
+}
+
+// sumRecords returns the sum on the most loaded phase.
+func (d *depot) sumRecords(getAmps func(*record, slotLoad) int32) int32 {
+	var sums [3]int32
+	for index, slot := range d.loads.slots {
+		amps := getAmps(&d.records[index], slot)
+		for phase := range sums {
+			sums[phase] += amps * int32(slot.phaseMask>>phase&1)
+		}
+	}
+	return slices.Max(sums[:])
+}
+
+func getCeilingAmps(r *record, _ slotLoad) int32 {
+	return max(r.limitCeilingAmps, r.fallbackCeilingAmps)
+}
+
+// sumResponsive leaves out the chargers that are a fixed load.
+func (d *depot) sumResponsive(getAmps func(*record, slotLoad) int32) int32 {
+	return d.sumRecords(func(r *record, slot slotLoad) int32 {
+		if !r.isResponsive {
+			return 0
+		}
+		return getAmps(r, slot)
+	})
+}
+
+func getSilentAmps(r *record, slot slotLoad) int32 {
+	if r.isResponsive {
+		return 0
+	}
+	return getCeilingAmps(r, slot)
+}
+
+// estimateBudget counts a depot at its stored ceilings (S7) while its owner cannot report:
+// before it has applied the budget, and after the depot was removed.
+func (d *depot) estimateBudget(budget *wire.Budget) {
+	switch {
+	case d.summary == nil:
+		// All its chargers drain, so no ceiling rises.
+		heldAmps := d.sumRecords(getCeilingAmps)
+		if budget.IsReported() && !budget.IsScheduled {
+			heldAmps = min(heldAmps, budget.HeldAmps)
+		}
+		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
+		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
+	case budget.ReportedVersion == 0:
+		budget.HeldAmps = max(budget.HeldAmps, d.loads.baseLoadAmps+d.sumRecords(getCeilingAmps))
+		budget.FixedAmps = d.loads.baseLoadAmps + d.sumRecords(getSilentAmps)
+	}
+}
+
+// estimateDemand reads the stored targets of a depot that has had no budget, which no total has cut.
+func (d *depot) estimateDemand() *wire.DepotDemand {
+	demand := &wire.DepotDemand{
+		VehicleAmps: d.sumResponsive(func(r *record, _ slotLoad) int32 {
+			if r.demandMaxAmps == 0 {
+				return 0
+			}
+			return r.targetAmps
+		}),
+		StandbyAmps:  d.sumResponsive(func(r *record, _ slotLoad) int32 { return r.targetAmps }),
+		FallbackAmps: d.sumResponsive(func(_ *record, slot slotLoad) int32 { return int32(slot.fallbackAmps) }),
+	}
+	demand.MinimumAmps = d.sumResponsive(func(r *record, slot slotLoad) int32 {
+		if r.demandMaxAmps == 0 || r.targetAmps == 0 {
+			return 0
+		}
+		amps := max(r.demandMinAmps, int32(slot.minAmps))
+		demand.AddVehicle(amps, r.sessionEnergyWh)
+		return amps
+	})
+	return demand
+}
+
+// newClaim returns a claim without weights. Unless followsDemand, it asks for the fallbacks
+// only, because no lease reaches the start and nobody knows the vehicles of that time.
+func (d *depot) newClaim(budget *wire.Budget, followsDemand bool) *division.Claim {
+	// A new owner counts a silent charger at its ceiling, which may be more than the depot holds.
+	fixedAmps := min(budget.FixedAmps, budget.HeldAmps)
+	claim := &division.Claim{}
+	claim.StageAmps[division.StageFixed] = fixedAmps
+	if d.summary == nil {
+		return claim
+	}
+	demand := d.demand
+	if demand == nil {
+		demand = d.estimateDemand()
+	}
+	if !followsDemand {
+		claim.StageAmps[division.StageStandby] = fixedAmps + demand.FallbackAmps
+		return claim
+	}
+	claim.StageAmps[division.StageMinimum] = fixedAmps + demand.MinimumAmps
+	claim.StageAmps[division.StageVehicles] = fixedAmps + demand.VehicleAmps
+	claim.StageAmps[division.StageStandby] = fixedAmps + demand.StandbyAmps
+	claim.LowestStartAmps, claim.HighestStartAmps, claim.Rank = demand.LowestStartAmps, demand.HighestStartAmps, demand.LowestEnergyStep
+	return claim
+}

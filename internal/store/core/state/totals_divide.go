@@ -1,0 +1,168 @@
+package state
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/division"
+)
+
+const (
+	// demandLeadTime is the time before its start from which a scheduled total follows demand.
+	// Owners divide their budgets by demand from 45 s before, when a lease can reach the start.
+	demandLeadTime = 50 * time.Second
+	// scheduledDivisionInterval lets a scheduled total notice a new UTC offset.
+	scheduledDivisionInterval = 10 * time.Second
+)
+
+// budgetPlan is one division of all totals. They are divided together, so that none
+// keeps current for a depot which another total limits.
+type budgetPlan struct {
+	// limits has one entry for each total_max_amps and each total_max_watts.
+	limits  division.Free
+	entries []budgetEntry
+	// nextMicros is when the passing of time alone may change the plan.
+	nextMicros int64
+}
+
+type budgetEntry struct {
+	total   *total
+	budget  *wire.Budget
+	weights []division.Weight
+	// claim is shared by all active budgets of the depot.
+	claim *division.Claim
+	// goalAmps is the claim's share and a part of what no depot asks for.
+	goalAmps int32
+	// isJoining is set for the first budget of a depot whose current no other depot counts.
+	isJoining bool
+}
+
+func (s *State) planBudgets(totals []*total) *budgetPlan {
+	plan := &budgetPlan{nextMicros: never}
+	var claims []*division.Claim
+	activeClaims := map[string]*division.Claim{}
+	for _, total := range totals {
+		firstLimit, schedule := len(plan.limits), total.rule.GetSchedule()
+		plan.limits = appendLimits(plan.limits, total.rule)
+		for _, budget := range total.budgets {
+			depot := s.depots[budget.DepotId]
+			depot.estimateBudget(budget)
+			claim := activeClaims[depot.id]
+			if budget.IsScheduled {
+				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot))
+				claim = depot.newClaim(budget, plan.checkNearStart(s.clock.unixMicros, startMicros))
+			} else if claim == nil {
+				claim = depot.newClaim(budget, true)
+				activeClaims[depot.id] = claim
+			}
+			if len(claim.Weights) == 0 {
+				claims = append(claims, claim)
+			}
+			weights := depot.listWeights(total.rule, firstLimit)
+			claim.Weights = append(claim.Weights, weights...)
+			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
+			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining})
+		}
+	}
+	spare := append(division.Free(nil), plan.limits...)
+	division.Divide(spare, claims)
+	for index := range plan.entries {
+		entry := &plan.entries[index]
+		if s.getSummary(entry.budget.DepotId) == nil {
+			entry.goalAmps = entry.claim.ShareAmps
+			continue
+		}
+		entry.setGoal(spare.GetHeadroom(entry.weights) / int32(len(entry.total.budgets)))
+	}
+	return plan
+}
+
+// checkNearStart also notes when the answer changes.
+func (p *budgetPlan) checkNearStart(nowMicros, startMicros int64) (isNear bool) {
+	nearMicros := startMicros - demandLeadTime.Microseconds()
+	if isNear = nowMicros >= nearMicros; !isNear {
+		p.nextMicros = min(p.nextMicros, nearMicros)
+	}
+	p.nextMicros = min(p.nextMicros, nowMicros+scheduledDivisionInterval.Microseconds())
+	return isNear
+}
+
+// setGoal adds a part of spareAmps to the share, so that an arriving vehicle rarely waits
+// for a division. Within a margin the budget stays, or each arrival would change all of them.
+func (e *budgetEntry) setGoal(spareAmps int32) {
+	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, topology.MaxCircuitAmps) }
+	e.goalAmps = e.budget.Amps
+	if e.goalAmps < addSpare(spareAmps/2) || e.goalAmps > addSpare(spareAmps) {
+		e.goalAmps = addSpare(spareAmps - spareAmps/4)
+	}
+}
+
+// appendLimits has the order of listWeights.
+func appendLimits(limits division.Free, rule *wire.Rule) division.Free {
+	for _, limit := range []*int32{rule.TotalMaxAmps, rule.TotalMaxWatts} {
+		if limit != nil {
+			limits = append(limits, int64(*limit))
+		}
+	}
+	return limits
+}
+
+func (d *depot) listWeights(rule *wire.Rule, firstLimit int) (weights []division.Weight) {
+	if rule.TotalMaxAmps != nil {
+		weights = append(weights, division.Weight{LimitIndex: firstLimit, UnitsPerAmp: 1})
+	}
+	if rule.TotalMaxWatts != nil {
+		weights = append(weights, division.Weight{LimitIndex: firstLimit + len(weights), UnitsPerAmp: int64(rules.GetWattsPerAmp(d.loads.voltage))})
+	}
+	return weights
+}
+
+// divideTotals moves each budget as far towards its goal as is safe, and sends those that change.
+func (s *State) divideTotals() {
+	plan := s.planBudgets(s.totals.list)
+	s.totals.dueMicros = plan.nextMicros
+	free := plan.limits
+	for _, entry := range plan.entries {
+		free.Take(entry.weights, entry.budget.HeldAmps)
+	}
+	previousAmps := make([]int32, len(plan.entries))
+	for index, entry := range plan.entries {
+		previousAmps[index] = entry.budget.Amps
+		entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps)
+		entry.raiseBudget(free, min(entry.claim.ShareAmps, entry.goalAmps))
+	}
+	revision := s.revision + 1
+	for index, entry := range plan.entries {
+		budget := entry.budget
+		entry.raiseBudget(free, entry.goalAmps)
+		if budget.Amps == previousAmps[index] && budget.Version != 0 {
+			continue
+		}
+		if budget.Amps > previousAmps[index] || budget.RaisedVersion == 0 {
+			budget.RaisedVersion = revision
+		}
+		budget.Version, budget.IsEnforcing = revision, free.GetHeadroom(entry.weights) < 0
+		s.sendBudget(revision, entry.total, budget, getBudgetPhase(budget))
+	}
+}
+
+// raiseBudget raises the budget towards amps, within what the depot holds and what is free.
+func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
+	budget := e.budget
+	// If increases followed each other faster than reports arrive, every report would be too late.
+	if amps <= budget.Amps || budget.ReportedVersion < budget.RaisedVersion {
+		return
+	}
+	// While the total is exceeded, what a depot holds is no current that it may use. But a
+	// first budget of 0 A would stop its vehicles.
+	headroomAmps := free.GetHeadroom(e.weights)
+	if headroomAmps < 0 && !e.isJoining {
+		return
+	}
+	addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)
+	free.Take(e.weights, addedAmps)
+	budget.HeldAmps += addedAmps
+	budget.Amps = min(amps, budget.HeldAmps)
+}

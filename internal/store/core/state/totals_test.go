@@ -1,0 +1,140 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+func newTotal(amps int32) *wire.Rule {
+	return &wire.Rule{Tier: "utility", Scope: fleetScope, TotalMaxAmps: &amps}
+}
+
+// getBudget returns the cap that the depot's owner has for the rule "feeder".
+func (h *harness) getBudget(depotID string) *wire.Rule {
+	return h.getDepot(depotID).rules[wire.GetBudgetID("feeder")]
+}
+
+func (h *harness) requireBudgets(northAmps, southAmps int32) {
+	h.t.Helper()
+	require.Equal(h.t, []int32{northAmps, southAmps}, []int32{*h.getBudget("north").MaxAmps, *h.getBudget("south").MaxAmps})
+}
+
+func (h *harness) readTotal() *wire.TotalStatus {
+	return h.state.TakeView(&wire.Read{TokenId: "admin", Query: &wire.Read_RuleId{RuleId: "feeder"}}).Read(func() bool { return false }).Total
+}
+
+// reportUsage writes as the depot's owner, and lets the next division pass.
+func (h *harness) reportUsage(depotID string, vehicleAmps int32, usage *wire.BudgetUsage) {
+	depot := h.getDepot(depotID)
+	usage.RuleId = "feeder"
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+		DepotId: depotID, Epoch: depot.epoch, Number: depot.writeNumber + 1, LayoutRevision: depot.assignment.EditRevision,
+		BudgetReport: &wire.BudgetReport{Demand: &wire.DepotDemand{VehicleAmps: vehicleAmps}, Usages: []*wire.BudgetUsage{usage}},
+	}}})
+	h.now = h.now.Add(time.Second)
+	h.applyEntry(&wire.Entry{})
+}
+
+// reportEnforced reports the depot's present budget as enforced.
+func (h *harness) reportEnforced(depotID string, vehicleAmps int32) {
+	budget := h.getBudget(depotID)
+	h.reportUsage(depotID, vehicleAmps, &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps})
+}
+
+// settleBudgets reports until the budgets have followed the demands.
+func (h *harness) settleBudgets(northAmps, southAmps int32) {
+	for range 3 {
+		h.reportEnforced("north", northAmps)
+		h.reportEnforced("south", southAmps)
+	}
+}
+
+// newTotalHarness has a total of 30 A, all of which north holds.
+func newTotalHarness(t *testing.T) *harness {
+	h := newFleetHarness(t)
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(30)))
+	require.False(t, h.readTotal().IsEnforced)
+	h.settleBudgets(64, 0)
+	h.requireBudgets(30, 0)
+	require.True(t, h.readTotal().IsEnforced)
+	require.False(t, h.state.IsScheduleDue(h.now.Add(time.Hour).UnixMicro()), "a steady total needs no entries")
+	return h
+}
+
+func TestBudgetRisesOnlyAfterAnotherIsEnforced(t *testing.T) {
+	h := newTotalHarness(t)
+	h.reportEnforced("south", 32)
+	h.requireBudgets(20, 0)
+	require.Equal(t, "operator", h.getBudget("north").Tier, "a cut for another depot is not urgent")
+	h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 23})
+	h.requireBudgets(20, 7)
+	h.settleBudgets(64, 32)
+	h.requireBudgets(20, 10)
+	require.True(t, h.readTotal().IsEnforced)
+}
+
+func TestLateReportOfTheSameValueReleasesNothing(t *testing.T) {
+	h := newTotalHarness(t)
+	h.reportEnforced("south", 32)
+	late := &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 20}
+	h.reportEnforced("south", 0)
+	h.requireBudgets(30, 0)
+	h.reportEnforced("south", 32)
+	h.reportUsage("north", 64, late)
+	h.requireBudgets(20, 0)
+}
+
+func TestTakeoverKeepsATotalEnforcedButABaseLoadCounts(t *testing.T) {
+	h := newTotalHarness(t)
+	h.connectController("a", 2)
+	h.reportUsage("north", 0, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 38, FixedAmps: 38})
+	h.requireBudgets(30, 0)
+	require.True(t, h.readTotal().IsEnforced)
+
+	h.reportUsage("south", 0, &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 12, FixedAmps: 12, BaseLoadAmps: 12})
+	require.False(t, h.readTotal().IsEnforced)
+	require.Equal(t, "utility", h.getBudget("north").Tier)
+}
+
+func TestJoiningDepotCountsAtItsCeilingsAndALeavingOneFreesItsBudget(t *testing.T) {
+	h := newFleetHarness(t)
+	rule := newTotal(40)
+	rule.Scope = &wire.Scope{Labels: map[string]string{"site": "north"}}
+	h.requireSaved(newRuleWrite("utility", "feeder", rule))
+	h.reportEnforced("north", 64)
+	require.True(t, h.writeCeilings("south", "s1", 32, 6, ""))
+
+	south := newDepot("south", "s1")
+	south.Labels = rule.Scope.Labels
+	h.putDepots(south)
+	h.requireBudgets(8, 32)
+	require.False(t, h.readTotal().IsEnforced)
+
+	leave := newTopologyWrite(nil, newDepot("south", "s1"))
+	h.requireRefused(leave, wire.Refusal_CODE_CONFLICT, "rule_id")
+	h.requireSaved(allowLoosening(leave))
+	require.Nil(t, h.getBudget("south"))
+	h.reportEnforced("north", 64)
+	require.EqualValues(t, 40, *h.getBudget("north").MaxAmps)
+}
+
+func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
+	h := newFleetHarness(t)
+	for index := range state.MaxTotalsPerDepot {
+		h.requireSaved(newRuleWrite("utility", fmt.Sprint("total", index), newTotal(100)))
+	}
+	h.requireRefused(newRuleWrite("utility", "feeder", newTotal(100)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+	h.requireSaved(newRuleWrite("utility", "total0", newTotal(50)))
+	safety := newTotal(100)
+	safety.Tier = "safety"
+	h.requireSaved(newRuleWrite("safety", "feeder", safety))
+
+	safety.Scope = &wire.Scope{Depot: "north"}
+	h.requireRefused(newRuleWrite("safety", "feeder", safety), wire.Refusal_CODE_INVALID, "total_max_amps")
+}

@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+var feederLabels = map[string]string{"feeder": "f7"}
+
+func newFeederDepot(id string, chargerIDs ...string) topology.Depot {
+	depot := newDepot(id, 200, chargerIDs...)
+	depot.Labels = feederLabels
+	return depot
+}
+
+func TestTotalFollowsDemandAcrossDepotsAndFailovers(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newFeederDepot("east", "e1", "e2"), newFeederDepot("west", "w1"), newDepot("other", 64, "o1"))
+	c.plug("e1", "e2", "w1", "o1")
+	c.waitForLimits(limits{"e1": 32, "e2": 32, "w1": 32, "o1": 32})
+
+	const setRule = "rule set feeder --tier utility --labels feeder=f7"
+	assert.Contains(t, c.runCLI(setRule+" --max-watts 41400 --wait --wait-timeout 2m"), "applies to each depot")
+	c.waitForLimits(limits{"e1": 30, "e2": 30, "w1": 32})
+	assert.Contains(t, c.runCLI("explain e1"), "limited to 60 A by rule feeder, which caps each depot")
+	assert.Contains(t, c.runCLI("rule list"), "max_watts=41400 (each depot)")
+
+	assert.Regexp(t, `west +w1 +32 A +20 A`, c.runCLI(setRule+" --total-max-watts 41400 --dry-run"))
+	assert.Contains(t, c.runCLI(setRule+" --total-max-watts 41400 --wait --wait-timeout 2m"), "enforced")
+	assert.LessOrEqual(t, c.getCharger("e1").ActiveAmps+c.getCharger("e2").ActiveAmps+c.getCharger("w1").ActiveAmps, int32(60))
+	c.waitForLimits(limits{"e1": 20, "e2": 20, "w1": 20, "o1": 32})
+	assert.Contains(t, c.runCLI("explain w1"), "limited to 20 A by its depot's budget of the total of rule feeder")
+	c.waitForOutput("rule status feeder", `(?s)enforced.*east +40 A +40 A\s+west +20 A +20 A`)
+
+	c.patchCharger("w1", object{"demand_max_amps": 0})
+	c.waitForLimits(limits{"e1": 30, "e2": 30, "w1": 0})
+
+	controllers := c.GetNodes(localcluster.RoleController)
+	require.NoError(t, bench.ForEachNode(controllers, (*localcluster.Node).Kill))
+	require.NoError(t, bench.ForEachNode(controllers, (*localcluster.Node).Start))
+	c.plug("w1")
+	c.waitForLimits(limits{"e1": 20, "e2": 20, "w1": 20})
+
+	assert.Contains(t, c.runCLI("rule delete feeder --dry-run"), "Targets that would change: 3")
+	c.runCLI("rule delete feeder")
+	c.waitForLimits(limits{"e1": 32, "e2": 32, "w1": 32})
+}
+
+func TestDarkDepotWithholdsOnlyWhatItHolds(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newFeederDepot("east", "e1"), newFeederDepot("west", "w1"))
+	c.plug("e1", "w1")
+	c.waitForLimits(limits{"e1": 32, "w1": 32})
+	c.setLinkLoss("w1", 1)
+
+	const setRule = "rule set feeder --tier safety --labels feeder=f7 --total-max-amps"
+	assert.Contains(t, c.runCLI(setRule+" 42 --wait --wait-timeout 2m"), "enforced")
+	assert.LessOrEqual(t, c.getCharger("e1").ActiveAmps+c.getCharger("w1").ActiveAmps, int32(42))
+
+	// Even the dark charger's fallback exceeds this total.
+	c.runCLI(setRule + " 5")
+	c.waitForOutput("rule status feeder", `west +blocked +\d+ A +w1`)
+	assert.Contains(t, c.runRefusedCLI(setRule+" 64"), "raises total_max_amps from 5 to 64")
+	c.setLinkLoss("w1", 0)
+	assert.Contains(t, c.runCLI("rule status feeder --wait --wait-timeout 2m"), "enforced")
+}
+
+func TestScheduledTotalHoldsFromItsStartWithoutServers(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newFeederDepot("east", "e1"), newFeederDepot("west", "w1"))
+	c.plug("e1", "w1")
+	c.waitForLimits(limits{"e1": 32, "w1": 32})
+	utility := client.New(c.APIURL, c.Tokens[token.RoleUtility])
+	var start time.Time
+	// A start that passes before the chargers have confirmed it is tried again, twice as far ahead.
+	for lead, isSecured := 4*time.Second, false; !isSecured; lead *= 2 {
+		start = time.Now().Add(lead)
+		rule := client.Rule{Tier: client.TierUtility, Scope: client.Scope{Labels: feederLabels}, TotalMaxAmps: new(int32(24)), StartTime: &start}
+		_, err := utility.PutRule(newWaitContext(t), "feeder", rule, client.WriteOptions{})
+		require.NoError(t, err)
+		waitUntil(t, func() error {
+			status, err := utility.GetRuleStatus(newWaitContext(t), "feeder", 0)
+			require.NoError(t, err)
+			if isSecured = status.Secured != nil && *status.Secured; !isSecured && status.Status == client.RuleScheduled {
+				return fmt.Errorf("the status is %+v", status)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, bench.ForEachNode(c.GetNodes(localcluster.RoleController), (*localcluster.Node).Kill))
+	time.Sleep(time.Until(start))
+	assert.LessOrEqual(t, c.getCharger("e1").ActiveAmps+c.getCharger("w1").ActiveAmps, int32(24))
+	require.NoError(t, bench.ForEachNode(c.GetNodes(localcluster.RoleController), (*localcluster.Node).Start))
+	c.waitForLimits(limits{"e1": 12, "w1": 12})
+}
