@@ -65,7 +65,9 @@ func (s *Snapshot) checkScheduledCaps(rule *wire.Rule) (isSecured bool, unconfir
 	// The latest horizon up to the start has the rule's caps, or lower ones.
 	count, _ := slices.BinarySearchFunc(s.horizons, startsAt+1, func(h horizonView, t unit.StoreTime) int { return cmp.Compare(h.startsAt, t) })
 	if count == 0 || startsAt.Sub(s.storeTime) > schedule.Lookahead {
-		return !schedule.IsBinding(s.layout, s.policy, rule), nil
+		// A rule at or above the ratings needs no steps, but a lowered rating may still be pending.
+		excessAmps, _ := s.findExcess(rule, s.policy.BaseLoad, s.counterBounds, s.chargerBounds)
+		return excessAmps == 0 && !schedule.IsBinding(s.layout, s.policy, rule), nil
 	}
 	h := &s.horizons[count-1]
 	excessAmps, overCap := s.findExcess(rule, s.layout.SumMaxBaseLoad(), h.sums, h.ceilings)

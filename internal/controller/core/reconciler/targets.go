@@ -76,6 +76,9 @@ func (r *Reconciler) reallocate() {
 
 func (r *Reconciler) appendLoads(loads []load) []load {
 	a := r.authority
+	hasPausedVehicle := slices.ContainsFunc(r.chargers, func(c chargerState) bool {
+		return c.condition != silent && c.progress.Demand.MaxAmps > 0 && c.progress.GrantedAmps == 0
+	})
 	for index := range r.chargers {
 		c := &r.chargers[index]
 		l := load{condition: c.condition, exposureAmps: a.GetExposure(index), isRunning: c.progress.GrantedAmps > 0}
@@ -83,11 +86,17 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 			l.isUnderPendingSafetyCap = a.IsUnderPendingSafetyCap(index)
 		}
 		if c.condition == silent {
-			l.fixedAmps = a.GetExposureAfterSteps(index)
+			// Current from which a vehicle is settling is certain to become free.
+			l.fixedAmps = a.GetStandingLimit(index)
 			// An unfenced charger's exposure is only a predecessor's ceiling. Under enforced caps the
 			// grants below it fitted, so it withholds increases and is no reason for a cut (P8).
 			if !a.IsFenced(index) && !l.isUnderPendingCap {
-				l.fixedAmps = min(l.fixedAmps, a.GetFallbackExposure(index))
+				expectedAmps := a.GetFallbackExposure(index)
+				if hasPausedVehicle {
+					// Less than the stored target could admit that vehicle in place of a running one.
+					expectedAmps = max(expectedAmps, c.progress.GrantedAmps)
+				}
+				l.fixedAmps = min(l.fixedAmps, expectedAmps)
 			}
 		}
 		loads = append(loads, l)
