@@ -151,6 +151,7 @@ func (w *world) runTakeoverWithSilentChargers() {
 		w.runUntil(min(w.now+w.drawLogDuration(time.Millisecond, 15*time.Second), until))
 		if w.drawBool(0.2) {
 			// Until its owner has stored that, nobody knows that an edit left the caps enforced.
+			w.runUntil(w.now + storedStateDelay)
 			w.changeLabel()
 			w.runUntil(w.now + storedStateDelay)
 		}
@@ -211,10 +212,11 @@ func (w *world) runChangeBesideLaggingChargers() {
 func (w *world) runRepeatedEditsOrTakeovers() {
 	w.protectVehiclesUntilRelease()
 	disturb, period := w.changeLabel, w.drawLogDuration(time.Second, 20*time.Second)
-	// A successor counts a stored hold from its own start, and rounds it up.
-	releaseTime := charger.LeaseDuration + 10*time.Second
+	// A charger whose downlink is dead gets one more renewal, up to 15 s later.
+	releaseTime := charger.LeaseDuration + 20*time.Second
 	if w.drawBool(0.5) {
 		disturb, period = w.forceTakeover, w.drawDuration(8*time.Second, 20*time.Second)+2*w.getSlowestResponse()
+		// Each successor counts a stored hold from its own start, and needs seconds to store it again.
 		releaseTime += charger.LeaseDuration
 	}
 	silent, end := w.drawDevice(), w.now+releaseTime+slowAnswerCount*w.getSlowestResponse()
