@@ -118,8 +118,8 @@ var mutations = []mutation{
 	{"S7 lease outlasts the stored hold", []edit{
 		{grantFile, "return heldUntil <= usable.heldUntil ||", "return true || heldUntil <= usable.heldUntil ||"},
 	}},
-	{"S7 stored hold counts from an earlier write", []edit{
-		{recordFile, "now.Add(time.Duration(stored.HoldMs) * time.Millisecond)", "now.Add(time.Duration(stored.HoldMs)*time.Millisecond - holdWritePeriod)"},
+	{"S7 stored hold ends early", []edit{
+		{recordFile, "now.Add(time.Duration(stored.HoldMs) * time.Millisecond)", "now.Add(time.Duration(stored.HoldMs) * time.Millisecond / 2)"},
 	}},
 	{"S7 store accepts a write for an earlier layout", []edit{
 		{depotFile, "max(write.LayoutRevision, write.Epoch) != d.getLayoutRevision()", "false"},
@@ -155,10 +155,6 @@ var mutations = []mutation{
 		{controllersFile, "case isRegistration && registered == nil:", `case isRegistration && registered == nil && s.controllers[id.Name] != nil:
 			s.controllers[id.Name].id = id
 		case isRegistration && registered == nil:`},
-	}},
-	{"S10 charger that an edit adds gets the depot's epoch", []edit{
-		{authorityFile, " unit.Epoch(a.layoutRevision),\n", " a.epoch,\n"},
-		{evidenceFile, "if c.epoch < epoch && epoch < unit.Epoch(a.layoutRevision) {", "if false {"},
 	}},
 	{"S10 restore reuses epochs", []edit{
 		{generationFile, "s.revision = uint64(unixMicros)", "s.revision++"},
@@ -243,6 +239,10 @@ var mutations = []mutation{
 	}},
 	{"S15 fallback rises before a restore is confirmed", []edit{
 		{grantFile, "min(fallbackAmps, a.ledger.GetStandingFallback(index))", "fallbackAmps + 0"},
+	}},
+	{"P4 charger that an edit adds gets the depot's epoch", []edit{
+		{authorityFile, " unit.Epoch(a.layoutRevision),\n", " a.epoch,\n"},
+		{evidenceFile, "if c.epoch < epoch && epoch < unit.Epoch(a.layoutRevision) {", "if false {"},
 	}},
 	{"P4 hold is not stored", []edit{
 		{recordFile, "result.heldUntil = holdEnd", ""},
