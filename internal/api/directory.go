@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync/atomic"
 
-
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"

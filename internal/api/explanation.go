@@ -36,7 +36,7 @@ func explainLimit(status *client.ChargerStatus) string {
 	if status.LimitAmps != status.TargetAmps {
 		subject += fmt.Sprintf(" and a target of %d A", status.TargetAmps)
 	}
-	return subject + " because " + describeConstraint(status) + describeDelay(status) + "."
+	return subject + " because " + describeConstraint(status) + describeMetering(status) + describeDelay(status) + "."
 }
 
 func describeConstraint(status *client.ChargerStatus) string {
@@ -48,7 +48,9 @@ func describeConstraint(status *client.ChargerStatus) string {
 	case "charger_rule":
 		return fmt.Sprintf("rule %s caps it at %d A", constraint.Rule, constraint.Amps)
 	case "circuit":
-		return describeCircuitConstraint(status)
+		return describeCircuitConstraint(status) + describeBaseLoad(constraint)
+	case "worst_case":
+		return "it follows a cut too slowly to rely on a meter's reading, and gets its share beside max_base_load_amps"
 	case "idle":
 		return "no vehicle is asking for current"
 	case "draining":

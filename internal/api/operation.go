@@ -33,6 +33,7 @@ type access int
 const (
 	accessViewer access = iota
 	accessWriter
+	accessMeter
 	accessAdmin
 )
 
@@ -185,6 +186,10 @@ func (s *server) admitRequest(request *http.Request, op *operation, cost int64) 
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs an admin token")
 	case op.access == accessWriter && caller.Role == token.RoleViewer:
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token cannot write")
+	case op.access == accessWriter && caller.Role == token.RoleMeter:
+		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this token can write only readings")
+	case op.access == accessMeter && !token.CanReportBaseLoad(caller.Role):
+		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
 	}
 	if refusal := s.checkRecoveryAccess(request, op, caller); refusal != nil {
 		return nil, refusal

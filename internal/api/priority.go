@@ -10,6 +10,10 @@ import (
 // batch that names a safety rule must not fill the safety queue before it is refused.
 // An admin may write any tier, so the highest tier that the write puts decides.
 func choosePriority(caller *wire.Token, write *wire.Write) wire.Priority {
+	// A reading must pass a flood of operators' rules, and a faulty meter must not fill the safety queue.
+	if caller.Role == token.RoleMeter {
+		return wire.Priority_PRIORITY_UTILITY
+	}
 	if caller.Role != token.RoleAdmin {
 		return getTierPriority(caller.Role)
 	}

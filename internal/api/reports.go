@@ -60,6 +60,7 @@ func convertCircuitReport(circuit *wire.CircuitReport) client.CircuitStatus {
 		CapRule:      circuit.CapRuleId,
 		CapScope:     client.CapScope(circuit.CapScope),
 		ExposureAmps: circuit.ExposureAmps,
+		BaseLoad:     convertBaseLoad(circuit.BaseLoad),
 	}
 }
 
@@ -88,10 +89,14 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 			Circuit:  charger.Constraint.GetCircuitId(),
 			Rule:     charger.Constraint.GetRuleId(),
 			CapScope: client.CapScope(charger.Constraint.GetCapScope()),
+
+			BaseLoadAmps:   charger.Constraint.GetBaseLoadAmps(),
+			BaseLoadSource: charger.Constraint.GetBaseLoadSource(),
 		},
 		Protocol:           cmp.Or(charger.Protocol, string(topology.ProtocolNative)),
 		UncontrolledReason: charger.UncontrolledReason,
 		Fault:              charger.Fault,
+		WorstCaseAmps:      charger.WorstCaseAmps,
 		PendingIncrease:    convertPendingIncrease(charger.PendingIncrease),
 	}
 	status.Explanation = explainStatus(&status)

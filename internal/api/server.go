@@ -74,6 +74,7 @@ func (s *server) newHandler() http.Handler {
 	s.registerRuleOperations(router)
 	s.registerAuditOperations(router)
 	s.registerTopologyOperations(router)
+	s.registerMeterOperations(router)
 	s.registerStatusOperations(router)
 	s.registerTokenOperations(router)
 	s.registerKeyOperations(router)

@@ -25,6 +25,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -57,6 +58,9 @@ type Config struct {
 
 // Controller is the state of a running controller.
 type Controller struct {
+	// timeline belongs to the session's receiver.
+	timeline meter.Timeline
+
 	rpc.UnimplementedControllerServer
 
 	config      Config

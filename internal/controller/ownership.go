@@ -10,7 +10,7 @@ import (
 )
 
 // applyUpdate applies the depots' part of an update from the store. Depots with
-// a new safety rule are stepped first.
+// a new safety rule or reading are stepped first.
 func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch) {
 	if update.Complete {
 		c.releaseUnlisted(update.Depots)
@@ -23,7 +23,11 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 	}
 	wide := c.wideRules.Load().ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
 		if d := c.applyDepotUpdate(change, wide, update.Complete); d != nil {
-			getBatch(change.PutRules).add(d)
+			if len(change.Readings) > 0 && change.Assignment == nil {
+				urgent.add(d)
+			} else {
+				getBatch(change.PutRules).add(d)
+			}
 		}
 	})
 	if len(update.WideUpdates) > 0 {
@@ -58,11 +62,13 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 		// that this incarnation has applied, so none is started twice (S10).
 		return c.startEpoch(change, wide)
 	}
+	readings := c.timeline.DateReadings(change.Readings)
 	isApplied := c.submitEvent(d, isLargeUpdate(change), func(r *reconciler.Reconciler) {
 		if isNewStream {
 			r.HandleStreamReset()
 		}
 		r.HandleUpdate(c.readInstant(), change, wide)
+		r.HandleReadings(c.readInstant(), readings)
 		if change.Assignment != nil {
 			c.replaceClaim(d, r.GetClaim())
 		}
@@ -96,6 +102,7 @@ func (c *Controller) releaseUnlisted(owned []*wire.DepotUpdate) {
 
 func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules) *depot {
 	r := reconciler.New(c.config.Reconciler, c.readInstant(), change, wide)
+	r.HandleReadings(c.readInstant(), c.timeline.DateReadings(change.Readings))
 	d := &depot{id: change.DepotId, epoch: change.Epoch, reconciler: r, claim: r.GetClaim()}
 	d.deadline.Store(int64(c.readClock()))
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))

@@ -194,6 +194,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			watchdog.Reset(streamTimeout)
+			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
 			s.controller.applyConfirmation(unit.Instant(startedAt), unit.StoreTime(update.UnixMicros))
 		}
 		s.controller.health.updateStartedAt.Store(0)

@@ -198,7 +198,8 @@ func (s *session) confirmRequests() error {
 			return err
 		}
 		unixMicros := max(time.Now().UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
-		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros})
+		revision := readState(s.term.machine, (*state.State).GetRevision)
+		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision})
 		s.sender.Flush()
 	}
 }
@@ -231,7 +232,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 	for _, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {
-			merged.ConfirmationNumber, merged.UnixMicros = update.ConfirmationNumber, update.UnixMicros
+			merged.ConfirmationNumber, merged.UnixMicros, merged.ConfirmedRevision = update.ConfirmationNumber, update.UnixMicros, update.ConfirmedRevision
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
 	}

@@ -127,6 +127,8 @@ type CircuitStatus struct {
 	CapRule      string   `json:"cap_rule,omitempty"`
 	CapScope     CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
 	ExposureAmps int32    `json:"exposure_amps"`
+	// BaseLoad, if the circuit has any, is already subtracted from CapAmps.
+	BaseLoad *BaseLoad `json:"base_load,omitempty"`
 }
 
 // ChargerStatus is the live state of a charger and the reason for it.
@@ -154,6 +156,8 @@ type ChargerStatus struct {
 	SessionEnergyWh int64      `json:"session_energy_wh"`
 	Priority        int32      `json:"priority"`
 	Constraint      Constraint `json:"constraint"`
+	// WorstCaseAmps is set if the target depends on a meter's reading. It is the target without one.
+	WorstCaseAmps *int32 `json:"worst_case_amps,omitempty"`
 	// PendingIncrease is set while the exposure is below the target.
 	PendingIncrease *PendingIncrease `json:"pending_increase,omitempty"`
 	// Protocol is "native", or "ocpp" until a version such as "ocpp1.6" has been negotiated.
@@ -168,12 +172,15 @@ type ChargerStatus struct {
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,idle,unresponsive,draining"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,worst_case,idle,unresponsive,draining"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
 	// Rule is empty for a circuit that is limited by its rating.
 	Rule     string   `json:"rule,omitempty"`
 	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`
+	// BaseLoadAmps is the part of a circuit's Amps that other loads take. The source is as in BaseLoad.
+	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
+	BaseLoadSource string `json:"base_load_source,omitempty"`
 }
 
 // PendingIncrease is what a charger's increase waits for.

@@ -10,7 +10,7 @@ import (
 // TokenSpec is what a token may do.
 type TokenSpec struct {
 	ID   string `json:"id"`
-	Role string `json:"role" enum:"admin,safety,utility,operator,viewer"`
+	Role string `json:"role" enum:"admin,safety,utility,operator,meter,viewer"`
 	// If Depots or Labels is set, the token is limited to the listed depots and
 	// to those that have all the labels.
 	Depots []string          `json:"depots,omitempty"`

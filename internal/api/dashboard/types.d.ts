@@ -51,6 +51,7 @@ interface CircuitStatus {
   cap_amps: number;
   cap_rule?: string;
   cap_scope?: "each_depot" | "total";
+  base_load?: { amps: number[]; max_amps: number; source: "reading" | "stale" | "maximum"; age_ms: number };
   exposure_amps: number;
 }
 

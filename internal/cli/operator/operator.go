@@ -16,7 +16,7 @@ import (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
-		newDeviceCommand(), newKeyCommand(),
+		newDeviceCommand(), newKeyCommand(), newMeterCommand(),
 	}
 }
 

@@ -127,6 +127,7 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 		r.addRow(circuit.ID, circuit.Parent, formatAmps(circuit.ExposureAmps), formatAmps(circuit.CapAmps), formatAmps(circuit.RatingAmps),
 			formatCapRule(circuit.CapRule, circuit.CapScope))
 	}
+	r.addBaseLoads(status.Circuits)
 	if len(status.ActiveRules) > 0 {
 		r.addRules(status.ActiveRules)
 	}

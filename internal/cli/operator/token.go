@@ -26,12 +26,12 @@ func newTokenCreateCommand() *cobra.Command {
   ampgrant token create grid-east --role utility --labels region=east --valid-for 2160h`,
 		Args: cobra.ExactArgs(1),
 	}
-	command.Flags().StringVar(&spec.Role, "role", "", "`role` of the token: admin, safety, utility, operator or viewer")
+	command.Flags().StringVar(&spec.Role, "role", "", "`role` of the token: admin, safety, utility, operator, meter or viewer")
 	command.Flags().StringSliceVar(&spec.Depots, "depots", nil, "limit the token to the depots with these `ids`")
 	command.Flags().StringToStringVar(&spec.Labels, "labels", nil, "limit the token to depots with all these `key=value` labels, and those of --depots")
 	command.Flags().DurationVar(&validity, "valid-for", 0, "`duration` after which the token expires, such as 2160h (default: never)")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
-	setFlagCompletion(command, "role", completeChoices(token.RoleAdmin, token.RoleSafety, token.RoleUtility, token.RoleOperator, token.RoleViewer))
+	setFlagCompletion(command, "role", completeChoices(token.Roles...))
 	setFlagCompletion(command, "depots", s.completeIDs(listDepotIDs))
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		if command.Flags().Changed("depots") && len(spec.Depots) == 0 {

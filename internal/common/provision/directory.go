@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -66,6 +67,10 @@ func (d Directory) ReadTokens() (map[string]string, error) {
 	tokens := map[string]string{}
 	for _, role := range token.Roles {
 		content, err := os.ReadFile(d.GetTokenPath(role))
+		// The first release created no meter token.
+		if role == token.RoleMeter && errors.Is(err, os.ErrNotExist) {
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

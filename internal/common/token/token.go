@@ -20,11 +20,17 @@ const (
 	RoleSafety   = "safety"
 	RoleUtility  = "utility"
 	RoleOperator = "operator"
+	RoleMeter    = "meter"
 	RoleViewer   = "viewer"
 )
 
 // Roles lists every role, the most privileged first.
-var Roles = []string{RoleAdmin, RoleSafety, RoleUtility, RoleOperator, RoleViewer}
+var Roles = []string{RoleAdmin, RoleSafety, RoleUtility, RoleOperator, RoleMeter, RoleViewer}
+
+// CanReportBaseLoad reports whether role may write a meter's reading.
+func CanReportBaseLoad(role string) bool {
+	return role == RoleMeter || role == RoleSafety || role == RoleAdmin
+}
 
 // Generate returns a new bearer token and the record that the store keeps of it.
 func Generate(id, role string) (bearer string, record *wire.Token) {

@@ -546,7 +546,9 @@ type CircuitReport struct {
 	ExposureAmps int32 `protobuf:"varint,6,opt,name=exposure_amps,json=exposureAmps,proto3" json:"exposure_amps,omitempty"`
 	// "each_depot" if the cap's rule has a fleet or label scope, "total" if the cap is
 	// the depot's budget of that rule's total, and otherwise empty.
-	CapScope      string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
+	CapScope string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
+	// Absent if the circuit has neither a base load nor a meter.
+	BaseLoad      *BaseLoadReport `protobuf:"bytes,60,opt,name=base_load,json=baseLoad,proto3" json:"base_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +632,13 @@ func (x *CircuitReport) GetCapScope() string {
 	return ""
 }
 
+func (x *CircuitReport) GetBaseLoad() *BaseLoadReport {
+	if x != nil {
+		return x.BaseLoad
+	}
+	return nil
+}
+
 type ChargerReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -654,6 +663,8 @@ type ChargerReport struct {
 	PendingIncrease *PendingIncrease `protobuf:"bytes,17,opt,name=pending_increase,json=pendingIncrease,proto3" json:"pending_increase,omitempty"`
 	// The charger answers, but takes over a second to put a limit in force.
 	Slow bool `protobuf:"varint,40,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Set while the target is above this, the most that the charger keeps if the readings end.
+	WorstCaseAmps *int32 `protobuf:"varint,60,opt,name=worst_case_amps,json=worstCaseAmps,proto3,oneof" json:"worst_case_amps,omitempty"`
 	// These are as in delivery.Description.
 	Protocol           string `protobuf:"bytes,50,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	UncontrolledReason string `protobuf:"bytes,51,opt,name=uncontrolled_reason,json=uncontrolledReason,proto3" json:"uncontrolled_reason,omitempty"`
@@ -818,6 +829,13 @@ func (x *ChargerReport) GetSlow() bool {
 	return false
 }
 
+func (x *ChargerReport) GetWorstCaseAmps() int32 {
+	if x != nil && x.WorstCaseAmps != nil {
+		return *x.WorstCaseAmps
+	}
+	return 0
+}
+
 func (x *ChargerReport) GetProtocol() string {
 	if x != nil {
 		return x.Protocol
@@ -842,7 +860,7 @@ func (x *ChargerReport) GetFault() string {
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of "vehicle", "charger", "charger_rule", "circuit", "idle",
+	// One of "vehicle", "charger", "charger_rule", "circuit", "worst_case", "idle",
 	// "unresponsive" and "draining".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The value of the limit.
@@ -851,9 +869,12 @@ type Constraint struct {
 	// Empty for a circuit that is limited by its rating.
 	RuleId string `protobuf:"bytes,4,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
 	// As in a CircuitReport.
-	CapScope      string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CapScope string `protobuf:"bytes,50,opt,name=cap_scope,json=capScope,proto3" json:"cap_scope,omitempty"`
+	// For "circuit": what other loads take of amps on the charger's tightest phase, and its BaseLoadReport.source.
+	BaseLoadAmps   int32  `protobuf:"varint,60,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	BaseLoadSource string `protobuf:"bytes,61,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Constraint) Reset() {
@@ -917,6 +938,20 @@ func (x *Constraint) GetRuleId() string {
 func (x *Constraint) GetCapScope() string {
 	if x != nil {
 		return x.CapScope
+	}
+	return ""
+}
+
+func (x *Constraint) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
+	}
+	return 0
+}
+
+func (x *Constraint) GetBaseLoadSource() string {
+	if x != nil {
+		return x.BaseLoadSource
 	}
 	return ""
 }
@@ -1325,6 +1360,7 @@ type DepotPreview struct {
 	DepotId        string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	PutRules       []*Rule                `protobuf:"bytes,2,rep,name=put_rules,json=putRules,proto3" json:"put_rules,omitempty"`
 	DeletedRuleIds []string               `protobuf:"bytes,3,rep,name=deleted_rule_ids,json=deletedRuleIds,proto3" json:"deleted_rule_ids,omitempty"`
+	Reading        *Reading               `protobuf:"bytes,60,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1376,6 +1412,13 @@ func (x *DepotPreview) GetPutRules() []*Rule {
 func (x *DepotPreview) GetDeletedRuleIds() []string {
 	if x != nil {
 		return x.DeletedRuleIds
+	}
+	return nil
+}
+
+func (x *DepotPreview) GetReading() *Reading {
+	if x != nil {
+		return x.Reading
 	}
 	return nil
 }
@@ -1506,7 +1549,7 @@ var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
+	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xe7\a\n" +
@@ -1554,7 +1597,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0eExposureSample\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x19\n" +
 	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12#\n" +
-	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\xd5\x01\n" +
+	"\rexposure_amps\x18\x03 \x01(\x05R\fexposureAmps\"\x94\x02\n" +
 	"\rCircuitReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
@@ -1563,7 +1606,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\bcap_amps\x18\x04 \x01(\x05R\acapAmps\x12\x1e\n" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
-	"\tcap_scope\x182 \x01(\tR\bcapScope\"\xf6\x05\n" +
+	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xb7\x06\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1589,10 +1633,12 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"constraint\x18\x10 \x01(\v2\x1c.ampgrant.wire.v1.ConstraintR\n" +
 	"constraint\x12L\n" +
 	"\x10pending_increase\x18\x11 \x01(\v2!.ampgrant.wire.v1.PendingIncreaseR\x0fpendingIncrease\x12\x12\n" +
-	"\x04slow\x18( \x01(\bR\x04slow\x12\x1a\n" +
+	"\x04slow\x18( \x01(\bR\x04slow\x12+\n" +
+	"\x0fworst_case_amps\x18< \x01(\x05H\x00R\rworstCaseAmps\x88\x01\x01\x12\x1a\n" +
 	"\bprotocol\x182 \x01(\tR\bprotocol\x12/\n" +
 	"\x13uncontrolled_reason\x183 \x01(\tR\x12uncontrolledReason\x12\x14\n" +
-	"\x05fault\x184 \x01(\tR\x05fault\"\x89\x01\n" +
+	"\x05fault\x184 \x01(\tR\x05faultB\x12\n" +
+	"\x10_worst_case_amps\"\xd9\x01\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -1600,7 +1646,9 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"circuit_id\x18\x03 \x01(\tR\tcircuitId\x12\x17\n" +
 	"\arule_id\x18\x04 \x01(\tR\x06ruleId\x12\x1b\n" +
-	"\tcap_scope\x182 \x01(\tR\bcapScope\"\x88\x01\n" +
+	"\tcap_scope\x182 \x01(\tR\bcapScope\x12$\n" +
+	"\x0ebase_load_amps\x18< \x01(\x05R\fbaseLoadAmps\x12(\n" +
+	"\x10base_load_source\x18= \x01(\tR\x0ebaseLoadSource\"\x88\x01\n" +
 	"\x0fPendingIncrease\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +
@@ -1632,11 +1680,12 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\"~\n" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
-	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\"\x88\x01\n" +
+	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\"\xbd\x01\n" +
 	"\fDepotPreview\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\tput_rules\x18\x02 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
-	"\x10deleted_rule_ids\x18\x03 \x03(\tR\x0edeletedRuleIds\"K\n" +
+	"\x10deleted_rule_ids\x18\x03 \x03(\tR\x0edeletedRuleIds\x123\n" +
+	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\"K\n" +
 	"\x0fPreviewResponse\x128\n" +
 	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\"\xb2\x01\n" +
 	"\fTargetChange\x12\x19\n" +
@@ -1681,7 +1730,9 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*TargetChange)(nil),           // 17: ampgrant.wire.v1.TargetChange
 	nil,                            // 18: ampgrant.wire.v1.DepotSummary.LabelsEntry
 	(*Rule)(nil),                   // 19: ampgrant.wire.v1.Rule
-	(*WideRuleUpdate)(nil),         // 20: ampgrant.wire.v1.WideRuleUpdate
+	(*BaseLoadReport)(nil),         // 20: ampgrant.wire.v1.BaseLoadReport
+	(*WideRuleUpdate)(nil),         // 21: ampgrant.wire.v1.WideRuleUpdate
+	(*Reading)(nil),                // 22: ampgrant.wire.v1.Reading
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
@@ -1691,21 +1742,23 @@ var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	7,  // 4: ampgrant.wire.v1.DepotReport.chargers:type_name -> ampgrant.wire.v1.ChargerReport
 	19, // 5: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
 	5,  // 6: ampgrant.wire.v1.DepotReport.samples:type_name -> ampgrant.wire.v1.ExposureSample
-	8,  // 7: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
-	9,  // 8: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
-	10, // 9: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
-	19, // 10: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
-	13, // 11: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
-	10, // 12: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
-	15, // 13: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	20, // 14: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	19, // 15: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	17, // 16: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
+	8,  // 8: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
+	9,  // 9: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
+	10, // 10: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
+	19, // 11: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
+	13, // 12: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
+	10, // 13: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
+	15, // 14: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	21, // 15: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	19, // 16: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	22, // 17: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
+	17, // 18: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }
@@ -1713,7 +1766,9 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 	if File_ampgrant_wire_v1_inspect_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_inspect_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

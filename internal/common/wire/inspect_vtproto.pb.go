@@ -198,6 +198,7 @@ func (m *CircuitReport) CloneVT() *CircuitReport {
 	r.CapRuleId = m.CapRuleId
 	r.ExposureAmps = m.ExposureAmps
 	r.CapScope = m.CapScope
+	r.BaseLoad = m.BaseLoad.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +236,10 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Protocol = m.Protocol
 	r.UncontrolledReason = m.UncontrolledReason
 	r.Fault = m.Fault
+	if rhs := m.WorstCaseAmps; rhs != nil {
+		tmpVal := *rhs
+		r.WorstCaseAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -256,6 +261,8 @@ func (m *Constraint) CloneVT() *Constraint {
 	r.CircuitId = m.CircuitId
 	r.RuleId = m.RuleId
 	r.CapScope = m.CapScope
+	r.BaseLoadAmps = m.BaseLoadAmps
+	r.BaseLoadSource = m.BaseLoadSource
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -422,6 +429,7 @@ func (m *DepotPreview) CloneVT() *DepotPreview {
 	}
 	r := new(DepotPreview)
 	r.DepotId = m.DepotId
+	r.Reading = m.Reading.CloneVT()
 	if rhs := m.PutRules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -796,6 +804,9 @@ func (this *CircuitReport) EqualVT(that *CircuitReport) bool {
 	if this.CapScope != that.CapScope {
 		return false
 	}
+	if !this.BaseLoad.EqualVT(that.BaseLoad) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -875,6 +886,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 	if this.Fault != that.Fault {
 		return false
 	}
+	if p, q := this.WorstCaseAmps, that.WorstCaseAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -904,6 +918,12 @@ func (this *Constraint) EqualVT(that *Constraint) bool {
 		return false
 	}
 	if this.CapScope != that.CapScope {
+		return false
+	}
+	if this.BaseLoadAmps != that.BaseLoadAmps {
+		return false
+	}
+	if this.BaseLoadSource != that.BaseLoadSource {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1177,6 +1197,9 @@ func (this *DepotPreview) EqualVT(that *DepotPreview) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.Reading.EqualVT(that.Reading) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1735,6 +1758,18 @@ func (m *CircuitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseLoad != nil {
+		size, err := m.BaseLoad.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.CapScope) > 0 {
 		i -= len(m.CapScope)
 		copy(dAtA[i:], m.CapScope)
@@ -1812,6 +1847,13 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WorstCaseAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WorstCaseAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Fault) > 0 {
 		i -= len(m.Fault)
@@ -2002,6 +2044,22 @@ func (m *Constraint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BaseLoadSource) > 0 {
+		i -= len(m.BaseLoadSource)
+		copy(dAtA[i:], m.BaseLoadSource)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BaseLoadSource)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.BaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.CapScope) > 0 {
 		i -= len(m.CapScope)
@@ -2454,6 +2512,18 @@ func (m *DepotPreview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reading != nil {
+		size, err := m.Reading.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.DeletedRuleIds) > 0 {
 		for iNdEx := len(m.DeletedRuleIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DeletedRuleIds[iNdEx])
@@ -2818,6 +2888,10 @@ func (m *CircuitReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BaseLoad != nil {
+		l = m.BaseLoad.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2898,6 +2972,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WorstCaseAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WorstCaseAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2924,6 +3001,13 @@ func (m *Constraint) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.CapScope)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BaseLoadAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
+	}
+	l = len(m.BaseLoadSource)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3099,6 +3183,10 @@ func (m *DepotPreview) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Reading != nil {
+		l = m.Reading.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4584,6 +4672,42 @@ func (m *CircuitReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CapScope = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoad", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BaseLoad == nil {
+				m.BaseLoad = &BaseLoadReport{}
+			}
+			if err := m.BaseLoad.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5137,6 +5261,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fault = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorstCaseAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WorstCaseAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5334,6 +5478,57 @@ func (m *Constraint) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CapScope = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
+			}
+			m.BaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadSource", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseLoadSource = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6364,6 +6559,42 @@ func (m *DepotPreview) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DeletedRuleIds = append(m.DeletedRuleIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Reading == nil {
+				m.Reading = &Reading{}
+			}
+			if err := m.Reading.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -187,6 +187,8 @@ type SessionUpdate struct {
 	// Set with confirmation_number: the clock by which the leader starts and ends
 	// rules, read after that confirmation's request arrived.
 	UnixMicros int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	// Set with confirmation_number: the leader's revision, read at the same time.
+	ConfirmedRevision uint64 `protobuf:"varint,60,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
 	// have its revision, or with all of them in a complete update.
 	WideUpdates []*WideRuleUpdate `protobuf:"bytes,6,rep,name=wide_updates,json=wideUpdates,proto3" json:"wide_updates,omitempty"`
@@ -263,6 +265,13 @@ func (x *SessionUpdate) GetUnixMicros() int64 {
 	return 0
 }
 
+func (x *SessionUpdate) GetConfirmedRevision() uint64 {
+	if x != nil {
+		return x.ConfirmedRevision
+	}
+	return 0
+}
+
 func (x *SessionUpdate) GetWideUpdates() []*WideRuleUpdate {
 	if x != nil {
 		return x.WideUpdates
@@ -308,8 +317,10 @@ type DepotUpdate struct {
 	// active. An id is either active or scheduled, so this list and put_rules each
 	// remove their ids from the other set.
 	ScheduledRules []*Rule `protobuf:"bytes,10,rep,name=scheduled_rules,json=scheduledRules,proto3" json:"scheduled_rules,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Each is the latest of its circuit. They do not change revision.
+	Readings      []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotUpdate) Reset() {
@@ -408,6 +419,13 @@ func (x *DepotUpdate) GetCommittedWriteNumber() uint64 {
 func (x *DepotUpdate) GetScheduledRules() []*Rule {
 	if x != nil {
 		return x.ScheduledRules
+	}
+	return nil
+}
+
+func (x *DepotUpdate) GetReadings() []*Reading {
+	if x != nil {
+		return x.Readings
 	}
 	return nil
 }
@@ -807,8 +825,10 @@ type DepotWrite struct {
 	// belong to that layout.
 	LayoutRevision uint64 `protobuf:"varint,5,opt,name=layout_revision,json=layoutRevision,proto3" json:"layout_revision,omitempty"`
 	// Every cap that the depot had at this revision has been enforced.
-	EnforcedRevision uint64     `protobuf:"varint,6,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
-	CapReport        *CapReport `protobuf:"bytes,15,opt,name=cap_report,json=capReport,proto3" json:"cap_report,omitempty"`
+	EnforcedRevision uint64 `protobuf:"varint,6,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	// No grant depends on the readings up to this revision, and the store deletes them.
+	ExpiredReadingRevision uint64     `protobuf:"varint,60,opt,name=expired_reading_revision,json=expiredReadingRevision,proto3" json:"expired_reading_revision,omitempty"`
+	CapReport              *CapReport `protobuf:"bytes,15,opt,name=cap_report,json=capReport,proto3" json:"cap_report,omitempty"`
 	// Set if the depot has budgets.
 	BudgetReport  *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -883,6 +903,13 @@ func (x *DepotWrite) GetLayoutRevision() uint64 {
 func (x *DepotWrite) GetEnforcedRevision() uint64 {
 	if x != nil {
 		return x.EnforcedRevision
+	}
+	return 0
+}
+
+func (x *DepotWrite) GetExpiredReadingRevision() uint64 {
+	if x != nil {
+		return x.ExpiredReadingRevision
 	}
 	return 0
 }
@@ -969,7 +996,7 @@ var File_ampgrant_wire_v1_session_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc0\x01\n" +
+	"\x1eampgrant/wire/v1/session.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc0\x01\n" +
 	"\x0eSessionRequest\x121\n" +
 	"\x04open\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.SessionOpenR\x04open\x12/\n" +
 	"\x13confirmation_number\x18\x02 \x01(\x04R\x12confirmationNumber\x124\n" +
@@ -979,17 +1006,18 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xda\x02\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x89\x03\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
 	"\x06depots\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.DepotUpdateR\x06depots\x12/\n" +
 	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12\x1f\n" +
 	"\vunix_micros\x18\x05 \x01(\x03R\n" +
-	"unixMicros\x12C\n" +
+	"unixMicros\x12-\n" +
+	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
-	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\"\xad\x03\n" +
+	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\"\xe4\x03\n" +
 	"\vDepotUpdate\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1003,7 +1031,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x10deleted_rule_ids\x18\b \x03(\tR\x0edeletedRuleIds\x124\n" +
 	"\x16committed_write_number\x18\t \x01(\x04R\x14committedWriteNumber\x12?\n" +
 	"\x0fscheduled_rules\x18\n" +
-	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\"\xdf\x02\n" +
+	" \x03(\v2\x16.ampgrant.wire.v1.RuleR\x0escheduledRules\x125\n" +
+	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\"\xdf\x02\n" +
 	"\n" +
 	"Assignment\x12-\n" +
 	"\x05depot\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x05depot\x12=\n" +
@@ -1041,7 +1070,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\ahold_ms\x18\f \x01(\rR\x06holdMs\"M\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
-	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xe7\x02\n" +
+	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xa1\x03\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1049,7 +1078,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
 	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12'\n" +
 	"\x0flayout_revision\x18\x05 \x01(\x04R\x0elayoutRevision\x12+\n" +
-	"\x11enforced_revision\x18\x06 \x01(\x04R\x10enforcedRevision\x12:\n" +
+	"\x11enforced_revision\x18\x06 \x01(\x04R\x10enforcedRevision\x128\n" +
+	"\x18expired_reading_revision\x18< \x01(\x04R\x16expiredReadingRevision\x12:\n" +
 	"\n" +
 	"cap_report\x18\x0f \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\tcapReport\x12C\n" +
 	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\"k\n" +
@@ -1086,10 +1116,11 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*Displacement)(nil),    // 9: ampgrant.wire.v1.Displacement
 	(*WideRuleUpdate)(nil),  // 10: ampgrant.wire.v1.WideRuleUpdate
 	(*Rule)(nil),            // 11: ampgrant.wire.v1.Rule
-	(*Depot)(nil),           // 12: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 13: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 14: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 15: ampgrant.wire.v1.BudgetReport
+	(*Reading)(nil),         // 12: ampgrant.wire.v1.Reading
+	(*Depot)(nil),           // 13: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 14: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 15: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 16: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
@@ -1099,20 +1130,21 @@ var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	4,  // 4: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
 	11, // 5: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
 	11, // 6: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	12, // 7: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 8: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 9: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	13, // 10: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 11: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 12: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 13: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	14, // 14: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	15, // 15: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 7: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	13, // 8: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 9: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 10: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	14, // 11: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 12: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 13: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 14: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	15, // 15: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	16, // 16: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }
@@ -1121,6 +1153,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
+	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	type x struct{}

@@ -74,6 +74,7 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.Complete = m.Complete
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.UnixMicros = m.UnixMicros
+	r.ConfirmedRevision = m.ConfirmedRevision
 	r.RemainingBytes = m.RemainingBytes
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*DepotUpdate, len(rhs))
@@ -135,6 +136,13 @@ func (m *DepotUpdate) CloneVT() *DepotUpdate {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ScheduledRules = tmpContainer
+	}
+	if rhs := m.Readings; rhs != nil {
+		tmpContainer := make([]*Reading, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Readings = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -281,6 +289,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.Number = m.Number
 	r.LayoutRevision = m.LayoutRevision
 	r.EnforcedRevision = m.EnforcedRevision
+	r.ExpiredReadingRevision = m.ExpiredReadingRevision
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
 	if rhs := m.Records; rhs != nil {
@@ -456,6 +465,9 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	if this.RemainingBytes != that.RemainingBytes {
 		return false
 	}
+	if this.ConfirmedRevision != that.ConfirmedRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -530,6 +542,23 @@ func (this *DepotUpdate) EqualVT(that *DepotUpdate) bool {
 			}
 			if q == nil {
 				q = &Rule{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Readings) != len(that.Readings) {
+		return false
+	}
+	for i, vx := range this.Readings {
+		vy := that.Readings[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Reading{}
+			}
+			if q == nil {
+				q = &Reading{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -786,6 +815,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 	if !this.BudgetReport.EqualVT(that.BudgetReport) {
 		return false
 	}
+	if this.ExpiredReadingRevision != that.ExpiredReadingRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -990,6 +1022,13 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RemainingBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingBytes))
 		i--
@@ -1083,6 +1122,20 @@ func (m *DepotUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Readings) > 0 {
+		for iNdEx := len(m.Readings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Readings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.ScheduledRules) > 0 {
 		for iNdEx := len(m.ScheduledRules) - 1; iNdEx >= 0; iNdEx-- {
@@ -1534,6 +1587,13 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiredReadingRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredReadingRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.BudgetReport != nil {
 		size, err := m.BudgetReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1741,6 +1801,9 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	if m.RemainingBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingBytes))
 	}
+	if m.ConfirmedRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1790,6 +1853,12 @@ func (m *DepotUpdate) SizeVT() (n int) {
 		for _, e := range m.ScheduledRules {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Readings) > 0 {
+		for _, e := range m.Readings {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -1968,6 +2037,9 @@ func (m *DepotWrite) SizeVT() (n int) {
 	if m.BudgetReport != nil {
 		l = m.BudgetReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiredReadingRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredReadingRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2538,6 +2610,25 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedRevision", wireType)
+			}
+			m.ConfirmedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2851,6 +2942,40 @@ func (m *DepotUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ScheduledRules = append(m.ScheduledRules, &Rule{})
 			if err := m.ScheduledRules[len(m.ScheduledRules)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Readings = append(m.Readings, &Reading{})
+			if err := m.Readings[len(m.Readings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3958,6 +4083,25 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredReadingRevision", wireType)
+			}
+			m.ExpiredReadingRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredReadingRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

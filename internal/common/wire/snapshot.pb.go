@@ -314,9 +314,11 @@ type StoredDepot struct {
 	// The chargers that edits have taken out of config while others drain.
 	DepartedChargerIds []string `protobuf:"bytes,30,rep,name=departed_charger_ids,json=departedChargerIds,proto3" json:"departed_charger_ids,omitempty"`
 	// These three are as in an Assignment.
-	EditRevision       uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
-	EnforcedRevision   uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
-	ActivationRevision uint64 `protobuf:"varint,19,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
+	EditRevision     uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
+	EnforcedRevision uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	// In revision order.
+	Readings           []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	ActivationRevision uint64     `protobuf:"varint,19,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
 	// As last reported. Only a depot with budgets has it.
 	Demand        *DepotDemand `protobuf:"bytes,50,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -442,6 +444,13 @@ func (x *StoredDepot) GetEnforcedRevision() uint64 {
 		return x.EnforcedRevision
 	}
 	return 0
+}
+
+func (x *StoredDepot) GetReadings() []*Reading {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
 }
 
 func (x *StoredDepot) GetActivationRevision() uint64 {
@@ -575,7 +584,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc9\f\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc9\f\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -610,7 +619,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
 	"\vcap_records\x18H \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\n" +
 	"capRecords\x126\n" +
-	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xf8\x04\n" +
+	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xaf\x05\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -625,7 +634,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
 	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x12#\n" +
 	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12+\n" +
-	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x12/\n" +
+	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x125\n" +
+	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12/\n" +
 	"\x13activation_revision\x18\x13 \x01(\x04R\x12activationRevision\x125\n" +
 	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
@@ -672,8 +682,9 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
 	(*DrainingCharger)(nil),  // 20: ampgrant.wire.v1.DrainingCharger
 	(*ChargerRecord)(nil),    // 21: ampgrant.wire.v1.ChargerRecord
-	(*DepotDemand)(nil),      // 22: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 23: ampgrant.wire.v1.WriteResult
+	(*Reading)(nil),          // 22: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 23: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 24: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -698,14 +709,15 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	19, // 19: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
 	20, // 20: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
 	21, // 21: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	22, // 22: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	3,  // 23: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	23, // 24: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 22: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	23, // 23: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	3,  // 24: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	24, // 25: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -715,6 +727,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_entry_proto_init()
+	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_session_proto_init()
 	file_ampgrant_wire_v1_store_proto_init()

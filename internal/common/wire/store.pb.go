@@ -157,6 +157,7 @@ type Write struct {
 	//	*Write_ConfirmRecovery
 	//	*Write_RevokeKeyId
 	//	*Write_ReinstateKeyId
+	//	*Write_Reading
 	Change isWrite_Change `protobuf_oneof:"change"`
 	// Chosen by the api node from the token's role. The first release had a bool
 	// here, so its log reads as PRIORITY_SAFETY.
@@ -306,6 +307,15 @@ func (x *Write) GetReinstateKeyId() []byte {
 	return nil
 }
 
+func (x *Write) GetReading() *Reading {
+	if x != nil {
+		if x, ok := x.Change.(*Write_Reading); ok {
+			return x.Reading
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetPriority() Priority {
 	if x != nil {
 		return x.Priority
@@ -364,6 +374,10 @@ type Write_ReinstateKeyId struct {
 	ReinstateKeyId []byte `protobuf:"bytes,21,opt,name=reinstate_key_id,json=reinstateKeyId,proto3,oneof"`
 }
 
+type Write_Reading struct {
+	Reading *Reading `protobuf:"bytes,60,opt,name=reading,proto3,oneof"`
+}
+
 func (*Write_Rules) isWrite_Change() {}
 
 func (*Write_Topology) isWrite_Change() {}
@@ -381,6 +395,8 @@ func (*Write_ConfirmRecovery) isWrite_Change() {}
 func (*Write_RevokeKeyId) isWrite_Change() {}
 
 func (*Write_ReinstateKeyId) isWrite_Change() {}
+
+func (*Write_Reading) isWrite_Change() {}
 
 type RuleBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -693,7 +709,7 @@ func (x *TopologyChange) GetPreconditionDepotId() string {
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// "admin", "safety", "utility", "operator" or "viewer".
+	// "admin", "safety", "utility", "operator", "meter" or "viewer".
 	Role         string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	SecretSha256 []byte `protobuf:"bytes,3,opt,name=secret_sha256,json=secretSha256,proto3" json:"secret_sha256,omitempty"`
 	// If either is set, the token is limited to the listed depots and to depots
@@ -2176,7 +2192,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x89\x05\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc0\x05\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -2189,7 +2205,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12+\n" +
 	"\x10confirm_recovery\x18\x1e \x01(\bH\x00R\x0fconfirmRecovery\x12$\n" +
 	"\rrevoke_key_id\x18\x14 \x01(\fH\x00R\vrevokeKeyId\x12*\n" +
-	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x126\n" +
+	"\x10reinstate_key_id\x18\x15 \x01(\fH\x00R\x0ereinstateKeyId\x125\n" +
+	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingH\x00R\areading\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUseB\b\n" +
@@ -2421,64 +2438,66 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*Recovery)(nil),         // 23: ampgrant.wire.v1.Recovery
 	nil,                      // 24: ampgrant.wire.v1.Token.LabelsEntry
 	nil,                      // 25: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Rule)(nil),             // 26: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 27: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 28: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 29: ampgrant.wire.v1.WideRuleUpdate
-	(*CapHistoryFilter)(nil), // 30: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 31: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 32: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 33: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 34: ampgrant.wire.v1.TotalStatus
+	(*Reading)(nil),          // 26: ampgrant.wire.v1.Reading
+	(*Rule)(nil),             // 27: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 28: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 29: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 30: ampgrant.wire.v1.WideRuleUpdate
+	(*CapHistoryFilter)(nil), // 31: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 32: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 33: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 34: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 35: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	0,  // 3: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
-	4,  // 4: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	26, // 5: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
-	5,  // 6: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
-	6,  // 7: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
-	6,  // 8: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	27, // 9: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
-	5,  // 10: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	24, // 11: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	10, // 12: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	28, // 13: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
-	29, // 14: ampgrant.wire.v1.WriteResult.wide_preview:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	1,  // 15: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	12, // 16: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	13, // 17: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	16, // 18: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 19: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	14, // 20: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	30, // 21: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	31, // 22: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	10, // 23: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	26, // 24: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	27, // 25: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	18, // 26: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 27: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	19, // 28: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	15, // 29: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	32, // 30: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	33, // 31: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	34, // 32: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	26, // 33: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	26, // 34: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	27, // 35: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	27, // 36: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	21, // 37: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	22, // 38: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 39: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	23, // 40: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	25, // 41: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	26, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	0,  // 4: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
+	4,  // 5: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
+	27, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	5,  // 7: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
+	6,  // 8: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
+	6,  // 9: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
+	28, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	5,  // 11: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
+	24, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	10, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	29, // 14: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
+	30, // 15: ampgrant.wire.v1.WriteResult.wide_preview:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	1,  // 16: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	12, // 17: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	13, // 18: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	16, // 19: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 20: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	14, // 21: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	31, // 22: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	32, // 23: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	10, // 24: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	27, // 25: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	28, // 26: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	18, // 27: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 28: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	19, // 29: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	15, // 30: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	33, // 31: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	34, // 32: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	35, // 33: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	27, // 34: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	27, // 35: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	28, // 36: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	28, // 37: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	21, // 38: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	22, // 39: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 40: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	23, // 41: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	25, // 42: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -2488,6 +2507,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	}
 	file_ampgrant_wire_v1_cap_history_proto_init()
 	file_ampgrant_wire_v1_inspect_proto_init()
+	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_store_proto_msgTypes[0].OneofWrappers = []any{
@@ -2500,6 +2520,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_ConfirmRecovery)(nil),
 		(*Write_RevokeKeyId)(nil),
 		(*Write_ReinstateKeyId)(nil),
+		(*Write_Reading)(nil),
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{}

@@ -132,6 +132,15 @@ func (m *Write_ReinstateKeyId) CloneVT() isWrite_Change {
 	return r
 }
 
+func (m *Write_Reading) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_Reading)(nil)
+	}
+	r := new(Write_Reading)
+	r.Reading = m.Reading.CloneVT()
+	return r
+}
+
 func (m *RuleBatch) CloneVT() *RuleBatch {
 	if m == nil {
 		return (*RuleBatch)(nil)
@@ -1022,6 +1031,31 @@ func (this *Write_ConfirmRecovery) EqualVT(thatIface isWrite_Change) bool {
 	}
 	if this.ConfirmRecovery != that.ConfirmRecovery {
 		return false
+	}
+	return true
+}
+
+func (this *Write_Reading) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_Reading)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Reading, that.Reading; p != q {
+		if p == nil {
+			p = &Reading{}
+		}
+		if q == nil {
+			q = &Reading{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -2373,6 +2407,27 @@ func (m *Write_ConfirmRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
+func (m *Write_Reading) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Reading != nil {
+		size, err := m.Reading.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *RuleBatch) MarshalVT() (dAtA []byte, err error) {
@@ -4235,6 +4290,18 @@ func (m *Write_ConfirmRecovery) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Write_Reading) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Reading != nil {
+		l = m.Reading.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RuleBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5448,6 +5515,47 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &Write_ConfirmRecovery{ConfirmRecovery: b}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*Write_Reading); ok {
+				if err := oneof.Reading.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Reading{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Change = &Write_Reading{Reading: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,8 +41,16 @@ function listCircuitColumns(context) {
     { title: "Cap (A)", className: "number", render: (circuit) => circuit.cap_amps },
     { title: "Rating (A)", className: "number", render: (circuit) => circuit.rating_amps },
     { title: "Capped by", className: "text", render: (circuit) => (circuit.cap_rule ?? "") + capScopeNotes[circuit.cap_scope ?? "own"] },
+    ...(context.status?.circuits.some((circuit) => circuit.base_load) ? [{ title: "Base load (A)", className: "text", render: formatBaseLoad }] : []),
     { title: "Actions", className: "actions", render: ({ id }) => createActions(context, [{ text: "Cap", defaults: {} }], id, { depot: context.id, circuit: id }) },
   ];
+}
+
+/** @param {CircuitStatus} circuit @returns {Content} */
+function formatBaseLoad({ base_load: load }) {
+  if (!load) return "";
+  if (load.source === "stale") return createBadge("warning", `${load.amps.join(" / ")} assumed, stale reading`);
+  return `${load.amps.join(" / ")} ${load.source === "reading" ? "measured" : "assumed"}`;
 }
 
 /** @param {DepotContext} context @returns {Column<ChargerStatus>[]} */

@@ -46,6 +46,7 @@ type Authority struct {
 	clock    Clock
 	caps     capTracker
 	horizons []horizon
+	metering metering
 	writer   writer
 }
 
@@ -99,6 +100,7 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 		policy:         start.Policy,
 		ledger:         ledger.New(start.Layout),
 		chargers:       make([]chargerState, count),
+		metering:       newMetering(len(start.Update.Readings) > 0),
 		writer:         newWriter(count, unit.Revision(assignment.EnforcedRevision)),
 	}
 	for index := range a.chargers {
@@ -122,6 +124,7 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 	reservation := ledger.Reservation{
 		LimitAmps: inherited.limitAmps, FallbackAmps: inherited.fallbackAmps, HeldUntil: min(inherited.heldUntil, now.Add(hold)),
 	}
+	reservation.MayBeMetered = a.metering.hasInheritedReadings
 	for _, step := range inherited.steps {
 		// The predecessor's clock is unknown, so these steps never release current.
 		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: unit.DistantFuture})

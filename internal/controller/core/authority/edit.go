@@ -20,6 +20,7 @@ const NewCharger = -1
 func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previousIndexes []int) {
 	next = newAuthority(a.config, now, edit)
 	next.clock, next.writer.lastNumber = a.clock, a.writer.lastNumber
+	next.metering = a.metering
 	previousIndexes = make([]int, len(next.chargers))
 	for index := range next.chargers {
 		previous, exists := a.layout.FindCharger(next.layout.Chargers[index].ID)

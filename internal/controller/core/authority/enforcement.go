@@ -69,6 +69,10 @@ func (a *Authority) inheritEnforcement(now unit.Instant, update *wire.DepotUpdat
 		}
 		enforced := a.policy.CloneUnshared()
 		enforced.Apply(nil, laterRuleIDs)
+		if a.metering.hasInheritedReadings {
+			// The revision does not say under which reading the caps held.
+			enforced.SetBaseLoad(a.layout.NewCounters())
+		}
 		for position := range a.caps.bounds {
 			a.caps.bounds[position] = getCap(enforced, position)
 		}

@@ -55,7 +55,10 @@ func (a *Authority) adoptReport(now unit.Instant, index int, report Report, step
 		heldUntil = min(heldUntil, a.GetHoldEnd(index))
 	}
 	a.ledger.Supersede(index, math.MaxUint64, a.getSettledAt(now, index))
-	a.ledger.Reserve(index, ledger.Reservation{LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps, HeldUntil: heldUntil, Steps: steps})
+	a.ledger.Reserve(index, ledger.Reservation{
+		LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps, HeldUntil: heldUntil, Steps: steps,
+		Metering: ledger.Metering{MayBeMetered: a.metering.hasInheritedReadings},
+	})
 	if a.ledger.GetExposure(index) > previousAmps {
 		a.withdrawEnforcement(now, index)
 	}

@@ -14,9 +14,12 @@ type Terms struct {
 	FallbackAmps unit.Amps
 	// Steps has increasing times and decreasing currents, and each one lowers the grant.
 	Steps []ledger.Step
+	// IsMetered is set if the limit must drop to WorstCaseAmps by GetMeteredEnd.
+	IsMetered     bool
+	WorstCaseAmps unit.Amps
 }
 
-// IsEqual reports whether both terms allow the same.
+// IsEqual reports whether both terms allow the same while the readings last.
 func (t Terms) IsEqual(other Terms) bool {
 	return t.LimitAmps == other.LimitAmps && t.FallbackAmps == other.FallbackAmps && slices.Equal(t.Steps, other.Steps)
 }
@@ -73,7 +76,7 @@ func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant
 	if a.isUnconfirmed {
 		fallbackAmps = min(fallbackAmps, a.ledger.GetStandingFallback(index))
 	}
-	terms := Terms{LimitAmps: limitAmps, FallbackAmps: a.RoundToMinimum(index, fallbackAmps)}
+	terms := a.addMetering(index, Terms{LimitAmps: limitAmps, FallbackAmps: a.RoundToMinimum(index, fallbackAmps)})
 	if len(usable.steps) > 0 || len(a.horizons) > 0 {
 		terms.Steps = a.offerSteps(index, terms, heldUntil)
 	}
@@ -116,13 +119,14 @@ func (a *Authority) AllowsLease(index int, limitAmps unit.Amps, heldUntil unit.I
 // repeated, delayed or lost. anchoredAt is when the report from which its lease runs arrived.
 func (a *Authority) Issue(index int, grant ledger.Reservation, anchoredAt unit.Instant) (unit.Epoch, unit.Sequence) {
 	a.checkGrant(index, &grant, anchoredAt)
-	c, previousAmps := &a.chargers[index], a.ledger.GetExposure(index)
+	c, previousAmps, previousWorstCaseAmps := &a.chargers[index], a.ledger.GetExposure(index), a.ledger.GetWorstCaseExposure(index)
 	c.sequence++
 	grant.Sequence = c.sequence
 	a.ledger.Reserve(index, grant)
 	if a.ledger.GetExposure(index) > previousAmps {
 		a.checkIncrease(index)
 	}
+	a.checkMetering(index, &grant, previousWorstCaseAmps)
 	return c.epoch, c.sequence
 }
 

@@ -19,6 +19,10 @@ type Goal struct {
 	IsResponsive bool
 	// LacksSteps is set for firmware that follows no steps. It is not stored.
 	LacksSteps bool
+	// MayBeMetered is set if the charger may exceed WorstCaseAmps, its target without
+	// readings, for as long as they last. Neither is stored.
+	MayBeMetered  bool
+	WorstCaseAmps unit.Amps
 }
 
 // record is the part of a wire.ChargerRecord that changes within an epoch.

@@ -116,7 +116,8 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 	message := &wire.DepotWrite{
 		DepotId: a.depotID, Epoch: uint64(a.epoch), Number: w.lastNumber,
 		LayoutRevision: uint64(a.layoutRevision), EnforcedRevision: uint64(w.enforcedRevision),
-		Records: make([]*wire.ChargerRecord, len(w.urgent.Indexes)),
+		ExpiredReadingRevision: uint64(a.metering.expiredRevision),
+		Records:                make([]*wire.ChargerRecord, len(w.urgent.Indexes)),
 	}
 	message.BudgetReport, w.hasNewReport = w.budgetReport, false
 	encoded := make([]wire.ChargerRecord, len(w.urgent.Indexes))

@@ -151,7 +151,7 @@ func (n *native) Advance(now unit.Instant) (needsService bool) {
 	if now >= n.lease.renewAt && n.canRenew(now) {
 		n.needsGrant, needsService = true, true
 	}
-	return n.advance(now) || needsService || n.hasTruncatedLease()
+	return n.advance(now) || needsService || n.hasTruncatedLease() || now >= n.getMeteredRenewalTime()
 }
 
 func (n *native) getProbeTime() unit.Instant {
@@ -164,7 +164,7 @@ func (n *native) getProbeTime() unit.Instant {
 func (n *native) updateDeadline() {
 	n.Deadline = n.getDeadline()
 	if n.IsConnected {
-		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt)
+		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt, n.getMeteredRenewalTime())
 	}
 	if n.hasTruncatedLease() {
 		n.Deadline = unit.DistantPast

@@ -42,6 +42,8 @@ type lease struct {
 	// renewalAge is the age of anchor at which the lease is renewed.
 	renewalAge time.Duration
 	renewAt    unit.Instant
+	// meteredEnd is when the readings end that terms depend on, if they do.
+	meteredEnd unit.Instant
 }
 
 // Serve implements Machine.
@@ -63,7 +65,7 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || !terms.IsEqual(n.getGrantedTerms(now)) || n.isResendDue && !n.isLive(now, n.lease.anchor)
-	if needsGrant && n.sendGrant(now, limitAmps, lane) {
+	if (needsGrant || n.needsMeteredGrant(now, terms)) && n.sendGrant(now, limitAmps, lane) {
 		return
 	}
 	isPromoted := n.IsAwaiting() && !n.isProbe && lane > n.lane
@@ -112,6 +114,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		n.lease.renewalAge = renewalAge + n.depot.GetJitter(renewalSpread) - min(n.answerTime/2, renewalSpread)
 		n.lease.anchor, n.lease.anchorSequence = from, sequence
 	}
+	n.lease.meteredEnd = n.getMeteredEnd()
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
 	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
 	n.scheduleRenewal()
@@ -142,6 +145,9 @@ func (n *native) buildGrant(terms authority.Terms, from anchor) (*chargerpb.Gran
 			grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: clock, MaxAmps: int32(step.Amps)})
 		}
 	}
+	if terms.IsMetered {
+		n.addMeteredStep(grant, &reservation, terms.WorstCaseAmps, from)
+	}
 	return grant, reservation
 }
 
@@ -168,7 +174,7 @@ func (n *native) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) 
 	}
 	terms := n.depot.Authority.Offer(n.Index, limitAmps, n.getHoldEnd(from))
 	if len(terms.Steps) == 0 {
-		return terms
+		return n.fitMetering(now, terms)
 	}
 	terms = terms.ApplySteps(n.getImminentTime(now))
 	if n.LacksSteps && len(terms.Steps) > 0 {
@@ -180,7 +186,7 @@ func (n *native) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) 
 			terms.Steps = []ledger.Step{{StartsAt: first.StartsAt, Amps: terms.FallbackAmps}}
 		}
 	}
-	return terms
+	return n.fitMetering(now, terms)
 }
 
 // getGrantedTerms leaves out the steps that the charger takes by itself about now.

@@ -39,6 +39,11 @@ func (l *Layout) SumMaxBaseLoad() Counters {
 	return l.SumBaseLoad(func(int) []unit.Amps { return nil })
 }
 
+// HasBaseLoad reports whether any circuit has a max_base_load_amps.
+func (l *Layout) HasBaseLoad() bool {
+	return slices.ContainsFunc(l.Circuits, func(circuit Circuit) bool { return circuit.MaxBaseLoadAmps > 0 })
+}
+
 // orderChildrenFirst returns the circuits' indexes, each before that of its parent.
 func (l *Layout) orderChildrenFirst() []int {
 	order, depths := make([]int, len(l.Circuits)), make([]int, len(l.Circuits))

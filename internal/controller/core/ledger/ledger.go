@@ -17,6 +17,8 @@ import (
 type Ledger struct {
 	// Sums is the exposure on each circuit and phase. Callers only read it.
 	Sums layout.Counters
+	// WorstCaseSums is the same after all readings end. It is nil in a depot without max_base_load_amps.
+	WorstCaseSums layout.Counters
 
 	layout   *layout.Layout
 	accounts []account
@@ -25,9 +27,10 @@ type Ledger struct {
 }
 
 type account struct {
-	exposureAmps unit.Amps
-	fallbackAmps unit.Amps
-	entries      []entry // In the order of their reservation.
+	exposureAmps  unit.Amps
+	fallbackAmps  unit.Amps
+	worstCaseAmps unit.Amps
+	entries       []entry // In the order of their reservation.
 }
 
 type entry struct {
@@ -43,7 +46,11 @@ func (e *entry) isSuperseded() bool {
 
 // New returns a ledger without reservations.
 func New(depot *layout.Layout) *Ledger {
-	return &Ledger{Sums: depot.NewCounters(), layout: depot, accounts: make([]account, len(depot.Chargers))}
+	l := &Ledger{Sums: depot.NewCounters(), layout: depot, accounts: make([]account, len(depot.Chargers))}
+	if depot.HasBaseLoad() {
+		l.WorstCaseSums = depot.NewCounters()
+	}
+	return l
 }
 
 // CopyAccount gives a charger the reservations that it has in the ledger of an earlier layout.
@@ -212,4 +219,7 @@ func (l *Ledger) updateExposure(charger int) {
 		l.Sums.Add(&l.layout.Chargers[charger], exposureAmps-account.exposureAmps)
 	}
 	account.exposureAmps, account.fallbackAmps = exposureAmps, fallbackAmps
+	if l.WorstCaseSums != nil {
+		l.updateWorstCase(charger)
+	}
 }

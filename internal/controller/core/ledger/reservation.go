@@ -31,6 +31,7 @@ type Reservation struct {
 	HeldUntil unit.Instant
 	// Steps is in time order. It is shared, and so never modified.
 	Steps []HeldStep
+	Metering
 }
 
 // GetExposureAt is Ledger.GetExposureAt for one reservation.
@@ -50,7 +51,7 @@ func (r *Reservation) GetExposureAt(startsAt unit.StoreTime, earliest unit.Insta
 // covers reports whether r holds at least as much as other at every time.
 func (r *Reservation) covers(other *Reservation) bool {
 	outlastsLease := r.HeldUntil >= other.HeldUntil || other.LimitAmps <= r.FallbackAmps
-	if other.LimitAmps > r.LimitAmps || other.FallbackAmps > r.FallbackAmps || !outlastsLease {
+	if other.LimitAmps > r.LimitAmps || other.FallbackAmps > r.FallbackAmps || !outlastsLease || !r.coversMetering(other) {
 		return false
 	}
 	return !slices.ContainsFunc(r.Steps, func(step HeldStep) bool { return step.Amps < max(other.LimitAmps, other.FallbackAmps) })
@@ -60,6 +61,9 @@ func (r *Reservation) covers(other *Reservation) bool {
 func (r *Reservation) advance(now unit.Instant) (hasLostLease bool) {
 	for ; len(r.Steps) > 0 && r.Steps[0].HeldUntil <= now; r.Steps = r.Steps[1:] {
 		r.LimitAmps, r.FallbackAmps = min(r.LimitAmps, r.Steps[0].Amps), min(r.FallbackAmps, r.Steps[0].Amps)
+	}
+	if r.IsMetered && r.MeteredUntil <= now {
+		r.LimitAmps, r.Metering = r.getWorstCaseAmps(), Metering{}
 	}
 	if r.HeldUntil > now || r.LimitAmps <= r.FallbackAmps {
 		return false
@@ -72,6 +76,9 @@ func (r *Reservation) getNextExpiry() unit.Instant {
 	next := unit.DistantFuture
 	if r.LimitAmps > r.FallbackAmps {
 		next = r.HeldUntil
+	}
+	if r.IsMetered {
+		next = min(next, r.MeteredUntil)
 	}
 	if len(r.Steps) > 0 {
 		next = min(next, r.Steps[0].HeldUntil)

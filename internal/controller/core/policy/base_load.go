@@ -25,3 +25,28 @@ func (p *Policy) SetBaseLoad(baseLoad layout.Counters) (changed bool) {
 	}
 	return changed
 }
+
+// AssumeMaxBaseLoad drops all readings.
+func (p *Policy) AssumeMaxBaseLoad() {
+	p.SetBaseLoad(p.maxBaseLoad)
+}
+
+// ExceedsWorstCase reports whether readings leave chargers more anywhere than they would have without.
+func (p *Policy) ExceedsWorstCase() bool {
+	for counter, amps := range p.WorstCaseCaps {
+		if p.Caps[counter] > amps {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Policy) updateWorstCaseCap(circuit int, capAmps unit.Amps) (changed bool) {
+	if p.WorstCaseCaps == nil {
+		return false
+	}
+	amps := SubtractBaseLoad(capAmps, p.layout.GetPhases(p.maxBaseLoad, circuit)[0])
+	changed = p.layout.GetPhases(p.WorstCaseCaps, circuit)[0] != amps
+	p.layout.SetPhases(p.WorstCaseCaps, circuit, amps)
+	return changed
+}

@@ -18,9 +18,13 @@ type Policy struct {
 	Caps layout.Counters
 	// BaseLoad is what loads other than chargers draw. It is replaced, never modified.
 	BaseLoad layout.Counters
+	// WorstCaseCaps is like Caps, without any reading. It is nil in a depot without max_base_load_amps.
+	WorstCaseCaps layout.Counters
 	// SafetyCaps is like Caps, for the safety tier alone.
 	SafetyCaps layout.Counters
 	Chargers   []Charger
+
+	maxBaseLoad layout.Counters
 
 	layout    *layout.Layout
 	rulesByID *btree.Map[string, *wire.Rule]
@@ -58,6 +62,9 @@ func New(depot *layout.Layout, activeRules []*wire.Rule) *Policy {
 		rulesByID:  &btree.Map[string, *wire.Rule]{},
 		index:      newEffectIndex(len(depot.Chargers) + len(depot.Circuits) + rootSiteCount),
 	}
+	if p.maxBaseLoad = p.BaseLoad; depot.HasBaseLoad() {
+		p.WorstCaseCaps = depot.NewCounters()
+	}
 	for circuit := range depot.Circuits {
 		p.updateCircuit(circuit)
 	}
@@ -71,6 +78,7 @@ func New(depot *layout.Layout, activeRules []*wire.Rule) *Policy {
 func (p *Policy) Clone() *Policy {
 	clone := *p
 	clone.Caps, clone.SafetyCaps, clone.Chargers = slices.Clone(p.Caps), slices.Clone(p.SafetyCaps), slices.Clone(p.Chargers)
+	clone.WorstCaseCaps = slices.Clone(p.WorstCaseCaps)
 	clone.rulesByID, clone.index, clone.previous = p.rulesByID.Copy(), p.index.clone(), nil
 	return &clone
 }
@@ -155,7 +163,7 @@ func (p *Policy) updateCircuit(circuit int) (changed bool) {
 		changed = changed || caps[phase] != amps || safetyCaps[phase] != safetyAmps
 		caps[phase], safetyCaps[phase] = amps, safetyAmps
 	}
-	return changed
+	return p.updateWorstCaseCap(circuit, capAmps) || changed
 }
 
 func (p *Policy) updateAllChargers() (changed bool) {

@@ -48,6 +48,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
 	r.policy.SetWideRules(selection)
 	r.totals.addBudgets(update)
+	r.policy.SetBaseLoad(sumBaseLoad(depot, &r.meters.readings))
 	// A wide rule changes without the depot's revision.
 	update = &wire.DepotUpdate{
 		DepotId: update.DepotId, Epoch: update.Epoch, Revision: uint64(r.shared.Revision), Assignment: assignment, CommittedWriteNumber: update.CommittedWriteNumber,

@@ -96,6 +96,7 @@ func (r *Reconciler) observeProgress(index int) {
 		r.future.needsBudgets, r.needsAllocation = true, r.needsAllocation || r.future.hasHorizons()
 	}
 
+	r.observeSpeed(index)
 	next := r.getCondition(index)
 	if next == c.condition {
 		return

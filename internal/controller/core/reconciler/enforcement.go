@@ -27,6 +27,9 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 		return result
 	}
 	excessAmps, overCap := s.findExcess(active, s.policy.BaseLoad, s.counterBounds, s.chargerBounds)
+	if excessAmps == 0 {
+		excessAmps, overCap = s.findWorstCaseExcess(active)
+	}
 	result.Applied, result.Enforced, result.ExcessAmps = true, excessAmps == 0, int32(excessAmps)
 	result.Blockers = s.findBlockers(overCap, func(index int) unit.Amps { return min(s.chargers[index].shareAmps, s.chargers[index].targetAmps) })
 	return result
@@ -104,14 +107,17 @@ func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Am
 // wide is nil unless the change includes other wide rules.
 func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []*wire.TargetChange {
 	p := newPlanner(s.layout)
-	p.allocate(s.policy, s.demands, s.loads)
+	s.allocatePreview(p, s.policy)
 	oldTargets := slices.Clone(p.targets)
 	limits := s.policy.Clone()
 	if wide != nil {
 		limits.SetWideRules(wide.Select(s.summary.Labels, s.timeZone))
 	}
 	limits.Apply(change.PutRules, change.DeletedRuleIds)
-	p.allocate(limits, s.demands, s.loads)
+	if change.Reading != nil {
+		limits.SetBaseLoad(s.previewReading(change.Reading))
+	}
+	s.allocatePreview(p, limits)
 	var changes []*wire.TargetChange
 	for index, amps := range p.targets {
 		if amps != oldTargets[index] {

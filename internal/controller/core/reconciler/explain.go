@@ -47,8 +47,7 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps)}
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):
-		circuit := e.circuits[e.findTightestCircuit(index, func(counter int32) unit.Amps { return e.spare[counter] })]
-		return &wire.Constraint{Kind: "circuit", Amps: circuit.CapAmps, CircuitId: circuit.Id, RuleId: circuit.CapRuleId, CapScope: circuit.CapScope}
+		return e.explainCircuit(index)
 	case vehicleAmps < capAmps:
 		return &wire.Constraint{Kind: "vehicle", Amps: int32(demand.MaxAmps)}
 	case capAmps < config.MaxAmps:

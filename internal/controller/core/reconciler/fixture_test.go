@@ -43,6 +43,7 @@ type fixture struct {
 	owner     *reconciler.Reconciler
 	devices   map[string]*device
 	inFlight  []message
+	meterFixture
 
 	dropsConfirmations bool
 	dropsWrites        bool
@@ -109,7 +110,7 @@ func (f *fixture) readStoreClock() unit.StoreTime {
 }
 
 func (f *fixture) buildAssignmentUpdate(epoch uint64) *wire.DepotUpdate {
-	update := &wire.DepotUpdate{DepotId: "north", Epoch: epoch, Revision: f.revision, Assignment: f.assignment.CloneVT(), ReplaceRules: true}
+	update := &wire.DepotUpdate{DepotId: "north", Epoch: epoch, Revision: f.revision, Assignment: f.assignment.CloneVT(), ReplaceRules: true, Readings: f.readings}
 	if !f.usesFleetRules {
 		update.PutRules, update.ScheduledRules = f.rules, f.scheduled
 	}
@@ -131,6 +132,7 @@ func (f *fixture) publishRules(update *wire.DepotUpdate) {
 func (f *fixture) takeOver() {
 	f.revision++
 	f.owner = reconciler.New(f.config, f.now, f.buildAssignmentUpdate(f.revision), f.wide)
+	f.owner.HandleReadings(f.now, f.timeline.DateReadings(f.readings))
 	f.attachDevices()
 }
 
@@ -249,8 +251,10 @@ func (f *fixture) advance(duration time.Duration) {
 	f.now = f.now.Add(duration)
 	if !f.dropsConfirmations {
 		f.startDueRules()
+		f.timeline.RecordConfirmation(f.now, unit.Revision(f.revision))
 		f.owner.HandleConfirmation(f.now, f.readStoreClock())
 	}
+	f.repeatReading()
 	output := f.owner.Step(f.now)
 	if output.Failure != nil {
 		f.t.Fatalf("%s\n%s", output.Failure.Message, output.Failure.Stack)
@@ -278,6 +282,7 @@ func (f *fixture) advance(duration time.Duration) {
 	if sumAmps, ratingAmps := f.sumLimits(), f.assignment.Depot.Circuits[0].RatingAmps; sumAmps > ratingAmps {
 		f.t.Fatalf("at %v the chargers hold %d A on a rating of %d A", time.Duration(f.now), sumAmps, ratingAmps)
 	}
+	f.checkWorstCase()
 }
 
 func (f *fixture) sumLimits() (amps int32) {
@@ -309,6 +314,7 @@ func (f *fixture) commit(write *wire.DepotWrite) {
 		f.assignment.Records[record.Index] = record
 	}
 	f.assignment.EnforcedRevision = write.EnforcedRevision
+	f.expireReadings(write.ExpiredReadingRevision)
 	f.owner.HandleUpdate(f.now, &wire.DepotUpdate{CommittedWriteNumber: write.Number}, f.wide)
 }
 

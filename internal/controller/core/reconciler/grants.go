@@ -11,6 +11,7 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 		c := &r.chargers[index]
 		r.authority.SetGoal(now, index, authority.Goal{
 			TargetAmps: r.targets[index], Demand: r.demands[index], IsResponsive: c.condition != silent, LacksSteps: c.lacksSteps,
+			MayBeMetered: r.mayBeMetered(index), WorstCaseAmps: r.getWorstCaseShare(index),
 		})
 		isWaiting := r.isBelowTarget(index)
 		if isWaiting {
@@ -65,7 +66,11 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 		return
 	}
 	previousAmps, previousFallbackAmps := r.authority.GetExposure(index), r.authority.GetFallbackExposure(index)
-	c.machine.Serve(now, r.chooseLimit(index, headroomAmps))
+	limitAmps := r.chooseLimit(index, headroomAmps)
+	if r.delaysGrant(now, index, limitAmps) {
+		return
+	}
+	c.machine.Serve(now, limitAmps)
 	r.deadlines[index] = c.progress.Deadline
 	r.scheduleScan(now, index)
 	if r.authority.GetExposure(index) != previousAmps || r.authority.GetFallbackExposure(index) != previousFallbackAmps {

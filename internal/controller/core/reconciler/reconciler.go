@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -74,6 +75,7 @@ type Reconciler struct {
 	handles []int
 	claim   *wire.Claim
 	wide    *policy.WideRules
+	meters  meters
 
 	failure           *Failure
 	isFailureReported bool
@@ -122,6 +124,9 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
+	if r.meters.graceEnd = unit.DistantPast; len(update.Readings) > 0 {
+		r.meters.graceEnd = now.Add(meter.TakeoverGrace)
+	}
 	r.applyAssignment(now, update, wide)
 	return r
 }
@@ -243,6 +248,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	for _, index := range lowered {
 		r.handleExposureChange(index)
 	}
+	r.advanceReadings(now)
 	r.authority.UpdateEnforcement()
 	if now >= r.scanAt {
 		r.scanTimers(now)

@@ -14,7 +14,7 @@ func (r *Reconciler) GetRootLoad() (capAmps, exposureAmps unit.Amps) {
 	if r.layout.Root == layout.NoCircuit {
 		return 0, 0
 	}
-	return r.layout.GetPhases(r.policy.Caps, r.layout.Root)[0], slices.Max(r.layout.GetPhases(r.authority.GetSums(), r.layout.Root))
+	return getTightestPhase(r.layout, r.policy.Caps, r.authority.GetSums(), r.layout.Root)
 }
 
 // Summarize counts the depot's chargers by condition, as of the latest Step.
@@ -92,9 +92,11 @@ func (r *Reconciler) countUnsecuredHorizons() (count int32) {
 // charger only, and leaves out the rules.
 func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 	result := &wire.DepotReport{Summary: s.summary}
+	maxBaseLoad := s.layout.SumMaxBaseLoad()
 	for index, circuit := range s.layout.Circuits {
-		capAmps, ruleID := s.policy.GetCircuitCap(index)
+		_, ruleID := s.policy.GetCircuitCap(index)
 		ruleID, capScope := s.describeCapRule(ruleID)
+		capAmps, exposureAmps := getTightestPhase(s.layout, s.policy.Caps, s.sums, index)
 		result.Circuits = append(result.Circuits, &wire.CircuitReport{
 			Id:           circuit.ID,
 			Parent:       circuit.ParentID,
@@ -102,7 +104,8 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			CapAmps:      int32(capAmps),
 			CapRuleId:    ruleID,
 			CapScope:     capScope,
-			ExposureAmps: int32(s.getCircuitAmps(s.sums, index)),
+			ExposureAmps: int32(exposureAmps),
+			BaseLoad:     s.reportBaseLoad(index, maxBaseLoad),
 		})
 	}
 	explainer := s.newExplainer(result.Circuits)
@@ -124,6 +127,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		Circuit:            config.CircuitID,
 		MaxAmps:            int32(config.MaxAmps),
 		TargetAmps:         int32(c.targetAmps),
+		WorstCaseAmps:      c.reportWorstCase(),
 		LimitAmps:          int32(c.limitAmps),
 		FallbackAmps:       int32(c.fallbackAmps),
 		RuleVersion:        uint64(c.ruleVersion),

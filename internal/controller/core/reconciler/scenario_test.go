@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
@@ -113,6 +114,16 @@ func (s *scenario) runCommand(c command) {
 		s.run(2 * time.Second)
 	case "takeover":
 		s.takeOver()
+	case "meter":
+		s.runMeter(c)
+	case "restart":
+		s.timeline = meter.Timeline{}
+		s.takeOver()
+	case "kill-owner":
+		s.dropsConfirmations = true
+		for _, d := range s.devices {
+			d.dropsDownlink = true
+		}
 	case "restore":
 		s.restore()
 	case "confirm":
@@ -176,6 +187,7 @@ func (s *scenario) addChargers(c command) {
 		config := s.addCharger(id)
 		config.FallbackAmps = s.parseAmps(cmp.Or(c.options["fallback"], "6"))
 		config.SettleSeconds = int32(s.parseDuration(c.options["settle"]).Seconds())
+		config.PhaseMask = uint32(s.parseAmps(cmp.Or(c.options["phase-mask"], "7")))
 		s.devices[id].lacksSteps = c.options["steps"] == "no"
 	}
 }

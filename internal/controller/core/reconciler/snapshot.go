@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -26,6 +27,8 @@ type Snapshot struct {
 	// counterBounds and chargerBounds are as in authority.GetBounds.
 	counterBounds layout.Counters
 	chargerBounds []unit.Amps
+	worstCaseSums layout.Counters
+	readings      meter.Readings
 
 	chargers []chargerView
 	demands  []allocator.Demand
@@ -40,6 +43,8 @@ type Snapshot struct {
 
 type chargerView struct {
 	targetAmps, shareAmps unit.Amps
+	worstCaseAmps         unit.Amps
+	isFast                bool
 	// limitAmps and fallbackAmps are as last reported.
 	limitAmps, fallbackAmps unit.Amps
 	fallbackExposureAmps    unit.Amps
@@ -69,6 +74,8 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 		timeZone:        r.future.timeZone,
 		isUnconfirmed:   a.IsUnconfirmed(),
 		sums:            slices.Clone(a.GetSums()),
+		worstCaseSums:   slices.Clone(a.GetWorstCaseSums()),
+		readings:        r.meters.readings.Clone(),
 		counterBounds:   slices.Clone(counterBounds),
 		chargerBounds:   slices.Clone(chargerBounds),
 		chargers:        make([]chargerView, len(r.chargers)),
@@ -84,6 +91,8 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 		s.chargers[index] = chargerView{
 			targetAmps:           r.targets[index],
 			shareAmps:            r.planner.shares[index],
+			worstCaseAmps:        r.getWorstCaseShare(index),
+			isFast:               r.isFast(index),
 			limitAmps:            r.getLimitInForce(index),
 			fallbackAmps:         progress.Reported.FallbackAmps,
 			fallbackExposureAmps: a.GetFallbackExposure(index),

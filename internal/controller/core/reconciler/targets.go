@@ -26,6 +26,8 @@ type load struct {
 	exposureAmps unit.Amps
 	// fixedAmps is what the others' targets leave for a silent charger.
 	fixedAmps unit.Amps
+	// worstCaseAmps is exposureAmps after all readings end.
+	worstCaseAmps unit.Amps
 	// isRunning is set if the charger was last granted any current.
 	isRunning               bool
 	isUnderPendingCap       bool
@@ -40,6 +42,7 @@ type planner struct {
 	shares []unit.Amps
 	// isCovering is set if the latest targets depend on the exposure of a lagging charger.
 	isCovering bool
+	worstCase  worstCase
 
 	loads                      []load
 	targets, fixed, cover, low []unit.Amps
@@ -58,9 +61,10 @@ func (r *Reconciler) reallocate() {
 		p.loads = r.appendLoads(p.loads[:0])
 		loads = p.loads
 	}
-	p.allocate(r.policy, r.demands, loads)
+	limits := p.allocateWorstCase(r.policy, r.demands, loads, r.isFast)
+	p.allocate(limits, r.demands, loads)
 	if loads != nil {
-		p.coverForLagging(r.policy, r.demands, loads)
+		p.coverForLagging(limits, r.demands, loads)
 	}
 	for index, amps := range p.targets {
 		// A new safety rule may promote a cut that is still in a lower lane.
@@ -69,6 +73,7 @@ func (r *Reconciler) reallocate() {
 		}
 	}
 	r.targets, p.targets = p.targets, r.targets
+	r.markWorstCaseChanges()
 	r.updateBudgets()
 	r.totals.demand = nil
 	r.needsAllocation, r.hasNewSafetyRule = false, false
@@ -81,7 +86,7 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 	})
 	for index := range r.chargers {
 		c := &r.chargers[index]
-		l := load{condition: c.condition, exposureAmps: a.GetExposure(index), isRunning: c.progress.GrantedAmps > 0}
+		l := load{condition: c.condition, exposureAmps: a.GetExposure(index), worstCaseAmps: a.GetWorstCaseExposure(index), isRunning: c.progress.GrantedAmps > 0}
 		if l.isUnderPendingCap = a.IsUnderPendingCap(index); l.isUnderPendingCap {
 			l.isUnderPendingSafetyCap = a.IsUnderPendingSafetyCap(index)
 		}

@@ -117,6 +117,7 @@ func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy
 		}
 	}
 	h.policy = active.CloneUnshared()
+	h.policy.AssumeMaxBaseLoad()
 	h.policy.Apply(started, endedIDs)
 }
 

@@ -33,6 +33,8 @@ type depot struct {
 	loads                                              depotLoads
 	// demand is nil unless the owner has reported on a budget. It is replaced, never modified.
 	demand *wire.DepotDemand
+	// readings has the latest of each metered circuit, in revision order. It is never modified.
+	readings []*wire.Reading
 	// latestRuleUpdate is for recordRuleChange.
 	latestRuleUpdate *wire.DepotUpdate
 }
@@ -140,6 +142,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	}
 	target.writeNumber, target.enforcedRevision = write.Number, write.EnforcedRevision
 	s.applyBudgetReport(target, write.BudgetReport)
+	target.expireReadings(write.ExpiredReadingRevision)
 	records := target.getWritableRecords()
 	endsDrain := false
 	for _, written := range write.Records {

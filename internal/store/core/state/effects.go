@@ -105,7 +105,7 @@ func (s *State) BuildCompleteUpdate(open *wire.SessionOpen) *wire.SessionUpdate 
 // up to knownRevision.
 func (s *State) buildCatchUpUpdate(depot *depot, knownRevision uint64) *wire.DepotUpdate {
 	update := depot.newUpdate()
-	update.CommittedWriteNumber = depot.writeNumber
+	update.CommittedWriteNumber, update.Readings = depot.writeNumber, depot.readings
 	if depot.revision <= knownRevision {
 		return update
 	}

@@ -77,6 +77,8 @@ func checkWrite(write *wire.Write) *wire.Refusal {
 		return checkRuleBatch(change.Rules.GetOperations())
 	case *wire.Write_Topology:
 		return convertToRefusal(validateTopologyChange(change.Topology))
+	case *wire.Write_Reading:
+		return convertToRefusal(validateReading(change.Reading))
 	case *wire.Write_CreateToken:
 		return convertToRefusal(validateToken(change.CreateToken))
 	case *wire.Write_RevokeKeyId:

@@ -51,6 +51,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
 	depot.editRevision, depot.enforcedRevision, depot.activationRevision = stored.EditRevision, stored.EnforcedRevision, stored.ActivationRevision
 	depot.demand = stored.Demand
+	depot.readings = stored.Readings
 	layout := newLayout(depot, stored)
 	layout.saveLayout()
 	records := make([]boundRecord, len(layout.slots))

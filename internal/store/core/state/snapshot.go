@@ -139,7 +139,7 @@ func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
 		EditRevision: d.editRevision, EnforcedRevision: d.enforcedRevision, ActivationRevision: d.activationRevision,
-		Demand: d.demand,
+		Demand: d.demand, Readings: d.readings,
 	})
 	data = append(data, d.layout...)
 	encoded := &wire.ChargerRecord{}

@@ -79,6 +79,9 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 	if batch := write.GetRules(); batch != nil {
 		return s.applyRuleBatch(write, caller, batch.Operations)
 	}
+	if reading := write.GetReading(); reading != nil {
+		return s.saveReading(write, caller, reading)
+	}
 	if !isAdmin(caller) {
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id,
 			"has the role %s; this change needs the role admin", caller.Role)}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// readingTimeout outlasts an election. A reading counts as new when it is saved, so it must not wait longer.
+const readingTimeout = 2 * time.Second
+
+func (s *server) registerMeterOperations(r *router) {
+	register(r, operation{
+		id: "put-base-load", route: "PUT /v1/depots/{id}/circuits/{circuit}/base-load",
+		summary: "Report what loads other than chargers draw on a circuit", access: accessMeter, bodyType: reflect.TypeFor[client.Reading](),
+	}, s.putBaseLoad)
+}
+
+type putBaseLoadInput struct {
+	ID      string `path:"id" maxLength:"128"`
+	Circuit string `path:"circuit" maxLength:"128"`
+	DryRun  bool   `query:"dry_run" doc:"Checks the reading, reports its effect and changes nothing"`
+	RawBody []byte
+}
+
+// readingBody is a client.Reading in whole amperes.
+type readingBody struct {
+	Amps     []int32 `json:"amps" round:"up"`
+	Sequence *int64  `json:"sequence"`
+}
+
+// putBaseLoad takes no Idempotency-Key, since 400 readings a second would displace the keys of other writes.
+func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *putBaseLoadInput) (*output[client.WriteResult], error) {
+	var body readingBody
+	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
+		return nil, err
+	}
+	reading := &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, Amps: body.Amps}
+	if body.Sequence != nil {
+		if *body.Sequence < 0 {
+			return nil, invalid.Errorf("sequence", *body.Sequence, "must not be negative")
+		}
+		reading.Sequence = new(uint64(*body.Sequence))
+	}
+	writeCtx, cancel := context.WithTimeout(ctx, readingTimeout)
+	defer cancel()
+	result, err := s.writeStore(writeCtx, caller, WriteParameters{DryRun: input.DryRun}, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
+	if err != nil {
+		return nil, err
+	}
+	if !input.DryRun {
+		return &output[client.WriteResult]{client.WriteResult{Version: result.Version}}, nil
+	}
+	changes, err := s.previewTargets(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	return &output[client.WriteResult]{newPreviewResult(changes)}, nil
+}
+
+func convertBaseLoad(report *wire.BaseLoadReport) *client.BaseLoad {
+	if report == nil {
+		return nil
+	}
+	return &client.BaseLoad{Amps: report.Amps, MaxAmps: report.MaxAmps, Source: report.Source, AgeMS: report.AgeMs}
+}
+
+// describeBaseLoad returns a clause about the constraint's circuit, which may be empty.
+func describeBaseLoad(constraint client.Constraint) string {
+	switch {
+	case constraint.BaseLoadAmps == 0:
+		return ""
+	case constraint.BaseLoadSource == "reading":
+		return fmt.Sprintf(" beside a measured base load of %d A", constraint.BaseLoadAmps)
+	case constraint.BaseLoadSource == "stale":
+		return fmt.Sprintf(" beside an assumed base load of %d A, as its meter's reading is stale", constraint.BaseLoadAmps)
+	default:
+		return fmt.Sprintf(" beside an assumed base load of %d A", constraint.BaseLoadAmps)
+	}
+}
+
+func describeMetering(status *client.ChargerStatus) string {
+	if status.WorstCaseAmps == nil {
+		return ""
+	}
+	return fmt.Sprintf("; its share is %d A if the meter's readings stop", *status.WorstCaseAmps)
+}

@@ -1,0 +1,76 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+func newMeterCommand() *cobra.Command {
+	return newGroupCommand("meter", "Report the load on a circuit that is not chargers", newMeterReportCommand())
+}
+
+func newMeterReportCommand() *cobra.Command {
+	s := new(session)
+	var options client.WriteOptions
+	var sequence int64
+	command := &cobra.Command{
+		Use:   "report DEPOT CIRCUIT L1 L2 L3",
+		Short: "Save a reading in amperes, which is valid for about 10 s",
+		Example: `  ampgrant meter report north transformer 120 95.5 101
+  ampgrant meter report north transformer 300 300 300 --dry-run`,
+		Args: cobra.ExactArgs(5),
+	}
+	command.Flags().Int64Var(&sequence, "sequence", 0, "rising `number` by which the server discards a delayed reading")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "show the targets that would change, and save nothing")
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		var reading client.Reading
+		for index, text := range arguments[2:] {
+			amps, err := strconv.ParseFloat(text, 64)
+			if err != nil || math.IsNaN(amps) || math.IsInf(amps, 0) {
+				return newExitError(ExitUsage, "L%d %q must be a number of amperes such as 12.5, without a unit", index+1, text)
+			}
+			reading.Amps = append(reading.Amps, amps)
+		}
+		if command.Flags().Changed("sequence") {
+			reading.Sequence = &sequence
+		}
+		result, err := s.api.PutBaseLoad(ctx, arguments[0], arguments[1], reading, options)
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, func(r *report) { r.addRuleWriteResult(result) })
+	})
+}
+
+// addBaseLoads adds a table of the circuits that have a base load, if there are any.
+func (r *report) addBaseLoads(circuits []client.CircuitStatus) {
+	hasTable := false
+	for _, circuit := range circuits {
+		load := circuit.BaseLoad
+		if load == nil {
+			continue
+		}
+		if !hasTable {
+			hasTable = true
+			r.startTable("BASE LOAD ON", "L1", "L2", "L3", "MAXIMUM", "READING")
+		}
+		r.addRow(circuit.ID, formatAmps(load.Amps[0]), formatAmps(load.Amps[1]), formatAmps(load.Amps[2]), formatAmps(load.MaxAmps), formatReading(load))
+	}
+}
+
+func formatReading(load *client.BaseLoad) string {
+	switch load.Source {
+	case "reading":
+		return fmt.Sprintf("%d s old", load.AgeMS/1000)
+	case "stale":
+		return fmt.Sprintf("stale, %d s old", load.AgeMS/1000)
+	default:
+		return "none"
+	}
+}

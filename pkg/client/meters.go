@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// readingTimeout ends the retries of a reading, which counts as new when it is saved.
+const readingTimeout = 3 * time.Second
+
+// Reading is what loads other than chargers draw on a circuit. It is valid for about 10 s.
+type Reading struct {
+	// Amps has the current on L1, L2 and L3. The server rounds it up.
+	Amps []float64 `json:"amps" minItems:"3" maxItems:"3"`
+	// Sequence, if set, makes the server discard a reading that a later one has
+	// overtaken. The Unix time of the measurement in milliseconds will do.
+	Sequence *int64 `json:"sequence,omitempty" minimum:"0"`
+}
+
+// BaseLoad is the current of loads other than chargers that counts on a circuit.
+type BaseLoad struct {
+	// Amps has L1, L2 and L3.
+	Amps []int32 `json:"amps"`
+	// MaxAmps counts without readings. It includes the circuits below.
+	MaxAmps int32 `json:"max_amps"`
+	// Source is "maximum" for a circuit without a meter of its own.
+	Source string `json:"source" enum:"reading,stale,maximum"`
+	// AgeMS is that of the latest reading, if there is one.
+	AgeMS int64 `json:"age_ms"`
+}
+
+// PutBaseLoad saves a meter's reading. Of options, only DryRun applies.
+func (c *Client) PutBaseLoad(ctx context.Context, depotID, circuitID string, reading Reading, options WriteOptions) (*WriteResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
+	defer cancel()
+	path := getDepotPath(depotID) + "/circuits/" + url.PathEscape(circuitID) + "/base-load"
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, path, reading, WriteOptions{DryRun: options.DryRun}))
+}

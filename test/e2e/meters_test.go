@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// newMeteredDepot has a van on L1 of a 24 A circuit, of which other loads may take 12 A.
+func newMeteredDepot() topology.Depot {
+	return topology.Depot{
+		ID:       "north",
+		Circuits: []topology.Circuit{{ID: "transformer", RatingAmps: 24, MaxBaseLoadAmps: 12}},
+		Chargers: []topology.Charger{{ID: "van", Circuit: "transformer", MaxAmps: 16, FallbackAmps: fallbackAmps, Phases: []int{1}}},
+	}
+}
+
+// startShellyFeed runs the loop of docs/meters.md against a mock of the meter, which
+// answers with the returned currents.
+func (c *testCluster) startShellyFeed() *atomic.Pointer[[3]string] {
+	var currents atomic.Pointer[[3]string]
+	currents.Store(&[3]string{"null", "null", "null"})
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		assert.Equal(c.t, "/rpc/EM.GetStatus?id=0", r.URL.RequestURI())
+		amps := currents.Load()
+		fmt.Fprintf(w, `{"id":0,"a_current":%s,"a_voltage":231.2,"b_current":%s,"c_current":%s,"n_current":null}`, amps[0], amps[1], amps[2])
+	}))
+	c.t.Cleanup(mock.Close)
+
+	page, err := os.ReadFile("../../docs/meters.md")
+	require.NoError(c.t, err)
+	script := regexp.MustCompile(`(?s)while sleep.*?\ndone\n`).Find(page)
+	require.NotEmpty(c.t, script)
+	feed := exec.Command("sh", "-c", string(script))
+	feed.Env = append(os.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "METER_URL="+mock.URL,
+		"AMPGRANT_API_URL="+c.APIURL, "AMPGRANT_TOKEN_FILE="+c.GetTokenPath(token.RoleMeter))
+	feed.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(c.t, feed.Start())
+	c.t.Cleanup(func() {
+		assert.NoError(c.t, syscall.Kill(-feed.Process.Pid, syscall.SIGKILL))
+		assert.Error(c.t, feed.Wait())
+	})
+	return &currents
+}
+
+func TestDocumentedMeterFeedMovesAVan(t *testing.T) {
+	t.Parallel()
+	for _, program := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	c := startUnverifiedCluster(t, newMeteredDepot())
+	c.plug("van")
+	c.waitForLimits(limits{"van": 12})
+	assert.Contains(t, c.runCLI("explain van"), "beside an assumed base load of 12 A")
+
+	currents := c.startShellyFeed()
+	currents.Store(&[3]string{"1.734", "20.0", "19.512"})
+	c.waitForLimits(limits{"van": 16})
+	c.waitForOutput("status north", `transformer +2 A +20 A +20 A +12 A +\d+ s old`)
+	c.waitForOutput("explain van", "its share is 12 A if the meter's readings stop")
+	c.waitForOutput("meter report north transformer 15 0 0 --dry-run", `north +van +16 A +9 A`)
+	c.waitForOutput("rule set curtail --tier utility --depot north --max-amps 15 --dry-run", `north +van +16 A +13 A`)
+
+	currents.Store(&[3]string{"10.001", "0", "0"})
+	c.waitForLimits(limits{"van": 13})
+	c.waitForOutput("explain van", "beside a measured base load of 11 A")
+
+	currents.Store(&[3]string{"2", "null", "2"})
+	c.waitForLimits(limits{"van": 12})
+	c.waitForOutput("explain van", "its meter's reading is stale")
+}
+
+func TestGrantEndsWithItsReadingWithoutAnyController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, newMeteredDepot())
+	c.plug("van")
+	waitUntil(t, func() error {
+		require.NoError(t, c.call(http.MethodPut, "/v1/depots/north/circuits/transformer/base-load", object{"amps": []int{2, 2, 2}}, nil))
+		return c.checkLimits(limits{"van": 16})
+	})
+	c.recordMarker(history.MarkerFaultStart)
+	for _, controller := range c.GetNodes(localcluster.RoleController) {
+		require.NoError(t, controller.Kill())
+	}
+	// At the end of its lease the van would go to its fallback instead.
+	c.waitForLimits(limits{"van": 12})
+}
+
+func TestReadingsAreCheckedAndOrdered(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newMeteredDepot(), newDepot("south", 64, "a"))
+	limited := writeFile(t, "meter.token", c.runCLI("token create north-meter --role meter --depots north"))
+	report := func(arguments string) string { return "meter report " + arguments + " --token-file " + limited }
+
+	saved := c.runCLI(report("north transformer 12 12 12 --sequence 7"))
+	assert.Equal(t, saved, c.runCLI(report("north transformer 12 12 12 --sequence 7")), "a repetition")
+	for arguments, expected := range map[string]string{
+		"north transformer 2 2 2 --sequence 6":  "is not above 7",
+		"north transformer 2 2 2 --sequence 7":  "is not above 7",
+		"north transformer 2 2 2 --sequence -1": "must not be negative",
+		"north transformer 2 2 1e9":             "amps",
+		"north panel 2 2 2":                     "no such circuit",
+		"south main 2 2 2":                      "outside the depots",
+	} {
+		output, err := c.newCLICommand(report(arguments)).CombinedOutput()
+		assert.Error(t, err, arguments)
+		assert.Contains(t, string(output), expected)
+	}
+	const path = "/v1/depots/north/circuits/transformer/base-load"
+	for _, body := range []object{{}, {"amps": []int{1, 2}}, {"amps": []any{1, nil, 2}}, {"amps": []float64{1, -0.5, 2}}, {"amps": 3}} {
+		assert.ErrorContains(t, c.call(http.MethodPut, path, body, nil), "status 422", body)
+	}
+	for role, isAllowed := range map[string]bool{token.RoleSafety: true, token.RoleUtility: false, token.RoleOperator: false, token.RoleViewer: false} {
+		caller := apiClient{t: t, url: c.APIURL, bearer: c.Tokens[role]}
+		assert.Equal(t, isAllowed, caller.call(http.MethodPut, path, client.Reading{Amps: []float64{3, 3, 3}}, nil) == nil, role)
+	}
+	meter := apiClient{t: t, url: c.APIURL, bearer: c.Tokens[token.RoleMeter]}
+	_, err := meter.tryPutRule("cap", newDepotCap("north", 10))
+	assert.ErrorContains(t, err, "status 403")
+}
