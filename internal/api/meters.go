@@ -32,7 +32,7 @@ type putBaseLoadInput struct {
 // readingBody is a client.Reading in whole amperes.
 type readingBody struct {
 	Amps     []int32 `json:"amps" round:"up"`
-	Sequence *int64  `json:"sequence"`
+	Sequence *int64  `json:"sequence,omitempty"`
 }
 
 // putBaseLoad takes no Idempotency-Key, since 400 readings a second would displace the keys of other writes.

@@ -53,7 +53,7 @@ func TestCreateWritesEachSecretOnce(t *testing.T) {
 	assert.DirExists(t, directory.GetDataPath("store-1"))
 	tokens, err := directory.ReadTokens()
 	require.NoError(t, err)
-	require.Len(t, tokens, 5)
+	require.Len(t, tokens, 6)
 	for path, content := range readFiles(t, directory) {
 		for role, bearer := range tokens {
 			if _, secret, _ := token.Split(bearer); path != directory.GetTokenPath(role) {

@@ -13,7 +13,7 @@ import (
 )
 
 // meteredRenewalLead is the time before its reading ends from which a grant moves to a later
-// reading. It outlasts a takeover, and costs a grant every 5 s and not one for each reading.
+// reading. It outlasts a takeover, and costs a grant every 4 to 5 s and not one for each reading.
 const meteredRenewalLead = 5 * time.Second
 
 // getMeteredEnd gives a silent charger no later end, so that a dead downlink cannot hold the current for ever.

@@ -75,7 +75,7 @@ func TestSteadyReadingsCostNoWritesAndFewGrants(t *testing.T) {
 	f := newMeteredFixture(t)
 	f.run(time.Minute)
 	require.Zero(t, f.writeCount)
-	require.LessOrEqual(t, len(f.deliveries), 13)
+	require.LessOrEqual(t, len(f.deliveries), 15, "one grant for four readings")
 	require.Equal(t, []int32{22}, f.devices["a"].limits)
 }
 

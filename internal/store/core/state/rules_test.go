@@ -119,7 +119,7 @@ func TestLastAdminTokenCannotBeRevoked(t *testing.T) {
 	h.requireSaved(revoke)
 	h.requireRefused(revoke, wire.Refusal_CODE_UNAUTHENTICATED, "token")
 	assert.Empty(t, h.state.BuildDirectory(false).Tokens)
-	assert.Len(t, h.state.BuildDirectory(true).Tokens, 5)
+	assert.Len(t, h.state.BuildDirectory(true).Tokens, 6)
 }
 
 func TestDryRunPreviewsAndChangesNothing(t *testing.T) {
