@@ -235,6 +235,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 			merged.ConfirmationNumber, merged.UnixMicros, merged.ConfirmedRevision = update.ConfirmationNumber, update.UnixMicros, update.ConfirmedRevision
 		}
 		merged.Depots = append(merged.Depots, update.Depots...)
+		merged.WideUpdates = append(merged.WideUpdates, update.WideUpdates...)
 	}
 	merged.Revision = s.sentRevision
 	return merged
