@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type session struct {
 	// These belong to takeUpdate.
 	sentRevision    uint64
 	deferredUpdates []*wire.SessionUpdate
+	// unsentMessages has the remaining fragments of a large update.
+	unsentMessages []*wire.SessionUpdate
 }
 
 func (s *server) Session(transport rpc.Store_SessionServer) error {
@@ -91,7 +94,7 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 		attached:               make(chan struct{}),
 		hasConfirmationRequest: make(chan struct{}, 1),
 	}
-	opened.sender = stream.NewSender(transport, opened.takeUpdate)
+	opened.sender = stream.NewSender(transport, opened.takeMessage)
 	registration := newControllerProposal(wire.ControllerCommand_ACTION_REGISTER, id)
 	registration.entry.ControllerCommands[0].Address = open.Address
 	registration.handleEffects = func(*state.Effects) { t.attachSessionLocked(opened, open) }
@@ -239,4 +242,18 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 	}
 	merged.Revision = s.sentRevision
 	return merged
+}
+
+// takeMessage returns the next message of the stream, or nil.
+func (s *session) takeMessage() *wire.SessionUpdate {
+	if len(s.unsentMessages) == 0 {
+		update := s.takeUpdate()
+		if update == nil {
+			return nil
+		}
+		s.unsentMessages = update.AppendMessages(s.unsentMessages)
+	}
+	next := s.unsentMessages[0]
+	s.unsentMessages = slices.Delete(s.unsentMessages, 0, 1)
+	return next
 }

@@ -8,24 +8,20 @@ import (
 // maxSessionMessageBytes is far below gRPC's limit, and takes 30 ms at 300 Mbit/s.
 const maxSessionMessageBytes = 1 << 20
 
-// SendInFragments passes the update to send, as fragments if it is large. A complete
+// AppendMessages appends the update itself, or its fragments if it is large. A complete
 // update grows with the fleet and its rules, so no single message could hold every one.
-func (u *SessionUpdate) SendInFragments(send func(*SessionUpdate) error) error {
+func (u *SessionUpdate) AppendMessages(messages []*SessionUpdate) []*SessionUpdate {
 	remainingBytes := u.SizeVT()
 	if remainingBytes <= maxSessionMessageBytes {
-		return send(u)
+		return append(messages, u)
 	}
 	data := make([]byte, remainingBytes)
-	if _, err := u.MarshalToSizedBufferVT(data); err != nil {
-		return fmt.Errorf("encode session update: %w", err)
-	}
+	_, _ = u.MarshalToSizedBufferVT(data) // It fails only for required fields, and there are none.
 	for fragment := range slices.Chunk(data, maxSessionMessageBytes) {
 		remainingBytes -= len(fragment)
-		if err := send(&SessionUpdate{Fragment: fragment, RemainingBytes: uint64(remainingBytes)}); err != nil {
-			return err
-		}
+		messages = append(messages, &SessionUpdate{Fragment: fragment, RemainingBytes: uint64(remainingBytes)})
 	}
-	return nil
+	return messages
 }
 
 // SessionAssembler joins the fragments of one stream. Its zero value is ready.

@@ -15,14 +15,14 @@ func TestALargeSessionUpdateArrivesWholeInBoundedMessages(t *testing.T) {
 			sent.Depots[0].PutRules = append(sent.Depots[0].PutRules, &Rule{Id: strings.Repeat("x", 128)})
 		}
 		var received []*SessionUpdate
-		require.NoError(t, sent.SendInFragments(func(message *SessionUpdate) error {
+		for _, message := range sent.AppendMessages(nil) {
 			require.Less(t, message.SizeVT(), maxSessionMessageBytes+100)
 			update, err := assembler.AddMessage(message)
 			if update != nil {
 				received = append(received, update)
 			}
-			return err
-		}))
+			require.NoError(t, err)
+		}
 		require.Len(t, received, 1)
 		require.True(t, sent.EqualVT(received[0]))
 	}
