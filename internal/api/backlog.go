@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -118,7 +118,7 @@ func (b *backlog) admitRoutineWrite(ctx context.Context, priority wire.Priority)
 	if b.countWrite(time.Now(), priority) && !yieldsToHandshakes {
 		return nil
 	}
-	baseDelay := getBaseRefusalDelay(b.delayedRefusalCount.Add(1), governor.ProcessorCount)
+	baseDelay := getBaseRefusalDelay(b.delayedRefusalCount.Add(1), runtime.GOMAXPROCS(0))
 	defer b.delayedRefusalCount.Add(-1)
 	_ = wait.Sleep(ctx, baseDelay+rand.N(2*baseDelay))
 	return newProblem(http.StatusTooManyRequests, "the node's CPU is saturated, so it refuses routine writes")

@@ -13,7 +13,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -163,9 +162,6 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 			return
 		}
 		defer s.admission.release(caller.Id, cost)
-		if cost > 0 || request.ContentLength > maxUnqueuedBytes {
-			governor.ExpectBurst()
-		}
 		ctx = addReadCondition(ctx, request)
 		if paced := s.pacer.newRequest(request, &op, caller); paced != nil {
 			paced.serve(huma.WithValue(ctx, callerKey{}, caller), next)

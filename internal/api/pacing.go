@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/fair"
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -69,7 +69,7 @@ type queryKey struct {
 }
 
 func newPacer() *pacer {
-	slotCount := max(governor.ProcessorCount/2, 1)
+	slotCount := max(runtime.GOMAXPROCS(0)/2, 1)
 	return &pacer{
 		codecs:        fair.NewLimiter(fair.Config{SlotCount: slotCount, Share: 0.1, Burst: time.Second, MaxDelay: pacingTimeout / 2}),
 		adminDecoders: fair.NewLimiter(fair.Config{SlotCount: slotCount}),

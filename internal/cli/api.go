@@ -19,7 +19,7 @@ func newAPICommand() *cobra.Command {
 			"    --stores 10.0.0.1:7410,10.0.0.2:7410,10.0.0.3:7410",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if config.Node, err = node.StartServer(options); err != nil {
+			if config.Node, err = node.Start(options); err != nil {
 				return err
 			}
 			defer config.Node.Close()

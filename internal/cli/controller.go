@@ -24,7 +24,7 @@ func newControllerCommand() *cobra.Command {
 			if timeout := config.Reconciler.Delivery.AcknowledgementTimeout; timeout <= 0 {
 				return fmt.Errorf("--acknowledgement-timeout %v must be positive", timeout)
 			}
-			if config.Node, err = node.StartServer(options); err != nil {
+			if config.Node, err = node.Start(options); err != nil {
 				return err
 			}
 			defer config.Node.Close()

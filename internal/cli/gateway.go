@@ -42,7 +42,7 @@ func newGatewayCommand() *cobra.Command {
 }
 
 func runGateway(ctx context.Context, options gatewayOptions) error {
-	localNode, err := node.StartServer(options.node)
+	localNode, err := node.Start(options.node)
 	if err != nil {
 		return err
 	}

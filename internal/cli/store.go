@@ -69,7 +69,7 @@ func runStore(ctx context.Context, options storeOptions) error {
 	if err := prepareRuntimeDirectory(options.config.RuntimeDirectory); err != nil {
 		return err
 	}
-	localNode, err := node.StartServer(options.node)
+	localNode, err := node.Start(options.node)
 	if err != nil {
 		return err
 	}

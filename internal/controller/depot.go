@@ -1,12 +1,12 @@
 package controller
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -98,9 +98,6 @@ func (c *Controller) stepDepotsSoon(depots []*depot) {
 		c.stepDepots(depots)
 		return
 	}
-	if len(depots) >= parallelStepCount {
-		governor.ExpectBurst()
-	}
 	now := c.readClock()
 	for _, d := range depots {
 		d.advanceDeadline(now)
@@ -129,7 +126,7 @@ func (c *Controller) stepDepots(depots []*depot) {
 	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
 	// The runtime polls the network only while a processor is idle.
-	for range max(governor.ProcessorCount-1, 1) {
+	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(len(depots)); index = nextIndex.Add(1) - 1 {
 				c.stepDepot(depots[index])

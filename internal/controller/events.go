@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
@@ -39,9 +38,6 @@ func (c *Controller) submitEvent(d *depot, isLarge bool, event storeEvent) (isAp
 			event(d.reconciler)
 		}
 		return true
-	}
-	if isLarge {
-		governor.ExpectBurst()
 	}
 	d.events.mutex.Lock()
 	defer d.events.mutex.Unlock()

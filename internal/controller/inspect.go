@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/fair"
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -27,7 +27,7 @@ type queryLimiters struct {
 }
 
 func newQueryLimiters() queryLimiters {
-	config := fair.Config{SlotCount: max(governor.ProcessorCount/4, 1)}
+	config := fair.Config{SlotCount: max(runtime.GOMAXPROCS(0)/4, 1)}
 	return queryLimiters{reports: fair.NewLimiter(config), checks: fair.NewLimiter(config)}
 }
 

@@ -13,12 +13,12 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -173,7 +173,7 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 // processors stay free. One must stay idle for a safety cut to be noticed: the
 // runtime otherwise polls the network only every 10 ms.
 func getWorkerCount(reservedCount int) int {
-	return min(max(governor.ProcessorCount-reservedCount, 1), maxWorkerCount)
+	return min(max(runtime.GOMAXPROCS(0)-reservedCount, 1), maxWorkerCount)
 }
 
 // unlockAndSignal releases the mutex after a call that may have changed the

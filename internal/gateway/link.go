@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -19,8 +18,6 @@ import (
 
 const (
 	reopenDelay = 50 * time.Millisecond
-	// burstFrameCount frames take one writer about 4 ms.
-	burstFrameCount = 200
 	// busyUplinkInterval lets statuses accumulate while the gateway is busy. Each
 	// message makes the controller step its depots and answer every gateway. No cut
 	// waits for a Status. See journal/flip.md.
@@ -144,9 +141,6 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 			w.popBatchLocked()
 		}
 		g.unlockAndSignal()
-		if queuedCount >= burstFrameCount {
-			governor.ExpectBurst()
-		}
 		w.writeBatch()
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -33,8 +32,7 @@ func (s *server) computeChecksums(ctx context.Context) (err error) {
 			return nil
 		case job := <-s.machine.checksumJobs:
 			var checksum []byte
-			governor.RunParallel(func() { checksum, err = job.snapshot.ComputeChecksum() })
-			if err == nil {
+			if checksum, err = job.snapshot.ComputeChecksum(); err == nil {
 				s.replica.RecordChecksum(job.proposalID, checksum)
 				s.metrics.checksums.Inc()
 			}

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
@@ -85,9 +84,7 @@ func (s *server) summarizeLog(ctx context.Context) {
 			continue
 		}
 		replayed := newMachine()
-		var err error
-		governor.RunParallel(func() { err = s.replica.ReplayLog(replayed) })
-		if err != nil {
+		if err := s.replica.ReplayLog(replayed); err != nil {
 			s.node.Logger.Debug("cannot summarize the log", "error", err)
 			return
 		}

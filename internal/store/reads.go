@@ -2,13 +2,13 @@ package store
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/fair"
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -25,7 +25,7 @@ type queryLimiters struct {
 }
 
 func newQueryLimiters() queryLimiters {
-	slotCount := max(governor.ProcessorCount/4, 1)
+	slotCount := max(runtime.GOMAXPROCS(0)/4, 1)
 	return queryLimiters{
 		wideRules: fair.NewLimiter(fair.Config{SlotCount: slotCount}),
 		scans:     fair.NewLimiter(fair.Config{SlotCount: slotCount, Share: 0.1, Burst: time.Second, MaxDelay: queryWaitTimeout / 2}),

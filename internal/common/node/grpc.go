@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/stream"
 )
@@ -49,14 +48,7 @@ func (n *Node) NewGRPCServer(allowed ...pki.Role) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
-		grpc.UnaryInterceptor(handleQuery),
 	)}
-}
-
-// handleQuery keeps a unary call, which may cover the whole fleet, from delaying the streams.
-func handleQuery(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
-	governor.RunParallel(func() { response, err = handle(ctx, request) })
-	return response, err
 }
 
 // Dial returns a client of the node at address, which must have the role server.

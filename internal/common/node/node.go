@@ -3,12 +3,10 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
@@ -34,9 +31,6 @@ type Options struct {
 	SourceAddress string
 	// LogLevel is "debug", "info" (also if empty), "warn" or "error".
 	LogLevel string
-	// SaveCPU runs the governor, which saves 40% of the CPU for 0.4 ms of latency.
-	// Without it, GOMAXPROCS follows a container's CPU limit. See journal/wakeups.md.
-	SaveCPU bool
 }
 
 // AddFlags binds the options to flags.
@@ -46,7 +40,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.MetricsAddress, "metrics-listen", "", "`address` of /metrics, /healthz and /readyz (plain HTTP), and on loopback of /debug/pprof")
 	flags.StringVar(&o.SourceAddress, "source-address", "", "source `IP` address of outgoing connections")
 	flags.StringVar(&o.LogLevel, "log-level", "info", "`level`: debug, info, warn or error")
-	flags.BoolVar(&o.SaveCPU, "save-cpu", true, "use one core while the load is light")
+	flags.Bool("save-cpu", true, "")
+	cobra.CheckErr(flags.MarkDeprecated("save-cpu", "it has no effect"))
 	cobra.CheckErr(cobra.MarkFlagRequired(flags, "credentials"))
 }
 
@@ -58,7 +53,6 @@ type Node struct {
 	// Credentials is nil if Options.CredentialsDirectory is empty.
 	Credentials *pki.Credentials
 
-	stopGovernor                func()
 	dialer                      net.Dialer
 	monitor                     *monitor
 	healthCheck, readinessCheck atomic.Pointer[func() error]
@@ -99,20 +93,6 @@ func Start(options Options) (*Node, error) {
 	return n, nil
 }
 
-// StartServer is Start for a server role that has the process to itself. It also
-// applies Options.SaveCPU.
-func StartServer(options Options) (*Node, error) {
-	n, err := Start(options)
-	if err != nil || !options.SaveCPU {
-		return n, err
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { governor.Run(ctx) })
-	n.stopGovernor = func() { cancel(); running.Wait() }
-	return n, nil
-}
-
 func (n *Node) loadCredentials(directory string) error {
 	credentials, err := pki.Load(directory)
 	if err != nil {
@@ -128,9 +108,6 @@ func (n *Node) loadCredentials(directory string) error {
 // Close stops what Start has started.
 func (n *Node) Close() {
 	n.certificates.stop()
-	if n.stopGovernor != nil {
-		n.stopGovernor()
-	}
 	if n.monitor != nil {
 		n.monitor.stop()
 	}

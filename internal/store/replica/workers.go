@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/veltra-depots/ampgrant/internal/common/governor"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/consensus"
 	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
@@ -132,7 +131,7 @@ func (r *Replica) runSnapshots() error {
 		case <-r.lifetime.Done():
 			return nil
 		case job := <-r.snapshots:
-			governor.RunParallel(func() { err = r.saveSnapshot(job) })
+			err = r.saveSnapshot(job)
 		case <-r.pruneSignal:
 			err = r.directory.Prune(r.GetStatus().AppliedIndex)
 		}
