@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -29,10 +28,6 @@ const (
 	idleTimeout     = 2 * time.Minute
 	// drainTimeout is long enough for any write to get its answer.
 	drainTimeout = 10 * time.Second
-	// heapBallastBytes is allocated and never touched. The live heap is otherwise so
-	// small that 5,000 requests/s cause several garbage collections a second, and a
-	// higher GOGC would also multiply the memory of large requests.
-	heapBallastBytes = 48 << 20
 )
 
 // Config configures an api node.
@@ -47,7 +42,6 @@ type Config struct {
 
 // Run serves until ctx ends, and then finishes the requests in progress.
 func Run(ctx context.Context, config Config) error {
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	listener, err := listen(config)
 	if err != nil {
 		return err
