@@ -6,9 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
@@ -21,12 +19,12 @@ const (
 	maxPendingBytes         = 2 * wire.MaxWriteBytes
 	// maxBatchBytes ends a batch. A larger write is sent by itself.
 	maxBatchBytes = 64 << 10
-	// routineBatchInterval lets routine writes accumulate after a partial batch.
-	routineBatchInterval = time.Millisecond
-	// Beyond smallBatchCount unanswered batches, each must have one more write
-	// than the last. Batches thus grow when the store slows down, for which a log
-	// entry costs about as much as a write. See journal/write-throughput.md.
-	smallBatchCount = 8
+	// Beyond this many unanswered batches of a lane, each must have one more write than
+	// the last. Batches thus grow with the rate and when the store slows down, for which
+	// a message costs as much as several writes. See journal/hot-path.md.
+	routineSmallBatchCount = 1
+	// The writes of the other lanes are urgent or large, and so wait later.
+	defaultSmallBatchCount = 8
 	// maxUnansweredBytes keeps a burst of large writes here, below the backlog at
 	// which the store refuses them.
 	maxUnansweredBytes = 384 << 10
@@ -44,17 +42,17 @@ type pendingWrite struct {
 	attemptCount int
 }
 
-// writeLane sends writes over one stream to the current leader. Whatever has
-// accumulated while the previous batch was being sent, or while too many were
-// unanswered, forms the next one.
+// writeLane sends writes over one stream to the current leader. The goroutine of a
+// write sends it, with those that have accumulated while too many were unanswered.
 type writeLane struct {
 	client          *Client
 	clientID        uint64
 	maxPendingCount int
-	batchInterval   time.Duration
-	hasUnsent       chan struct{}
+	smallBatchCount int
 
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// sender is nil while the lane has no stream.
+	sender       *stream.Sender[wire.WriteRequests]
 	pending      map[uint64]*pendingWrite // by sequence
 	pendingBytes int
 	// Sequence numbers below oldestPending are finished, and those from
@@ -71,13 +69,12 @@ type sentBatch struct {
 	sizeBytes   int
 }
 
-func newWriteLane(client *Client, maxPendingCount int, batchInterval time.Duration) *writeLane {
+func newWriteLane(client *Client, maxPendingCount, smallBatchCount int) *writeLane {
 	return &writeLane{
 		client:          client,
 		clientID:        rand.Uint64() | 1,
 		maxPendingCount: maxPendingCount,
-		batchInterval:   batchInterval,
-		hasUnsent:       make(chan struct{}, 1),
+		smallBatchCount: smallBatchCount,
 		pending:         map[uint64]*pendingWrite{},
 	}
 }
@@ -87,12 +84,12 @@ func newWriteLane(client *Client, maxPendingCount int, batchInterval time.Durati
 func newWriteLanes(client *Client) map[wire.WriteLane]*writeLane {
 	lanes := map[wire.WriteLane]*writeLane{}
 	for _, priority := range wire.Priorities {
-		small := newWriteLane(client, maxPendingRoutineWrites, routineBatchInterval)
+		small := newWriteLane(client, maxPendingRoutineWrites, routineSmallBatchCount)
 		if priority == wire.Priority_PRIORITY_SAFETY {
-			small = newWriteLane(client, maxPendingSafetyWrites, 0)
+			small = newWriteLane(client, maxPendingSafetyWrites, defaultSmallBatchCount)
 		}
 		lanes[wire.WriteLane{Priority: priority}] = small
-		lanes[wire.WriteLane{Priority: priority, IsBulk: true}] = newWriteLane(client, maxPendingRoutineWrites, 0)
+		lanes[wire.WriteLane{Priority: priority, IsBulk: true}] = newWriteLane(client, maxPendingRoutineWrites, defaultSmallBatchCount)
 	}
 	return lanes
 }
@@ -106,6 +103,7 @@ func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write, sizeByte
 		}
 		return nil, ErrOverloaded
 	}
+	l.flush()
 	timeout := time.NewTimer(requestTimeout)
 	defer timeout.Stop()
 	select {
@@ -115,6 +113,7 @@ func (l *writeLane) submitWrite(ctx context.Context, write *wire.Write, sizeByte
 	case <-ctx.Done():
 	case <-l.client.ctx.Done():
 	}
+	defer l.flush()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.pending[pending.request.Sequence] == pending {
@@ -133,18 +132,21 @@ func (l *writeLane) enqueueWrite(pending *pendingWrite) bool {
 	l.nextSequence++
 	l.pending[pending.request.Sequence] = pending
 	l.pendingBytes += pending.sizeBytes
-	l.wakeSenderLocked()
 	return true
 }
 
 func (l *writeLane) canSendLocked() bool {
 	unsentCount := int(l.nextSequence - l.nextUnsent)
-	return unsentCount > max(len(l.unanswered)-smallBatchCount, 0) && l.unansweredBytes < maxUnansweredBytes
+	return unsentCount > max(len(l.unanswered)-l.smallBatchCount, 0) && l.unansweredBytes < maxUnansweredBytes
 }
 
-func (l *writeLane) wakeSenderLocked() {
-	if l.canSendLocked() {
-		wait.Notify(l.hasUnsent)
+// flush must follow each change that canSendLocked depends on.
+func (l *writeLane) flush() {
+	l.mutex.Lock()
+	sender := l.sender
+	l.mutex.Unlock()
+	if sender != nil {
+		sender.Flush()
 	}
 }
 
@@ -168,7 +170,6 @@ func (l *writeLane) finishWriteLocked(pending *pendingWrite) {
 		l.unanswered = l.unanswered[1:]
 	}
 	close(pending.done)
-	l.wakeSenderLocked()
 }
 
 // run opens one stream after another until the client is closed.
@@ -186,46 +187,39 @@ func (l *writeLane) run() {
 }
 
 func (l *writeLane) runStream(ctx context.Context, store rpc.StoreClient) error {
-	group, ctx := errgroup.WithContext(ctx)
-	stream, err := store.Write(ctx)
+	transport, err := store.Write(ctx)
 	if err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	l.nextUnsent, l.unanswered, l.unansweredBytes = l.oldestPending, nil, 0
-	l.mutex.Unlock()
-	group.Go(func() error { return l.receiveReplies(stream) })
-	group.Go(func() error { return l.sendBatches(ctx, stream) })
-	return group.Wait()
-}
-
-func (l *writeLane) sendBatches(ctx context.Context, stream rpc.Store_WriteClient) error {
-	for ctx.Err() == nil {
-		batch, sizeBytes := l.takeBatch()
-		if len(batch.Requests) == 0 {
-			select {
-			case <-l.hasUnsent:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		if err := stream.Send(batch); err != nil {
+	var sender *stream.Sender[wire.WriteRequests]
+	sender = stream.NewSender(transport, func() *wire.WriteRequests { return l.takeBatch(sender) })
+	l.replaceSender(sender)
+	defer l.replaceSender(nil)
+	for {
+		l.flush()
+		batch, err := transport.Recv()
+		if err != nil {
 			return err
 		}
-		if sizeBytes < maxBatchBytes {
-			time.Sleep(l.batchInterval)
-		}
+		l.deliverReplies(batch.Replies)
 	}
-	return ctx.Err()
 }
 
-func (l *writeLane) takeBatch() (batch *wire.WriteRequests, sizeBytes int) {
+// replaceSender makes all pending writes unsent.
+func (l *writeLane) replaceSender(sender *stream.Sender[wire.WriteRequests]) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	batch = &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}
-	if !l.canSendLocked() {
-		return batch, 0
+	l.sender, l.nextUnsent, l.unanswered, l.unansweredBytes = sender, l.oldestPending, nil, 0
+}
+
+// takeBatch gives nothing to the sender of an earlier stream, which would lose it.
+func (l *writeLane) takeBatch(sender *stream.Sender[wire.WriteRequests]) *wire.WriteRequests {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if sender != l.sender || !l.canSendLocked() {
+		return nil
 	}
+	batch, sizeBytes := &wire.WriteRequests{ClientId: l.clientID, OldestPendingSequence: l.oldestPending}, 0
 	for ; l.nextUnsent < l.nextSequence && sizeBytes < maxBatchBytes; l.nextUnsent++ {
 		if pending := l.pending[l.nextUnsent]; pending != nil {
 			pending.attemptCount++
@@ -233,21 +227,12 @@ func (l *writeLane) takeBatch() (batch *wire.WriteRequests, sizeBytes int) {
 			batch.Requests = append(batch.Requests, &pending.request)
 		}
 	}
-	if len(batch.Requests) > 0 {
-		l.unanswered = append(l.unanswered, sentBatch{l.nextUnsent, sizeBytes})
-		l.unansweredBytes += sizeBytes
+	if len(batch.Requests) == 0 {
+		return nil
 	}
-	return batch, sizeBytes
-}
-
-func (l *writeLane) receiveReplies(stream rpc.Store_WriteClient) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		l.deliverReplies(batch.Replies)
-	}
+	l.unanswered = append(l.unanswered, sentBatch{l.nextUnsent, sizeBytes})
+	l.unansweredBytes += sizeBytes
+	return batch
 }
 
 func (l *writeLane) deliverReplies(replies []*wire.WriteReply) {
