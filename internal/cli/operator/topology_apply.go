@@ -28,7 +28,9 @@ func (o *topologySource) addFlags(command *cobra.Command) {
 
 // topologyPlan is a file's fleet and its differences from the stored revision.
 type topologyPlan struct {
-	fleet    *client.Fleet
+	fleet *client.Fleet
+	// stored has the stored depots by id.
+	stored   map[string]*client.Depot
 	revision uint64
 	changes  []topologyChange
 }
@@ -56,7 +58,7 @@ func (s *session) planTopology(ctx context.Context, source topologySource) (*top
 		listed := indexDepots(fleet)
 		stored.Depots = slices.DeleteFunc(stored.Depots, func(depot client.Depot) bool { return listed[depot.ID] == nil })
 	}
-	return &topologyPlan{fleet: fleet, revision: revision, changes: diffTopology(stored, fleet)}, nil
+	return &topologyPlan{fleet: fleet, stored: indexDepots(stored), revision: revision, changes: diffTopology(stored, fleet)}, nil
 }
 
 // selectDepots returns the depots with the ids, or all of them if ids is empty.
@@ -113,7 +115,7 @@ if it lacks a depot or a charger and --allow-removal is not set, if it would loo
 safety or utility rule and --allow-loosening is not set, or if the stored topology
 changes meanwhile.
 
-The change is atomic, unless the changed depots have more than 200,000 chargers.
+The change is atomic, unless the changed depots have more than 80,000 chargers and circuits.
 Such a change is checked as a whole and saved in parts.`,
 		Example: "  ampgrant topology apply -f depots.yaml\n  ampgrant topology apply -f north.csv --partial\n" +
 			"  ampgrant topology apply -f depots.yaml --allow-removal --dry-run",

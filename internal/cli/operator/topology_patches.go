@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-// partChargerCount is the size of the parts of a change that is too large for one
+// partSize is the size of the parts of a change that is too large for one
 // write. It is that of the largest depot, because the store applies nothing else
 // while it applies a part.
-const partChargerCount = topology.MaxChargersPerDepot
+const partSize = topology.MaxChargersPerDepot
 
 // listAffectedDepotIDs returns, in id order, the depots whose config changes.
 func (p *topologyPlan) listAffectedDepotIDs() []string {
@@ -56,27 +55,25 @@ func (p *topologyPlan) groupDepots() [][]string {
 // buildPatches returns the plan as one patch if the store accepts that, and otherwise in parts.
 func (p *topologyPlan) buildPatches() []*client.TopologyPatch {
 	listed := indexDepots(p.fleet)
-	countChargers := func(ids []string) (count int) {
+	sumSizes := func(ids []string) (size int) {
 		for _, id := range ids {
-			if depot := listed[id]; depot != nil {
-				count += len(depot.Chargers)
-			}
+			size += max(listed[id].GetSize(), p.stored[id].GetSize())
 		}
-		return count
+		return size
 	}
-	maxCount := state.MaxChangedChargerCount
-	if countChargers(p.listAffectedDepotIDs()) > maxCount {
-		maxCount = partChargerCount
+	maxSize := topology.MaxWriteSize
+	if sumSizes(p.listAffectedDepotIDs()) > maxSize {
+		maxSize = partSize
 	}
 	var patches []*client.TopologyPatch
-	patchCount := 0
+	patchSize := 0
 	for _, group := range p.groupDepots() {
-		groupCount := countChargers(group)
-		if len(patches) == 0 || patchCount+groupCount > maxCount {
-			patches, patchCount = append(patches, new(client.TopologyPatch)), 0
+		groupSize := sumSizes(group)
+		if len(patches) == 0 || patchSize+groupSize > maxSize {
+			patches, patchSize = append(patches, new(client.TopologyPatch)), 0
 		}
 		patch := patches[len(patches)-1]
-		patchCount += groupCount
+		patchSize += groupSize
 		for _, id := range group {
 			if depot := listed[id]; depot != nil {
 				patch.Depots = append(patch.Depots, *depot)

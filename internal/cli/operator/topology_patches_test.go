@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
@@ -15,16 +15,16 @@ func TestLargeChangeIsSplitBetweenDepotsThatExchangeNoCharger(t *testing.T) {
 	plan := &topologyPlan{fleet: new(client.Fleet)}
 	addDepot := func() {
 		id := fmt.Sprintf("d%02d", len(plan.fleet.Depots))
-		plan.fleet.Depots = append(plan.fleet.Depots, client.Depot{ID: id, Chargers: make([]client.Charger, partChargerCount)})
+		plan.fleet.Depots = append(plan.fleet.Depots, client.Depot{ID: id, Chargers: make([]client.Charger, partSize-topology.GetDepotSize(0, 0))})
 		plan.changes = append(plan.changes, topologyChange{Action: actionAdd, Kind: kindDepot, Depot: id, ID: id})
 	}
-	for range state.MaxChangedChargerCount / partChargerCount {
+	for range topology.MaxWriteSize / partSize {
 		addDepot()
 	}
 	plan.changes = append(plan.changes,
 		topologyChange{Action: actionRemove, Kind: kindDepot, Depot: "old", ID: "old"},
 		topologyChange{Action: actionMove, Kind: kindCharger, Depot: "d03", ID: "a", oldDepot: "old"},
-		topologyChange{Action: actionMove, Kind: kindCharger, Depot: "d03", ID: "b", oldDepot: "d09"})
+		topologyChange{Action: actionMove, Kind: kindCharger, Depot: "d03", ID: "b", oldDepot: "d07"})
 	require.Len(t, plan.buildPatches(), 1, "a change that the store accepts stays atomic")
 
 	addDepot()
@@ -33,5 +33,5 @@ func TestLargeChangeIsSplitBetweenDepotsThatExchangeNoCharger(t *testing.T) {
 	require.Len(t, patches, len(plan.fleet.Depots)-1)
 	assert.Equal(t, []string{"old"}, patches[0].RemovedDepots)
 	require.Len(t, patches[0].Depots, 2)
-	assert.Equal(t, []string{"d03", "d09"}, []string{patches[0].Depots[0].ID, patches[0].Depots[1].ID})
+	assert.Equal(t, []string{"d03", "d07"}, []string{patches[0].Depots[0].ID, patches[0].Depots[1].ID})
 }

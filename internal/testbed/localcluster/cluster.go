@@ -143,6 +143,22 @@ func startNodes(ctx context.Context, nodes []*Node) error {
 	return waitUntilReady(ctx, nodes)
 }
 
+// saveFleet sends a fleet that is too large for one write in parts. The PUT then only
+// removes the depots of a previous run.
+func (c *Cluster) saveFleet(ctx context.Context) error {
+	if parts := c.config.Fleet.SplitDepots(); len(parts) > 1 {
+		for _, depots := range parts {
+			if err := c.Request(ctx, http.MethodPatch, c.APIURL+"/v1/topology", map[string]any{"depots": depots}, nil); err != nil {
+				return err
+			}
+		}
+		if !c.isResumed {
+			return nil
+		}
+	}
+	return c.Request(ctx, http.MethodPut, c.APIURL+"/v1/topology?allow_removal=true", c.config.Fleet, nil)
+}
+
 // applyTopology skips the write if the previous run applied the same fleet, so
 // that changes made over the API since then survive.
 func (c *Cluster) applyTopology(ctx context.Context) error {
@@ -152,7 +168,7 @@ func (c *Cluster) applyTopology(ctx context.Context) error {
 	}
 	path := filepath.Join(c.config.Directory, TopologyFileName)
 	if applied, err := os.ReadFile(path); err != nil || !c.isResumed || !bytes.Equal(applied, content) {
-		if err := c.Request(ctx, http.MethodPut, c.APIURL+"/v1/topology?allow_removal=true", json.RawMessage(content), nil); err != nil {
+		if err := c.saveFleet(ctx); err != nil {
 			return err
 		}
 		if err := replaceFile(path, content); err != nil {

@@ -122,18 +122,21 @@ func prepareRuleOperation(operation *wire.RuleOperation) error {
 	return rule.Validate()
 }
 
-// MaxChangedChargerCount bounds the chargers in the depots of one topology write.
-// The store applies nothing else meanwhile, which takes about 4 µs for each charger.
-const MaxChangedChargerCount = 200_000
+func checkTopologySize(size int) error {
+	if size > topology.MaxWriteSize {
+		return invalid.Errorf("chargers", size, "the depots that one write adds, changes or removes may have %d chargers and circuits, "+
+			"where a depot itself counts as %d; apply the change in parts", topology.MaxWriteSize, topology.GetDepotSize(0, 0))
+	}
+	return nil
+}
 
 func validateTopologyChange(change *wire.TopologyChange) error {
-	chargerCount := 0
+	size := 0
 	for _, depot := range change.GetPutDepots() {
-		chargerCount += len(depot.Chargers)
+		size += topology.GetDepotSize(len(depot.Chargers), len(depot.Circuits))
 	}
-	if chargerCount > MaxChangedChargerCount {
-		return invalid.Errorf("chargers", chargerCount,
-			"the depots that one write adds or changes may have %d chargers; apply the change in parts", MaxChangedChargerCount)
+	if err := checkTopologySize(size); err != nil {
+		return err
 	}
 	var fleet topology.Fleet
 	seenIDs := map[string]bool{}

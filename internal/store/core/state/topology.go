@@ -87,6 +87,11 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		return nil, refuse(wire.Refusal_CODE_VERSION_MISMATCH, "If-Match", *change.IfRevision,
 			"the topology has revision %d", s.topologyRevision)
 	}
+	if s.IsVersionAtLeast(Version2) {
+		if refusal := convertToRefusal(checkTopologySize(s.measureTopologyChange(change))); refusal != nil {
+			return nil, refusal
+		}
+	}
 	plan := &topologyPlan{arrivals: map[string]*depotEdit{}, layouts: newLayoutSet()}
 	for _, config := range change.PutDepots {
 		layout := cmp.Or(s.depots[config.Id], &depot{id: config.Id}).decodeLayout()
@@ -208,4 +213,22 @@ func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wi
 		}
 	}
 	return sortRules(losing)
+}
+
+// measureTopologyChange counts each depot at the greater of its stored and its new
+// size, without decoding it.
+func (s *State) measureTopologyChange(change *wire.TopologyChange) (size int) {
+	getStoredSize := func(id string) int {
+		if summary := s.getSummary(id); summary != nil {
+			return topology.GetDepotSize(s.depots[id].activeCount, summary.circuitIDs.GetLength())
+		}
+		return 0
+	}
+	for _, config := range change.PutDepots {
+		size += max(getStoredSize(config.Id), topology.GetDepotSize(len(config.Chargers), len(config.Circuits)))
+	}
+	for _, id := range change.DeletedDepotIds {
+		size += getStoredSize(id)
+	}
+	return size
 }

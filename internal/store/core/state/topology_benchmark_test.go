@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -24,7 +25,7 @@ func BenchmarkEditDepots(b *testing.B) {
 		depots[index] = newDepot(fmt.Sprintf("depot-%d", index), chargerIDs...)
 		h.putDepots(depots[index])
 	}
-	for _, editedCount := range []int{1, 400, state.MaxChangedChargerCount / chargersPerDepot} {
+	for _, editedCount := range []int{1, 400, topology.MaxWriteSize / topology.GetDepotSize(chargersPerDepot, len(depots[0].Circuits))} {
 		b.Run(fmt.Sprint(editedCount), func(b *testing.B) {
 			for b.Loop() {
 				for _, depot := range depots[:editedCount] {

@@ -1,11 +1,13 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -191,9 +193,24 @@ func TestInvalidTopologyChangeIsRefused(t *testing.T) {
 }
 
 func TestATopologyWritePastTheChargerLimitIsRefusedBeforeTheLog(t *testing.T) {
-	depot := &wire.Depot{Id: "north", Chargers: make([]*wire.Charger, state.MaxChangedChargerCount/2+1)}
+	depot := &wire.Depot{Id: "north", Chargers: make([]*wire.Charger, topology.MaxWriteSize/2)}
 	change := &wire.TopologyChange{PutDepots: []*wire.Depot{depot, depot}}
 	_, refusal := state.PrepareWrite(&wire.Write{TokenId: "admin", Change: &wire.Write_Topology{Topology: change}})
 	require.Equal(t, "chargers", refusal.GetField())
-	require.Equal(t, "200002", refusal.GetValue())
+	require.Equal(t, "80008", refusal.GetValue())
+}
+
+func TestRemovedAndShrunkDepotsCountTowardTheSizeOfAWrite(t *testing.T) {
+	h := newHarness(t)
+	var ids []string
+	var emptied []*wire.Depot
+	for index := range topology.MaxWriteSize / bigChargerCount {
+		ids = append(ids, fmt.Sprint("depot", index))
+		emptied = append(emptied, newDepot(ids[index]))
+		h.putDepots(newSizedDepot(ids[index], bigChargerCount))
+	}
+	for _, write := range []*wire.Write{newTopologyWrite(ids), newTopologyWrite(nil, emptied...)} {
+		require.Equal(t, "chargers", h.submitWrite(write).Refusal.GetField())
+	}
+	h.requireSaved(newTopologyWrite(ids[1:]))
 }

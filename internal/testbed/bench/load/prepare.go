@@ -60,8 +60,13 @@ func (g *Generator) ensureTopology(ctx context.Context) error {
 		return err
 	}
 	if len(actual.Depots) == 0 {
-		request := g.newRequest(http.MethodPut, "/v1/topology", expected, time.Now())
-		return sendOnce(ctx, g.apiEndpoints, request).decode(request, nil)
+		for _, depots := range expected.SplitDepots() {
+			request := g.newRequest(http.MethodPatch, "/v1/topology", client.TopologyPatch{Depots: depots}, time.Now())
+			if err := sendOnce(ctx, g.apiEndpoints, request).decode(request, nil); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	if !slices.Equal(listPlacements(&actual), listPlacements(expected)) {
 		return fmt.Errorf("the cluster's %d depots differ from the workload's %d; start it on the file that --write-topology writes for the same workload, scale and seed",
