@@ -28,7 +28,8 @@ takes 2.8 ms in the store with 400 depots and 4.0 ms with 4,000.
 Scheduled wide rules were missed at first: each depot planned all 1,000 and checked each for a start on
 the stream's receiver, and a stream of single writes rebuilt their scope each time. With 4,000 depots
 a cut then took up to 7 s. Depots now plan only the winners of each schedule, at intervals that grow
-with the number of depots, consecutive updates are merged, and the api spaces such writes.
+with the number of depots, consecutive updates are merged, and the api spaces such writes. The slowest
+cut in that case is now 0.43 s.
 
 **Views.** Lists and dry runs read a shallow copy of the state. The pages of rules were already
 copy-on-write for snapshots. Sharing charger records too would make every depot copy them after each
@@ -46,6 +47,11 @@ several large files should only be slower.
 
 **A large batch on four threads.** Its checks are read-only, and its audit entries are independent of
 its changes. 100,000 operations take 59 to 66 ms instead of 112 to 137, in alternating runs.
+
+**A bound on topology writes.** The old one, 200,000 chargers, ignored circuits and removed depots and
+delayed a cut by up to 2.3 s. At 80,000 chargers and circuits, the slowest cut on real processes took
+0.74 s behind the largest addition, 0.49 s behind an edit, 0.23 s behind a removal, and 0.49 s behind a
+batch of 100,000 daily rules with 128-byte ids, all on the loaded machine.
 
 **A queue for a busy depot.** The receiver of the store's stream hands an event to a goroutine if the
 depot is locked or the update is large, so that it never waits for one depot.
