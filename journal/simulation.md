@@ -136,3 +136,56 @@ installation, and 1.9 million lowered caps enforced. That took 37 CPU minutes, o
 on 8 threads at the lowest priority. An earlier million, before the changes to the
 schedules above, also gave none. Nor did a million at `92363c4`, after the last fix to the reconciler, where
 all 30 mutations were caught again.
+
+## The second reconciler: steps, slow chargers and P8
+
+The simulation was extended by a model that had not written the reconciler, from the promises alone.
+
+### What the oracle can judge
+
+Random faults suffice for safety, but they excuse every stop and every delay: some charger is always
+unreachable, or some cap pending. So a fifth of the schedules now converge first, and then run one
+story in which a stop or a late release has no excuse. Every P8 fault below came from a story.
+
+An outage of 24 h costs no more than a short one, because the servers are paused and their events wait.
+The first attempt would have overflowed a clock: a day in nanoseconds times a rate in ppm exceeds 63 bits.
+
+The verifier has the same problem with P8, and no stories. Comparing with the reference targets was
+rejected on paper: an owner sees inputs late and in another order, so it stops vehicles that the reference
+never does. It now asks whether there was room under the worst combination of the last 5 s. Its first version
+still reported 49 of 936 stops in `flip`. They were vehicles that had just arrived at a charger whose standby
+current the owner was taking away.
+
+### Counterexamples
+
+Rates are from the first run in which each appeared.
+
+| # | Promise | Rate | Fault | Fix |
+|---|---|---|---|---|
+| 5 | P1 | 1 in 800 | `settle_seconds` was counted on the owner's clock, which may be 1% fast. The current was given away 0.1 s early, and a rating was overdrawn. | The settle time is 1% longer. |
+| 6 | S15 | 1 in 10,000 | After a restore, the inherited fallback ceiling still counted while the vehicle settled, so a fallback rose from 0 to 6 A. | Only a fallback that may be in force counts. |
+| 7 | P8 | 1 in 500 | A successor took every active scheduled cap for pending, since it could have started after the enforced revision. Any takeover under a nightly tariff stopped vehicles beside a silent charger. | The store records the revision of the latest start. |
+| 8 | P1 | 1 in 30,000 | A secured cap lost its horizon when a lower cap was scheduled before it. A charger that was cut off never confirmed the new one, and its step ceiling for the old one was dropped. | Such steps stay until the earlier horizon is secured. |
+| 9 | P1 | 1 in 30,000 | The step ceiling of a charger without steps rose to its fallback without headroom, after the cap had been reported as secured. | Only its first ceiling for a start may do that. One that had less then may go without a fallback until the start. |
+| 10 | P1 | 1 in 100,000 | A scheduled cap above a rating was secured at once, although that rating had just been lowered and was pending. | The present bounds must fit the cap too. |
+| 11 | P8 | 1 in 15,000 | A silent charger's inherited current counted as its fallback. The room that this seemed to leave admitted a paused vehicle, which displaced a running one and then got nothing. | While a vehicle is paused, it counts as its stored target. |
+| 12 | P8 | 1 in 60,000 | The inherited ceiling from which a vehicle was settling became a fixed load when its gateway restarted. | Settling current withholds increases, but is no fixed load. |
+| 13 | P4 | 1 in 25,000 | A slow charger with a dead downlink stayed late for ever, and kept its share: its periodic `Status` passed for the answer to a repetition. | It is silent after 30 s without an acknowledgement. |
+
+The first fix of 11 always used the stored target. A scenario file showed the cost at once: a neighbour fell
+from 32 to 16 A at each takeover.
+
+### Found and left
+
+- **A store clock that jumps forward** makes an owner take steps for passed. It may then report any cap as
+  enforced, also one without a schedule, while a charger that is cut off still draws more (1 in 10,000). Ratings
+  hold, because only monotonic time releases current. Ignoring passed steps for unscheduled caps was rejected:
+  inherited steps never release current, so with a correct clock a safety cap would stay blocked and stop the neighbours.
+- **An edit and a takeover within one write** leave no enforced revision after the edit. The successor takes all
+  caps for pending, and may stop a vehicle beside a silent charger. One cap that stays blocked does the same to all later ones.
+- **After a silence** a charger's answer time includes the outage, so a step that is seconds ahead counts as imminent.
+  The charger is lowered to it for one round trip, and then raised again.
+
+Three alarms were faults of the oracle. A rejected write passed for accepted when a rule started in the same entry.
+The current that a silent charger gives up can rightly admit a vehicle that displaces another. And a charger with
+a dead downlink gets one more renewal, so its current is held for up to 45 s.
