@@ -24,6 +24,79 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// CapRecordClass selects a log. A record displaces only those of its class and tier.
+type CapRecordClass int32
+
+const (
+	CapRecordClass_CAP_RECORD_CLASS_UNSPECIFIED    CapRecordClass = 0
+	CapRecordClass_CAP_RECORD_CLASS_LASTING_PERIOD CapRecordClass = 1
+	// A period of less than 15 minutes that a deletion ended.
+	CapRecordClass_CAP_RECORD_CLASS_DELETED_PERIOD CapRecordClass = 2
+	// Likewise, that a later version ended.
+	CapRecordClass_CAP_RECORD_CLASS_REPLACED_PERIOD CapRecordClass = 3
+	CapRecordClass_CAP_RECORD_CLASS_LASTING_EXCESS  CapRecordClass = 4
+	// An excess of less than a second.
+	CapRecordClass_CAP_RECORD_CLASS_BRIEF_EXCESS CapRecordClass = 5
+	// A lasting excess in a run of merged versions.
+	CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS CapRecordClass = 6
+	// These two have no tier.
+	CapRecordClass_CAP_RECORD_CLASS_GAP  CapRecordClass = 7
+	CapRecordClass_CAP_RECORD_CLASS_SPAN CapRecordClass = 8
+)
+
+// Enum value maps for CapRecordClass.
+var (
+	CapRecordClass_name = map[int32]string{
+		0: "CAP_RECORD_CLASS_UNSPECIFIED",
+		1: "CAP_RECORD_CLASS_LASTING_PERIOD",
+		2: "CAP_RECORD_CLASS_DELETED_PERIOD",
+		3: "CAP_RECORD_CLASS_REPLACED_PERIOD",
+		4: "CAP_RECORD_CLASS_LASTING_EXCESS",
+		5: "CAP_RECORD_CLASS_BRIEF_EXCESS",
+		6: "CAP_RECORD_CLASS_RUN_EXCESS",
+		7: "CAP_RECORD_CLASS_GAP",
+		8: "CAP_RECORD_CLASS_SPAN",
+	}
+	CapRecordClass_value = map[string]int32{
+		"CAP_RECORD_CLASS_UNSPECIFIED":     0,
+		"CAP_RECORD_CLASS_LASTING_PERIOD":  1,
+		"CAP_RECORD_CLASS_DELETED_PERIOD":  2,
+		"CAP_RECORD_CLASS_REPLACED_PERIOD": 3,
+		"CAP_RECORD_CLASS_LASTING_EXCESS":  4,
+		"CAP_RECORD_CLASS_BRIEF_EXCESS":    5,
+		"CAP_RECORD_CLASS_RUN_EXCESS":      6,
+		"CAP_RECORD_CLASS_GAP":             7,
+		"CAP_RECORD_CLASS_SPAN":            8,
+	}
+)
+
+func (x CapRecordClass) Enum() *CapRecordClass {
+	p := new(CapRecordClass)
+	*p = x
+	return p
+}
+
+func (x CapRecordClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CapRecordClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_ampgrant_wire_v1_cap_history_proto_enumTypes[0].Descriptor()
+}
+
+func (CapRecordClass) Type() protoreflect.EnumType {
+	return &file_ampgrant_wire_v1_cap_history_proto_enumTypes[0]
+}
+
+func (x CapRecordClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CapRecordClass.Descriptor instead.
+func (CapRecordClass) EnumDescriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{0}
+}
+
 type CapGap_Cause int32
 
 const (
@@ -66,11 +139,11 @@ func (x CapGap_Cause) String() string {
 }
 
 func (CapGap_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_ampgrant_wire_v1_cap_history_proto_enumTypes[0].Descriptor()
+	return file_ampgrant_wire_v1_cap_history_proto_enumTypes[1].Descriptor()
 }
 
 func (CapGap_Cause) Type() protoreflect.EnumType {
-	return &file_ampgrant_wire_v1_cap_history_proto_enumTypes[0]
+	return &file_ampgrant_wire_v1_cap_history_proto_enumTypes[1]
 }
 
 func (x CapGap_Cause) Number() protoreflect.EnumNumber {
@@ -95,7 +168,9 @@ type CapReport struct {
 	// The number of excesses that ended in this epoch, those of this report included.
 	EndedCount uint64 `protobuf:"varint,5,opt,name=ended_count,json=endedCount,proto3" json:"ended_count,omitempty"`
 	// Each replaces the epoch's earlier totals for its night.
-	Nights        []*NightTotals `protobuf:"bytes,6,rep,name=nights,proto3" json:"nights,omitempty"`
+	Nights []*NightTotals `protobuf:"bytes,6,rep,name=nights,proto3" json:"nights,omitempty"`
+	// Why the owner's observation was interrupted before observed_from.
+	GapCause      CapGap_Cause `protobuf:"varint,7,opt,name=gap_cause,json=gapCause,proto3,enum=ampgrant.wire.v1.CapGap_Cause" json:"gap_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +247,13 @@ func (x *CapReport) GetNights() []*NightTotals {
 	return nil
 }
 
+func (x *CapReport) GetGapCause() CapGap_Cause {
+	if x != nil {
+		return x.GapCause
+	}
+	return CapGap_CAUSE_UNSPECIFIED
+}
+
 // CapExcess is an interval in which a depot's exposure was above a rule's cap.
 type CapExcess struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -181,9 +263,8 @@ type CapExcess struct {
 	IsSafety bool   `protobuf:"varint,3,opt,name=is_safety,json=isSafety,proto3" json:"is_safety,omitempty"`
 	Start    int64  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	// 0 while it lasts.
-	End int64 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
-	// The rule was exceeded when the owner applied it, so also from its activation until start.
-	IsSinceActivation bool `protobuf:"varint,6,opt,name=is_since_activation,json=isSinceActivation,proto3" json:"is_since_activation,omitempty"`
+	End          int64  `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
+	FirstVersion uint64 `protobuf:"varint,6,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	// These three are from the instant of the highest excess. circuit_id is empty
 	// if cap_amps applies to each charger.
 	ExcessAmps int32  `protobuf:"varint,7,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
@@ -192,8 +273,10 @@ type CapExcess struct {
 	// The chargers that were furthest above their shares.
 	Chargers            []*ExcessCharger `protobuf:"bytes,10,rep,name=chargers,proto3" json:"chargers,omitempty"`
 	OmittedChargerCount uint32           `protobuf:"varint,11,opt,name=omitted_charger_count,json=omittedChargerCount,proto3" json:"omitted_charger_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// It starts where a lasting excess of another size or version ends.
+	IsContinuation bool `protobuf:"varint,12,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CapExcess) Reset() {
@@ -261,11 +344,11 @@ func (x *CapExcess) GetEnd() int64 {
 	return 0
 }
 
-func (x *CapExcess) GetIsSinceActivation() bool {
+func (x *CapExcess) GetFirstVersion() uint64 {
 	if x != nil {
-		return x.IsSinceActivation
+		return x.FirstVersion
 	}
-	return false
+	return 0
 }
 
 func (x *CapExcess) GetExcessAmps() int32 {
@@ -301,6 +384,13 @@ func (x *CapExcess) GetOmittedChargerCount() uint32 {
 		return x.OmittedChargerCount
 	}
 	return 0
+}
+
+func (x *CapExcess) GetIsContinuation() bool {
+	if x != nil {
+		return x.IsContinuation
+	}
+	return false
 }
 
 type ExcessCharger struct {
@@ -374,7 +464,7 @@ func (x *ExcessCharger) GetIsUnreachable() bool {
 // CapPeriod is the time for which one version of a rule, or a run of versions, was saved.
 type CapPeriod struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In a run, the version after the run or its last one.
+	// The rule of a run has no version and no effects.
 	Rule  *Rule `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
 	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// 0 while it is saved.
@@ -382,7 +472,7 @@ type CapPeriod struct {
 	FirstVersion uint64 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	LastVersion  uint64 `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	VersionCount uint64 `protobuf:"varint,6,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
-	// The range of max_amps.
+	// The range of max_amps, if every version has it.
 	LowestAmps  *int32 `protobuf:"varint,7,opt,name=lowest_amps,json=lowestAmps,proto3,oneof" json:"lowest_amps,omitempty"`
 	HighestAmps *int32 `protobuf:"varint,8,opt,name=highest_amps,json=highestAmps,proto3,oneof" json:"highest_amps,omitempty"`
 	// The excesses that have no record of their own, in all depots.
@@ -588,13 +678,10 @@ type CapGap struct {
 	End   int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Empty if the gap concerns both tiers.
 	Tier string `protobuf:"bytes,4,opt,name=tier,proto3" json:"tier,omitempty"`
-	// Only versions that lasted less than 15 minutes are missing. What is listed is complete.
-	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	// Only excesses of rules that changed frequently, or of less than a second, are missing.
-	LacksFrequentExcesses bool `protobuf:"varint,6,opt,name=lacks_frequent_excesses,json=lacksFrequentExcesses,proto3" json:"lacks_frequent_excesses,omitempty"`
-	LacksBriefExcesses    bool `protobuf:"varint,7,opt,name=lacks_brief_excesses,json=lacksBriefExcesses,proto3" json:"lacks_brief_excesses,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For a log that has dropped records.
+	DisplacedClass CapRecordClass `protobuf:"varint,5,opt,name=displaced_class,json=displacedClass,proto3,enum=ampgrant.wire.v1.CapRecordClass" json:"displaced_class,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CapGap) Reset() {
@@ -655,25 +742,11 @@ func (x *CapGap) GetTier() string {
 	return ""
 }
 
-func (x *CapGap) GetIsPartial() bool {
+func (x *CapGap) GetDisplacedClass() CapRecordClass {
 	if x != nil {
-		return x.IsPartial
+		return x.DisplacedClass
 	}
-	return false
-}
-
-func (x *CapGap) GetLacksFrequentExcesses() bool {
-	if x != nil {
-		return x.LacksFrequentExcesses
-	}
-	return false
-}
-
-func (x *CapGap) GetLacksBriefExcesses() bool {
-	if x != nil {
-		return x.LacksBriefExcesses
-	}
-	return false
+	return CapRecordClass_CAP_RECORD_CLASS_UNSPECIFIED
 }
 
 // DepotSpan is an interval in which a depot existed with these labels and this time zone.
@@ -755,9 +828,10 @@ type CapRecord struct {
 	Excess  *CapExcess `protobuf:"bytes,3,opt,name=excess,proto3" json:"excess,omitempty"`
 	Gap     *CapGap    `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`
 	Span    *DepotSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
-	// In a log: the time at which it was appended, and the log's index.
-	AppendedAt    int64  `protobuf:"varint,6,opt,name=appended_at,json=appendedAt,proto3" json:"appended_at,omitempty"`
-	LogIndex      uint32 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// These three are set in a log.
+	AppendedAt    int64          `protobuf:"varint,6,opt,name=appended_at,json=appendedAt,proto3" json:"appended_at,omitempty"`
+	Class         CapRecordClass `protobuf:"varint,7,opt,name=class,proto3,enum=ampgrant.wire.v1.CapRecordClass" json:"class,omitempty"`
+	IsSafety      bool           `protobuf:"varint,8,opt,name=is_safety,json=isSafety,proto3" json:"is_safety,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,11 +908,18 @@ func (x *CapRecord) GetAppendedAt() int64 {
 	return 0
 }
 
-func (x *CapRecord) GetLogIndex() uint32 {
+func (x *CapRecord) GetClass() CapRecordClass {
 	if x != nil {
-		return x.LogIndex
+		return x.Class
 	}
-	return 0
+	return CapRecordClass_CAP_RECORD_CLASS_UNSPECIFIED
+}
+
+func (x *CapRecord) GetIsSafety() bool {
+	if x != nil {
+		return x.IsSafety
+	}
+	return false
 }
 
 // NightTotals belongs to the night that starts on a local date.
@@ -1029,13 +1110,14 @@ func (x *Shortfall) GetLimitedSeconds() uint32 {
 
 // StoredCapHistory is a part of a snapshot.
 type StoredCapHistory struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	StartedAt int64                  `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	// For each log, appended_at of the newest record that it has dropped.
-	DisplacedUntil []int64               `protobuf:"varint,2,rep,packed,name=displaced_until,json=displacedUntil,proto3" json:"displaced_until,omitempty"`
-	Depots         []*StoredDepotHistory `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the cluster was upgraded, or 0 if it had no depots before.
+	StartedAt int64 `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// One for each log that has dropped records.
+	Displaced     []*CapGap             `protobuf:"bytes,2,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	Depots        []*StoredDepotHistory `protobuf:"bytes,3,rep,name=depots,proto3" json:"depots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredCapHistory) Reset() {
@@ -1075,9 +1157,9 @@ func (x *StoredCapHistory) GetStartedAt() int64 {
 	return 0
 }
 
-func (x *StoredCapHistory) GetDisplacedUntil() []int64 {
+func (x *StoredCapHistory) GetDisplaced() []*CapGap {
 	if x != nil {
-		return x.DisplacedUntil
+		return x.Displaced
 	}
 	return nil
 }
@@ -1160,7 +1242,7 @@ func (x *StoredDepotHistory) GetReport() *CapReport {
 
 type CapHistoryFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least one of these two is set.
+	// At least one of these two is set. until is not in the future.
 	RuleId        string `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
 	DepotId       string `protobuf:"bytes,2,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	From          int64  `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
@@ -1381,7 +1463,7 @@ var File_ampgrant_wire_v1_cap_history_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
-	"\"ampgrant/wire/v1/cap_history.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xb5\x02\n" +
+	"\"ampgrant/wire/v1/cap_history.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xf2\x02\n" +
 	"\tCapReport\x12#\n" +
 	"\robserved_from\x18\x01 \x01(\x03R\fobservedFrom\x12%\n" +
 	"\x0eobserved_until\x18\x02 \x01(\x03R\robservedUntil\x12@\n" +
@@ -1389,14 +1471,15 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x0eended_excesses\x18\x04 \x03(\v2\x1b.ampgrant.wire.v1.CapExcessR\rendedExcesses\x12\x1f\n" +
 	"\vended_count\x18\x05 \x01(\x04R\n" +
 	"endedCount\x125\n" +
-	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\"\xff\x02\n" +
+	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\x12;\n" +
+	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\x9d\x03\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tis_safety\x18\x03 \x01(\bR\bisSafety\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\x03R\x03end\x12.\n" +
-	"\x13is_since_activation\x18\x06 \x01(\bR\x11isSinceActivation\x12\x1f\n" +
+	"\x03end\x18\x05 \x01(\x03R\x03end\x12#\n" +
+	"\rfirst_version\x18\x06 \x01(\x04R\ffirstVersion\x12\x1f\n" +
 	"\vexcess_amps\x18\a \x01(\x05R\n" +
 	"excessAmps\x12\x19\n" +
 	"\bcap_amps\x18\b \x01(\x05R\acapAmps\x12\x1d\n" +
@@ -1404,7 +1487,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"circuit_id\x18\t \x01(\tR\tcircuitId\x12;\n" +
 	"\bchargers\x18\n" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ExcessChargerR\bchargers\x122\n" +
-	"\x15omitted_charger_count\x18\v \x01(\rR\x13omittedChargerCount\"\x8c\x01\n" +
+	"\x15omitted_charger_count\x18\v \x01(\rR\x13omittedChargerCount\x12'\n" +
+	"\x0fis_continuation\x18\f \x01(\bR\x0eisContinuation\"\x8c\x01\n" +
 	"\rExcessCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rexposure_amps\x18\x02 \x01(\x05R\fexposureAmps\x12\x1f\n" +
@@ -1433,16 +1517,13 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\acurrent\x12-\n" +
 	"\x03run\x18\x03 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x03run\x12\x1d\n" +
 	"\n" +
-	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\"\x8f\x03\n" +
+	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\"\xd1\x02\n" +
 	"\x06CapGap\x124\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\x05cause\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x12\n" +
-	"\x04tier\x18\x04 \x01(\tR\x04tier\x12\x1d\n" +
-	"\n" +
-	"is_partial\x18\x05 \x01(\bR\tisPartial\x126\n" +
-	"\x17lacks_frequent_excesses\x18\x06 \x01(\bR\x15lacksFrequentExcesses\x120\n" +
-	"\x14lacks_brief_excesses\x18\a \x01(\bR\x12lacksBriefExcesses\"\x89\x01\n" +
+	"\x04tier\x18\x04 \x01(\tR\x04tier\x12I\n" +
+	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\"\x89\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_NO_OWNER\x10\x01\x12\x12\n" +
@@ -1457,7 +1538,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2'.ampgrant.wire.v1.DepotSpan.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x02\n" +
 	"\tCapRecord\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\x06period\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x06period\x123\n" +
@@ -1465,8 +1546,9 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x03gap\x18\x04 \x01(\v2\x18.ampgrant.wire.v1.CapGapR\x03gap\x12/\n" +
 	"\x04span\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.DepotSpanR\x04span\x12\x1f\n" +
 	"\vappended_at\x18\x06 \x01(\x03R\n" +
-	"appendedAt\x12\x1b\n" +
-	"\tlog_index\x18\a \x01(\rR\blogIndex\"\x86\x01\n" +
+	"appendedAt\x126\n" +
+	"\x05class\x18\a \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x05class\x12\x1b\n" +
+	"\tis_safety\x18\b \x01(\bR\bisSafety\"\x86\x01\n" +
 	"\vNightTotals\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\tR\x04date\x12\x1e\n" +
 	"\n" +
@@ -1481,11 +1563,11 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12%\n" +
 	"\x0epaused_seconds\x18\x02 \x01(\rR\rpausedSeconds\x12'\n" +
-	"\x0flimited_seconds\x18\x03 \x01(\rR\x0elimitedSeconds\"\x98\x01\n" +
+	"\x0flimited_seconds\x18\x03 \x01(\rR\x0elimitedSeconds\"\xa7\x01\n" +
 	"\x10StoredCapHistory\x12\x1d\n" +
 	"\n" +
-	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12'\n" +
-	"\x0fdisplaced_until\x18\x02 \x03(\x03R\x0edisplacedUntil\x12<\n" +
+	"started_at\x18\x01 \x01(\x03R\tstartedAt\x126\n" +
+	"\tdisplaced\x18\x02 \x03(\v2\x18.ampgrant.wire.v1.CapGapR\tdisplaced\x12<\n" +
 	"\x06depots\x18\x03 \x03(\v2$.ampgrant.wire.v1.StoredDepotHistoryR\x06depots\"\xab\x01\n" +
 	"\x12StoredDepotHistory\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12/\n" +
@@ -1504,7 +1586,17 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x0fDepotShortfalls\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x125\n" +
-	"\x06nights\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nightsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06nights\x18\x03 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights*\xc0\x02\n" +
+	"\x0eCapRecordClass\x12 \n" +
+	"\x1cCAP_RECORD_CLASS_UNSPECIFIED\x10\x00\x12#\n" +
+	"\x1fCAP_RECORD_CLASS_LASTING_PERIOD\x10\x01\x12#\n" +
+	"\x1fCAP_RECORD_CLASS_DELETED_PERIOD\x10\x02\x12$\n" +
+	" CAP_RECORD_CLASS_REPLACED_PERIOD\x10\x03\x12#\n" +
+	"\x1fCAP_RECORD_CLASS_LASTING_EXCESS\x10\x04\x12!\n" +
+	"\x1dCAP_RECORD_CLASS_BRIEF_EXCESS\x10\x05\x12\x1f\n" +
+	"\x1bCAP_RECORD_CLASS_RUN_EXCESS\x10\x06\x12\x18\n" +
+	"\x14CAP_RECORD_CLASS_GAP\x10\a\x12\x19\n" +
+	"\x15CAP_RECORD_CLASS_SPAN\x10\bB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_cap_history_proto_rawDescOnce sync.Once
@@ -1518,55 +1610,60 @@ func file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_cap_history_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
-	(CapGap_Cause)(0),          // 0: ampgrant.wire.v1.CapGap.Cause
-	(*CapReport)(nil),          // 1: ampgrant.wire.v1.CapReport
-	(*CapExcess)(nil),          // 2: ampgrant.wire.v1.CapExcess
-	(*ExcessCharger)(nil),      // 3: ampgrant.wire.v1.ExcessCharger
-	(*CapPeriod)(nil),          // 4: ampgrant.wire.v1.CapPeriod
-	(*OpenCapPeriod)(nil),      // 5: ampgrant.wire.v1.OpenCapPeriod
-	(*CapGap)(nil),             // 6: ampgrant.wire.v1.CapGap
-	(*DepotSpan)(nil),          // 7: ampgrant.wire.v1.DepotSpan
-	(*CapRecord)(nil),          // 8: ampgrant.wire.v1.CapRecord
-	(*NightTotals)(nil),        // 9: ampgrant.wire.v1.NightTotals
-	(*ShortfallList)(nil),      // 10: ampgrant.wire.v1.ShortfallList
-	(*Shortfall)(nil),          // 11: ampgrant.wire.v1.Shortfall
-	(*StoredCapHistory)(nil),   // 12: ampgrant.wire.v1.StoredCapHistory
-	(*StoredDepotHistory)(nil), // 13: ampgrant.wire.v1.StoredDepotHistory
-	(*CapHistoryFilter)(nil),   // 14: ampgrant.wire.v1.CapHistoryFilter
-	(*CapHistoryResult)(nil),   // 15: ampgrant.wire.v1.CapHistoryResult
-	(*ShortfallFilter)(nil),    // 16: ampgrant.wire.v1.ShortfallFilter
-	(*DepotShortfalls)(nil),    // 17: ampgrant.wire.v1.DepotShortfalls
-	nil,                        // 18: ampgrant.wire.v1.DepotSpan.LabelsEntry
-	(*Rule)(nil),               // 19: ampgrant.wire.v1.Rule
+	(CapRecordClass)(0),        // 0: ampgrant.wire.v1.CapRecordClass
+	(CapGap_Cause)(0),          // 1: ampgrant.wire.v1.CapGap.Cause
+	(*CapReport)(nil),          // 2: ampgrant.wire.v1.CapReport
+	(*CapExcess)(nil),          // 3: ampgrant.wire.v1.CapExcess
+	(*ExcessCharger)(nil),      // 4: ampgrant.wire.v1.ExcessCharger
+	(*CapPeriod)(nil),          // 5: ampgrant.wire.v1.CapPeriod
+	(*OpenCapPeriod)(nil),      // 6: ampgrant.wire.v1.OpenCapPeriod
+	(*CapGap)(nil),             // 7: ampgrant.wire.v1.CapGap
+	(*DepotSpan)(nil),          // 8: ampgrant.wire.v1.DepotSpan
+	(*CapRecord)(nil),          // 9: ampgrant.wire.v1.CapRecord
+	(*NightTotals)(nil),        // 10: ampgrant.wire.v1.NightTotals
+	(*ShortfallList)(nil),      // 11: ampgrant.wire.v1.ShortfallList
+	(*Shortfall)(nil),          // 12: ampgrant.wire.v1.Shortfall
+	(*StoredCapHistory)(nil),   // 13: ampgrant.wire.v1.StoredCapHistory
+	(*StoredDepotHistory)(nil), // 14: ampgrant.wire.v1.StoredDepotHistory
+	(*CapHistoryFilter)(nil),   // 15: ampgrant.wire.v1.CapHistoryFilter
+	(*CapHistoryResult)(nil),   // 16: ampgrant.wire.v1.CapHistoryResult
+	(*ShortfallFilter)(nil),    // 17: ampgrant.wire.v1.ShortfallFilter
+	(*DepotShortfalls)(nil),    // 18: ampgrant.wire.v1.DepotShortfalls
+	nil,                        // 19: ampgrant.wire.v1.DepotSpan.LabelsEntry
+	(*Rule)(nil),               // 20: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
-	2,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
-	2,  // 1: ampgrant.wire.v1.CapReport.ended_excesses:type_name -> ampgrant.wire.v1.CapExcess
-	9,  // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
-	3,  // 3: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
-	19, // 4: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
-	4,  // 5: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
-	4,  // 6: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
-	0,  // 7: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
-	18, // 8: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
-	4,  // 9: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
-	2,  // 10: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
-	6,  // 11: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
-	7,  // 12: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
-	11, // 13: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
-	13, // 14: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
-	7,  // 15: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
-	1,  // 16: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	8,  // 17: ampgrant.wire.v1.CapHistoryResult.records:type_name -> ampgrant.wire.v1.CapRecord
-	9,  // 18: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
+	3,  // 1: ampgrant.wire.v1.CapReport.ended_excesses:type_name -> ampgrant.wire.v1.CapExcess
+	10, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
+	1,  // 3: ampgrant.wire.v1.CapReport.gap_cause:type_name -> ampgrant.wire.v1.CapGap.Cause
+	4,  // 4: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
+	20, // 5: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
+	5,  // 6: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
+	5,  // 7: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
+	1,  // 8: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
+	0,  // 9: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
+	19, // 10: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
+	5,  // 11: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
+	3,  // 12: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
+	7,  // 13: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
+	8,  // 14: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
+	0,  // 15: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
+	12, // 16: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
+	7,  // 17: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
+	14, // 18: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
+	8,  // 19: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
+	2,  // 20: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
+	9,  // 21: ampgrant.wire.v1.CapHistoryResult.records:type_name -> ampgrant.wire.v1.CapRecord
+	10, // 22: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }
@@ -1581,7 +1678,7 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_cap_history_proto_rawDesc), len(file_ampgrant_wire_v1_cap_history_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -27,6 +27,7 @@ func (m *CapReport) CloneVT() *CapReport {
 	r.ObservedFrom = m.ObservedFrom
 	r.ObservedUntil = m.ObservedUntil
 	r.EndedCount = m.EndedCount
+	r.GapCause = m.GapCause
 	if rhs := m.OpenExcesses; rhs != nil {
 		tmpContainer := make([]*CapExcess, len(rhs))
 		for k, v := range rhs {
@@ -69,11 +70,12 @@ func (m *CapExcess) CloneVT() *CapExcess {
 	r.IsSafety = m.IsSafety
 	r.Start = m.Start
 	r.End = m.End
-	r.IsSinceActivation = m.IsSinceActivation
+	r.FirstVersion = m.FirstVersion
 	r.ExcessAmps = m.ExcessAmps
 	r.CapAmps = m.CapAmps
 	r.CircuitId = m.CircuitId
 	r.OmittedChargerCount = m.OmittedChargerCount
+	r.IsContinuation = m.IsContinuation
 	if rhs := m.Chargers; rhs != nil {
 		tmpContainer := make([]*ExcessCharger, len(rhs))
 		for k, v := range rhs {
@@ -179,9 +181,7 @@ func (m *CapGap) CloneVT() *CapGap {
 	r.Start = m.Start
 	r.End = m.End
 	r.Tier = m.Tier
-	r.IsPartial = m.IsPartial
-	r.LacksFrequentExcesses = m.LacksFrequentExcesses
-	r.LacksBriefExcesses = m.LacksBriefExcesses
+	r.DisplacedClass = m.DisplacedClass
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,7 +230,8 @@ func (m *CapRecord) CloneVT() *CapRecord {
 	r.Gap = m.Gap.CloneVT()
 	r.Span = m.Span.CloneVT()
 	r.AppendedAt = m.AppendedAt
-	r.LogIndex = m.LogIndex
+	r.Class = m.Class
+	r.IsSafety = m.IsSafety
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -319,10 +320,12 @@ func (m *StoredCapHistory) CloneVT() *StoredCapHistory {
 	}
 	r := new(StoredCapHistory)
 	r.StartedAt = m.StartedAt
-	if rhs := m.DisplacedUntil; rhs != nil {
-		tmpContainer := make([]int64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.DisplacedUntil = tmpContainer
+	if rhs := m.Displaced; rhs != nil {
+		tmpContainer := make([]*CapGap, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Displaced = tmpContainer
 	}
 	if rhs := m.Depots; rhs != nil {
 		tmpContainer := make([]*StoredDepotHistory, len(rhs))
@@ -513,6 +516,9 @@ func (this *CapReport) EqualVT(that *CapReport) bool {
 			}
 		}
 	}
+	if this.GapCause != that.GapCause {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -544,7 +550,7 @@ func (this *CapExcess) EqualVT(that *CapExcess) bool {
 	if this.End != that.End {
 		return false
 	}
-	if this.IsSinceActivation != that.IsSinceActivation {
+	if this.FirstVersion != that.FirstVersion {
 		return false
 	}
 	if this.ExcessAmps != that.ExcessAmps {
@@ -574,6 +580,9 @@ func (this *CapExcess) EqualVT(that *CapExcess) bool {
 		}
 	}
 	if this.OmittedChargerCount != that.OmittedChargerCount {
+		return false
+	}
+	if this.IsContinuation != that.IsContinuation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -718,13 +727,7 @@ func (this *CapGap) EqualVT(that *CapGap) bool {
 	if this.Tier != that.Tier {
 		return false
 	}
-	if this.IsPartial != that.IsPartial {
-		return false
-	}
-	if this.LacksFrequentExcesses != that.LacksFrequentExcesses {
-		return false
-	}
-	if this.LacksBriefExcesses != that.LacksBriefExcesses {
+	if this.DisplacedClass != that.DisplacedClass {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -798,7 +801,10 @@ func (this *CapRecord) EqualVT(that *CapRecord) bool {
 	if this.AppendedAt != that.AppendedAt {
 		return false
 	}
-	if this.LogIndex != that.LogIndex {
+	if this.Class != that.Class {
+		return false
+	}
+	if this.IsSafety != that.IsSafety {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -909,13 +915,21 @@ func (this *StoredCapHistory) EqualVT(that *StoredCapHistory) bool {
 	if this.StartedAt != that.StartedAt {
 		return false
 	}
-	if len(this.DisplacedUntil) != len(that.DisplacedUntil) {
+	if len(this.Displaced) != len(that.Displaced) {
 		return false
 	}
-	for i, vx := range this.DisplacedUntil {
-		vy := that.DisplacedUntil[i]
-		if vx != vy {
-			return false
+	for i, vx := range this.Displaced {
+		vy := that.Displaced[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CapGap{}
+			}
+			if q == nil {
+				q = &CapGap{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if len(this.Depots) != len(that.Depots) {
@@ -1122,6 +1136,11 @@ func (m *CapReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GapCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapCause))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Nights) > 0 {
 		for iNdEx := len(m.Nights) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Nights[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1206,6 +1225,16 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsContinuation {
+		i--
+		if m.IsContinuation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OmittedChargerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedChargerCount))
 		i--
@@ -1240,13 +1269,8 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.IsSinceActivation {
-		i--
-		if m.IsSinceActivation {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.FirstVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstVersion))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1542,33 +1566,8 @@ func (m *CapGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LacksBriefExcesses {
-		i--
-		if m.LacksBriefExcesses {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.LacksFrequentExcesses {
-		i--
-		if m.LacksFrequentExcesses {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.IsPartial {
-		i--
-		if m.IsPartial {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.DisplacedClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplacedClass))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1696,8 +1695,18 @@ func (m *CapRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LogIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIndex))
+	if m.IsSafety {
+		i--
+		if m.IsSafety {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Class != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1957,26 +1966,17 @@ func (m *StoredCapHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if len(m.DisplacedUntil) > 0 {
-		var pksize2 int
-		for _, num := range m.DisplacedUntil {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num1 := range m.DisplacedUntil {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
+	if len(m.Displaced) > 0 {
+		for iNdEx := len(m.Displaced) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Displaced[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
 	}
 	if m.StartedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAt))
@@ -2285,6 +2285,9 @@ func (m *CapReport) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.GapCause != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GapCause))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2311,8 +2314,8 @@ func (m *CapExcess) SizeVT() (n int) {
 	if m.End != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.End))
 	}
-	if m.IsSinceActivation {
-		n += 2
+	if m.FirstVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstVersion))
 	}
 	if m.ExcessAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcessAmps))
@@ -2332,6 +2335,9 @@ func (m *CapExcess) SizeVT() (n int) {
 	}
 	if m.OmittedChargerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedChargerCount))
+	}
+	if m.IsContinuation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2454,14 +2460,8 @@ func (m *CapGap) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsPartial {
-		n += 2
-	}
-	if m.LacksFrequentExcesses {
-		n += 2
-	}
-	if m.LacksBriefExcesses {
-		n += 2
+	if m.DisplacedClass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DisplacedClass))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2524,8 +2524,11 @@ func (m *CapRecord) SizeVT() (n int) {
 	if m.AppendedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendedAt))
 	}
-	if m.LogIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
+	if m.Class != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Class))
+	}
+	if m.IsSafety {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2604,12 +2607,11 @@ func (m *StoredCapHistory) SizeVT() (n int) {
 	if m.StartedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartedAt))
 	}
-	if len(m.DisplacedUntil) > 0 {
-		l = 0
-		for _, e := range m.DisplacedUntil {
-			l += protohelpers.SizeOfVarint(uint64(e))
+	if len(m.Displaced) > 0 {
+		for _, e := range m.Displaced {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if len(m.Depots) > 0 {
 		for _, e := range m.Depots {
@@ -2912,6 +2914,25 @@ func (m *CapReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapCause", wireType)
+			}
+			m.GapCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapCause |= CapGap_Cause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3074,9 +3095,9 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSinceActivation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion", wireType)
 			}
-			var v int
+			m.FirstVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3086,12 +3107,11 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsSinceActivation = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExcessAmps", wireType)
@@ -3215,6 +3235,26 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContinuation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContinuation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3983,9 +4023,9 @@ func (m *CapGap) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPartial", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedClass", wireType)
 			}
-			var v int
+			m.DisplacedClass = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3995,52 +4035,11 @@ func (m *CapGap) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.DisplacedClass |= CapRecordClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsPartial = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksFrequentExcesses", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksFrequentExcesses = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksBriefExcesses", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksBriefExcesses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4537,9 +4536,9 @@ func (m *CapRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
 			}
-			m.LogIndex = 0
+			m.Class = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4549,11 +4548,31 @@ func (m *CapRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LogIndex |= uint32(b&0x7F) << shift
+				m.Class |= CapRecordClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSafety", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSafety = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5020,81 +5039,39 @@ func (m *StoredCapHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.DisplacedUntil = append(m.DisplacedUntil, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.DisplacedUntil) == 0 {
-					m.DisplacedUntil = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.DisplacedUntil = append(m.DisplacedUntil, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedUntil", wireType)
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Displaced = append(m.Displaced, &CapGap{})
+			if err := m.Displaced[len(m.Displaced)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Depots", wireType)

@@ -49,6 +49,8 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.policy.SetWideRules(selection)
 	r.totals.addBudgets(update)
 	r.policy.SetBaseLoad(sumBaseLoad(depot, &r.meters.readings))
+	r.watchRules(update.PutRules, nil)
+	r.history.shortfalls.setTimeZone(assignment.Depot.TimeZone)
 	// A wide rule changes without the depot's revision.
 	update = &wire.DepotUpdate{
 		DepotId: update.DepotId, Epoch: update.Epoch, Revision: uint64(r.shared.Revision), Assignment: assignment, CommittedWriteNumber: update.CommittedWriteNumber,

@@ -45,7 +45,7 @@ func (s *Snapshot) findExcess(rule *wire.Rule, baseLoad, counters layout.Counter
 		}
 	}
 	if circuit := coverage.Circuit; circuit != layout.NoCircuit {
-		if amps := s.getCircuitExcess(circuit, baseLoad, counters, policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps, s.layout.Voltage)); amps > 0 {
+		if amps := getCircuitExcess(s.layout, circuit, baseLoad, counters, policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps, s.layout.Voltage)); amps > 0 {
 			excessAmps, overCap = max(excessAmps, amps), coverage.Chargers
 		}
 	}
@@ -53,9 +53,9 @@ func (s *Snapshot) findExcess(rule *wire.Rule, baseLoad, counters layout.Counter
 }
 
 // getCircuitExcess returns the most by which counters exceeds what baseLoad leaves of capAmps on any phase.
-func (s *Snapshot) getCircuitExcess(circuit int, baseLoad, counters layout.Counters, capAmps unit.Amps) (excessAmps unit.Amps) {
-	for phase, amps := range s.layout.GetPhases(counters, circuit) {
-		excessAmps = max(excessAmps, amps-policy.SubtractBaseLoad(capAmps, s.layout.GetPhases(baseLoad, circuit)[phase]))
+func getCircuitExcess(depot *layout.Layout, circuit int, baseLoad, counters layout.Counters, capAmps unit.Amps) (excessAmps unit.Amps) {
+	for phase, amps := range depot.GetPhases(counters, circuit) {
+		excessAmps = max(excessAmps, amps-policy.SubtractBaseLoad(capAmps, depot.GetPhases(baseLoad, circuit)[phase]))
 	}
 	return excessAmps
 }

@@ -82,6 +82,7 @@ type Reconciler struct {
 	// scanAt is when the chargers' timers are next checked.
 	scanAt   unit.Instant
 	probedAt unit.Instant
+	history  capHistory
 	layoutState
 }
 
@@ -96,6 +97,7 @@ type layoutState struct {
 	planner   *planner
 	future    future
 	totals    totals
+	watched   watchedRules
 
 	// These are indexed like layout.Chargers.
 	chargers  []chargerState
@@ -157,6 +159,7 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 	}
 	if update.CommittedWriteNumber != 0 {
 		r.authority.ResolveWrite(update.CommittedWriteNumber, &r.dirty)
+		r.history.resolveWrite(update.CommittedWriteNumber)
 	}
 	// An older update would make rule versions go backwards (S9).
 	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
@@ -178,6 +181,7 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 	r.updateFuture(update, deletedIDs)
 	r.totals.addBudgets(update)
 	hasChanged := r.policy.Apply(update.PutRules, deletedIDs) || haveWideCapsChanged
+	r.watchRules(update.PutRules, deletedIDs)
 	r.authority.HandleRuleChange(now, r.shared.Revision, hasChanged)
 	if !hasChanged {
 		return
@@ -211,8 +215,9 @@ func (r *Reconciler) HandleConfirmation(startedAt unit.Instant, storeTime unit.S
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
+	isReportDue := r.observeConfirmation(storeTime)
 	// Waiting increases may need the current that a step or a settled vehicle has freed.
-	return isFirst || len(r.dirty.Indexes) > 0 || len(r.waiting.Indexes) > 0 && r.authority.HasExpiry()
+	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || len(r.waiting.Indexes) > 0 && r.authority.HasExpiry()
 }
 
 // HandleStreamReset records that no write so far will be answered.
@@ -266,12 +271,14 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	}
 	r.scheduleStep(now, isPassDue)
 	r.reportBudgets(now)
+	r.updateHistory(now)
 
 	output = Output{Deliveries: r.shared.Deliveries, NeedsConfirmation: r.shared.NeedsConfirmation, ExpiryCount: expiryCount}
 	r.shared.NeedsConfirmation = false
 	// Until the horizons are known, a write would drop the stored step ceilings.
 	if r.future.plan != nil {
 		output.Write = r.authority.BuildWrite(now)
+		r.attachCapReport(output.Write)
 	}
 	return output
 }

@@ -50,12 +50,16 @@ type auditTrail struct {
 }
 
 func newAuditTrail() auditTrail {
-	old := auditLog{retainedCount: oldRetainedAuditCount, retainedBytes: math.MaxInt}
+	old := auditLog{retainedCount: oldRetainedAuditCount, retainedBytes: math.MaxInt, readUnixMicros: readAuditTime}
 	trail := auditTrail{oldRoutine: old, oldCritical: old}
 	for index := range trail.byTier {
-		trail.byTier[index] = auditLog{retainedCount: RetainedAuditCount, retainedBytes: RetainedAuditBytes}
+		trail.byTier[index] = auditLog{retainedCount: RetainedAuditCount, retainedBytes: RetainedAuditBytes, readUnixMicros: readAuditTime}
 	}
 	return trail
+}
+
+func readAuditTime(entry []byte) int64 {
+	return decodeMessage(entry, &wire.AuditEntry{}).UnixMicros
 }
 
 func (a *auditTrail) getLog(tier string) *auditLog {
@@ -77,6 +81,7 @@ func (s *State) recordAudit(tokenID, action, subjectID string) {
 // recordRuleAudit records the new rule and the one that it replaces, or else the
 // deleted one.
 func (s *State) recordRuleAudit(tokenID, action string, edit *ruleEdit) {
+	s.recordCapEdit(edit)
 	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
 	entry := wire.AuditEntry{TokenId: tokenID, Action: action, SubjectId: newRule.GetId()}
 	rule := edit.encoded

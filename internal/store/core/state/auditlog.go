@@ -4,15 +4,13 @@ import (
 	"iter"
 	"slices"
 	"sort"
-
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
 // minAuditChunkCount limits the bytes of a chunk to this fraction of its log's, so
 // that a log of large entries exceeds its limit by little.
 const minAuditChunkCount = 32
 
-// auditChunk holds encoded wire.AuditEntry messages, which have no pointer for the
+// auditChunk holds encoded messages, which have no pointer for the
 // garbage collector to follow.
 type auditChunk struct {
 	data  []byte
@@ -38,6 +36,7 @@ func (c *auditChunk) getEntry(index int) []byte {
 // so a copy of the struct stays valid while the original grows.
 type auditLog struct {
 	retainedCount, retainedBytes int
+	readUnixMicros               func(entry []byte) int64
 	// fullChunks is replaced, never modified.
 	fullChunks []auditChunk
 	openChunk  auditChunk
@@ -68,8 +67,8 @@ func (l *auditLog) closeChunk() {
 	}
 	if firstKept > 0 {
 		dropped := &chunks[firstKept-1]
-		newest := decodeMessage(dropped.getEntry(len(dropped.slots)-1), &wire.AuditEntry{})
-		l.droppedNumber, l.droppedUnixMicros = newest.Number, newest.UnixMicros
+		newestIndex := len(dropped.slots) - 1
+		l.droppedNumber, l.droppedUnixMicros = dropped.slots[newestIndex].number, l.readUnixMicros(dropped.getEntry(newestIndex))
 	}
 	clear(chunks[:firstKept])
 	l.fullChunks = chunks[firstKept:]

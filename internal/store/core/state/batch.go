@@ -77,7 +77,7 @@ func (s *State) findBatchRefusal(edits []ruleEdit, operationRefusal *wire.Refusa
 	return s.checkTotalCounts(edits)
 }
 
-// recordBatchAudit changes only the audit trail, and reads no rule but those in edits.
+// recordBatchAudit changes only the audit trail and the cap history, and reads no rule but those in edits.
 func (s *State) recordBatchAudit(tokenID string, edits []ruleEdit) {
 	for index := range edits {
 		action := actionPutRule

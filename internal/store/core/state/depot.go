@@ -143,6 +143,7 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	target.writeNumber, target.enforcedRevision = write.Number, write.EnforcedRevision
 	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write.ExpiredReadingRevision)
+	s.applyCapReport(target, write.CapReport)
 	records := target.getWritableRecords()
 	endsDrain := false
 	for _, written := range write.Records {

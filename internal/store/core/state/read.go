@@ -57,6 +57,10 @@ func (s *State) Read(read *wire.Read) Answer {
 		result = s.readDevices(caller, query.Devices)
 	case *wire.Read_Audit:
 		result = s.readAudit(caller, query.Audit)
+	case *wire.Read_CapHistory:
+		result = s.readCapHistory(caller, query.CapHistory)
+	case *wire.Read_Shortfalls:
+		result = s.readShortfalls(caller, query.Shortfalls)
 	case *wire.Read_ChargerId:
 		depot, refusal := s.findChargerDepot(caller, query.ChargerId)
 		result = &wire.ReadResult{Refusal: refusal}

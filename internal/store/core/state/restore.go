@@ -73,6 +73,7 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
 	s.utilityIdempotency.restoreRecords(snapshot.UtilityIdempotencyRecords)
 	s.audit.restore(snapshot)
+	s.capHistory.restore(snapshot)
 }
 
 func (t *idempotencyTable) restoreRecords(records []byte) {

@@ -39,6 +39,7 @@ type Snapshot struct {
 	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
 	utilityIdempotencyRecords                      boundedLog[idempotencyRecord]
 	audit                                          auditTrail
+	capHistory                                     capHistory
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -64,6 +65,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
 		utilityIdempotencyRecords:  s.utilityIdempotency.records.clone(),
 		audit:                      s.audit,
+		capHistory:                 s.capHistory.clone(),
 	}
 	if s.HasDepotWork() {
 		snapshot.header.DepotWork = &wire.DepotWork{ChangeCounts: s.depotWork}
@@ -102,6 +104,7 @@ func (s *Snapshot) Encode(output io.Writer) error {
 		encoder.writeIdempotencyRecords(utilityIdempotencyField, &s.utilityIdempotencyRecords)
 	}
 	encoder.writeAuditTrail(&s.audit)
+	encoder.writeCapHistory(&s.capHistory)
 	return encoder.output.Flush()
 }
 

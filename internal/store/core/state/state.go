@@ -51,6 +51,7 @@ type State struct {
 	// utilityIdempotency repeats those of utility tokens.
 	utilityIdempotency idempotencyTable
 	audit              auditTrail
+	capHistory         capHistory
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -76,6 +77,7 @@ func New(tokens []*wire.Token) *State {
 		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
 		utilityIdempotency:  newIdempotencyTable(RetainedCriticalKeyCount),
 		audit:               newAuditTrail(),
+		capHistory:          newCapHistory(),
 	}
 	for _, token := range tokens {
 		state.tokens[token.Id] = token
@@ -93,6 +95,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.effects = effects
 	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
+	s.startCapHistory()
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)
 	}
@@ -108,6 +111,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.updateExpectedNodes(entry.PutNodes, entry.ForgottenNodeNames)
 	s.deleteEndedRules()
 	s.updateTotals(entry.UnixMicros)
+	s.updateDepotSpans()
 	s.publishWideUpdates()
 	for _, output := range effects.sessions {
 		output.update.Revision = s.revision

@@ -44,10 +44,13 @@ func (s *State) TakeView(read *wire.Read) *View {
 	copied.tokens, copied.controllers = maps.Clone(s.tokens), maps.Clone(s.controllers)
 	// Sharing costs the State a copy of each page or depot that it writes next, so the
 	// frequent queries share only what they read.
-	isTopologyOrAudit := read.GetTopology() != nil || read.GetAudit() != nil
-	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetDryRun().GetRules() != nil
+	isTopologyOrAudit := read.GetTopology() != nil || read.GetAudit() != nil || read.GetShortfalls() != nil
+	isAboutRules := read.GetRuleId() != "" || read.GetRules() != nil || read.GetCapHistory() != nil || read.GetDryRun().GetRules() != nil
 	if copied.rules = (ruleSet{}); !isTopologyOrAudit {
 		copied.rules = s.rules.clone()
+	}
+	if copied.capHistory = (capHistory{}); read.GetCapHistory() != nil || read.GetShortfalls() != nil {
+		copied.capHistory = s.capHistory.clone()
 	}
 	if copied.removedBindings = nil; !isTopologyOrAudit && !isAboutRules {
 		copied.removedBindings = maps.Clone(s.removedBindings)

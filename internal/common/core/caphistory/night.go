@@ -1,0 +1,71 @@
+package caphistory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+const (
+	// A night lasts from NightStartHour on its date to NightEndHour on the next day, in local time.
+	NightStartHour = 18
+	// NightEndHour is after the last vehicles have left.
+	NightEndHour = 8
+	// RetainedNightCount lets Monday see the whole weekend.
+	RetainedNightCount = 4
+	// MaxShortfallCount bounds the chargers of one depot and night.
+	MaxShortfallCount = 1000
+)
+
+// FindNight returns the date of the night that contains a local time.
+func FindNight(local time.Time) (date string, exists bool) {
+	if local.Hour() >= NightStartHour {
+		return local.Format(time.DateOnly), true
+	}
+	return GetLastNight(local), local.Hour() < NightEndHour
+}
+
+// GetLastNight returns the date of the night that began on the day before a local time.
+func GetLastNight(local time.Time) string {
+	return time.Date(local.Year(), local.Month(), local.Day()-1, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+}
+
+// CompareShortfalls puts the longest time below demand first, paused or not.
+func CompareShortfalls(a, b *wire.Shortfall) int {
+	return cmp.Or(
+		cmp.Compare(b.PausedSeconds+b.LimitedSeconds, a.PausedSeconds+a.LimitedSeconds),
+		cmp.Compare(b.PausedSeconds, a.PausedSeconds), cmp.Compare(a.ChargerId, b.ChargerId))
+}
+
+// EncodeShortfalls keeps the MaxShortfallCount longest, and may reorder list.
+func EncodeShortfalls(list *wire.ShortfallList) []byte {
+	if len(list.Chargers) > MaxShortfallCount {
+		slices.SortFunc(list.Chargers, CompareShortfalls)
+		list.Chargers = list.Chargers[:MaxShortfallCount]
+	}
+	data, _ := list.MarshalVT() // It fails only for required fields.
+	return data
+}
+
+// SumShortfalls adds up the epochs of a night. It skips a list that does not decode.
+func SumShortfalls(night *wire.NightTotals) *wire.ShortfallList {
+	sum, byID := &wire.ShortfallList{}, map[string]*wire.Shortfall{}
+	for _, data := range [][]byte{night.EarlierShortfalls, night.Shortfalls} {
+		var list wire.ShortfallList
+		if list.UnmarshalVT(data) != nil {
+			continue
+		}
+		sum.ObservedSeconds += list.ObservedSeconds
+		for _, added := range list.Chargers {
+			if total := byID[added.ChargerId]; total != nil {
+				total.PausedSeconds += added.PausedSeconds
+				total.LimitedSeconds += added.LimitedSeconds
+			} else {
+				byID[added.ChargerId], sum.Chargers = added, append(sum.Chargers, added)
+			}
+		}
+	}
+	return sum
+}

@@ -1,0 +1,184 @@
+package caphistory
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// MaxIntervalCount bounds a timeline. It holds 90 days of a daily rule in 400 depots.
+const MaxIntervalCount = 200_000
+
+// ErrTooManyIntervals is the error of a timeline above MaxIntervalCount.
+var ErrTooManyIntervals = errors.New("the history has too many intervals")
+
+// maxReportDelay is the age of a depot's latest report up to which nothing is wrong.
+const maxReportDelay = 2*HeartbeatPeriod + MaxConfirmationInterval
+
+// Interval is a time in which a rule was active in a depot, in one state. It was
+// enforced unless Excess or Gap is set.
+type Interval struct {
+	Start, End int64
+	// IsOngoing is set if the state had not ended when the history was read.
+	IsOngoing bool
+	// These three are empty for a gap that may hide whole rules.
+	DepotID  string
+	TimeZone string
+	Period   *wire.CapPeriod
+
+	Excess *wire.CapExcess
+	Gap    *wire.CapGap
+}
+
+type excessKey struct {
+	depotID, ruleID string
+}
+
+type timelineBuilder struct {
+	filter   *wire.CapHistoryFilter
+	now      int64
+	periods  []*wire.CapPeriod
+	spans    map[string][]*wire.DepotSpan
+	gaps     map[string][]*wire.CapGap
+	excesses map[excessKey][]*wire.CapExcess
+	// displaced has the gaps of logs that have dropped excesses or gaps.
+	displaced []*wire.CapGap
+	intervals []Interval
+}
+
+// BuildTimeline returns the intervals of the store's answer to filter, ordered by start.
+func BuildTimeline(filter *wire.CapHistoryFilter, records []*wire.CapRecord, now int64) ([]Interval, error) {
+	b := &timelineBuilder{
+		filter: filter, now: now,
+		spans: map[string][]*wire.DepotSpan{}, gaps: map[string][]*wire.CapGap{}, excesses: map[excessKey][]*wire.CapExcess{},
+	}
+	for _, record := range records {
+		b.addRecord(record)
+	}
+	for _, depotID := range slices.Sorted(maps.Keys(b.spans)) {
+		for _, span := range b.spans[depotID] {
+			b.addSpan(depotID, span)
+		}
+	}
+	if len(b.intervals) > MaxIntervalCount {
+		return nil, ErrTooManyIntervals
+	}
+	slices.SortStableFunc(b.intervals, func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) })
+	return b.intervals, nil
+}
+
+func (b *timelineBuilder) addRecord(record *wire.CapRecord) {
+	switch {
+	case record.Period != nil:
+		b.periods = append(b.periods, record.Period)
+	case record.Span != nil:
+		b.spans[record.DepotId] = append(b.spans[record.DepotId], record.Span)
+	case record.Excess != nil:
+		key := excessKey{record.DepotId, record.Excess.RuleId}
+		b.excesses[key] = append(b.excesses[key], record.Excess)
+	case record.DepotId != "":
+		b.gaps[record.DepotId] = append(b.gaps[record.DepotId], record.Gap)
+	case hidesExcesses(record.Gap):
+		b.displaced = append(b.displaced, record.Gap)
+	default:
+		b.intervals = append(b.intervals, Interval{Start: b.filter.From, End: min(record.Gap.End, b.filter.Until), Gap: record.Gap})
+	}
+}
+
+func hidesExcesses(gap *wire.CapGap) bool {
+	switch gap.DisplacedClass {
+	case wire.CapRecordClass_CAP_RECORD_CLASS_LASTING_EXCESS, wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS, wire.CapRecordClass_CAP_RECORD_CLASS_GAP:
+		return true
+	default:
+		return false
+	}
+}
+
+// getEnd turns the end of something that still lasts into an instant after now.
+func (b *timelineBuilder) getEnd(end int64) int64 {
+	return cmp.Or(end, b.now+1)
+}
+
+func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
+	location := LoadLocation(span.TimeZone)
+	for _, period := range b.periods {
+		if !IsInScope(period, depotID, span) {
+			continue
+		}
+		schedule := period.Rule.GetSchedule()
+		// An earlier start lets a window that began just before the filter's keep its first excess.
+		start := max(period.Start, span.Start, b.filter.From-MaxConfirmationInterval.Microseconds())
+		end := min(b.getEnd(period.End), b.getEnd(span.End))
+		for start < min(end, b.filter.Until) && len(b.intervals) <= MaxIntervalCount {
+			next := end
+			if change, exists := schedule.FindNextChange(time.UnixMicro(start), location); exists {
+				next = min(end, change.UnixMicro())
+			}
+			if schedule.IsActiveAt(time.UnixMicro(start), location) {
+				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period})
+			}
+			start = next
+		}
+	}
+}
+
+// addWindow divides a time in which the rule was active.
+func (b *timelineBuilder) addWindow(window Interval) {
+	parts := []Interval{window}
+	for _, gap := range b.displaced {
+		isRun := window.Period.Rule.Version == 0
+		if (gap.Tier == "" || gap.Tier == window.Period.Rule.Tier) && (isRun || gap.DisplacedClass != wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS) {
+			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
+		}
+	}
+	for _, excess := range b.excesses[excessKey{window.DepotID, window.Period.Rule.Id}] {
+		if excess.Version < window.Period.FirstVersion || excess.FirstVersion > window.Period.LastVersion {
+			continue
+		}
+		// The chargers held as much before the owner learned of the rule.
+		start := excess.Start
+		if !excess.IsContinuation && start-window.Start <= MaxConfirmationInterval.Microseconds() && parts[0].Excess == nil {
+			start = min(start, window.Start)
+		}
+		if end := b.getEnd(excess.End); end > window.Start {
+			parts = overwrite(parts, start, end, excess, nil)
+		}
+	}
+	// An owner without confirmations judges no expiry, so its excess is no evidence.
+	for _, gap := range b.gaps[window.DepotID] {
+		parts = overwrite(parts, gap.Start, b.getEnd(gap.End), nil, gap)
+	}
+	if last := len(parts) - 1; last > 0 && b.isReportPending(parts[last].Gap) {
+		parts[last-1].IsOngoing, parts = window.End > b.now, parts[:last]
+	}
+	for _, part := range parts {
+		part.IsOngoing = part.IsOngoing || part.End > b.now
+		if part.Start, part.End = max(part.Start, b.filter.From), min(part.End, b.filter.Until); part.Start < part.End {
+			b.intervals = append(b.intervals, part)
+		}
+	}
+}
+
+// isReportPending reports whether gap is only the time since a healthy depot's last report.
+func (b *timelineBuilder) isReportPending(gap *wire.CapGap) bool {
+	return gap.GetCause() == wire.CapGap_CAUSE_UNREPORTED && b.now-gap.Start <= maxReportDelay.Microseconds()
+}
+
+// overwrite gives the time from start to end another state. parts are adjacent and in order.
+func overwrite(parts []Interval, start, end int64, excess *wire.CapExcess, gap *wire.CapGap) []Interval {
+	if start, end = max(start, parts[0].Start), min(end, parts[len(parts)-1].End); start >= end {
+		return parts
+	}
+	compareEnd := func(part Interval, instant int64) int { return cmp.Compare(part.End, instant) }
+	first, _ := slices.BinarySearchFunc(parts, start+1, compareEnd)
+	last, _ := slices.BinarySearchFunc(parts, end, compareEnd)
+	before, middle, after := parts[first], parts[first], parts[last]
+	before.End, after.Start = start, end
+	middle.Start, middle.End, middle.Excess, middle.Gap = start, end, excess, gap
+	replacement := slices.DeleteFunc([]Interval{before, middle, after}, func(part Interval) bool { return part.Start == part.End })
+	return slices.Replace(parts, first, last+1, replacement...)
+}

@@ -1,0 +1,161 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A rule's versions have records of their own while it changes at most once in
+// sustainedChangeInterval, the fastest dispatch signal of a grid, after a burst of
+// maxChangeBurst. Beyond that its brief versions merge into one run, so a stream of
+// changes adds no records and displaces none.
+const (
+	sustainedChangeInterval = 5 * time.Minute
+	maxChangeBurst          = 16
+)
+
+func (h *capHistory) loadOpenPeriod(ruleID string) *wire.OpenCapPeriod {
+	data, exists := h.openPeriods.Get(ruleID)
+	if !exists {
+		return nil
+	}
+	return decodeMessage(data, &wire.OpenCapPeriod{})
+}
+
+func (h *capHistory) saveOpenPeriod(open *wire.OpenCapPeriod) {
+	h.openPeriods.Put(open.RuleId, string(appendMessage(nil, open)))
+}
+
+func (s *State) newCapPeriod(resolved resolvedRule) *wire.CapPeriod {
+	rule := resolved.rule
+	return &wire.CapPeriod{
+		Start: s.clock.unixMicros, FirstVersion: rule.Version, LastVersion: rule.Version, VersionCount: 1,
+		LowestAmps: rule.MaxAmps, HighestAmps: rule.MaxAmps, DepotIds: appendChargerDepot(nil, resolved),
+	}
+}
+
+func appendChargerDepot(depotIDs []string, resolved resolvedRule) []string {
+	if depot := resolved.charger.countingDepot; depot != nil && !slices.Contains(depotIDs, depot.id) {
+		return append(depotIDs, depot.id)
+	}
+	return depotIDs
+}
+
+// recordCapEdit changes only the cap history, and reads no rule but those in edit.
+func (s *State) recordCapEdit(edit *ruleEdit) {
+	h, oldRule, newRule := &s.capHistory, edit.oldRule.rule, edit.newRule.rule
+	if !h.isStarted {
+		return
+	}
+	var open *wire.OpenCapPeriod
+	if oldRule.HasCapHistory() {
+		open = h.loadOpenPeriod(oldRule.Id)
+		s.endCapPeriod(open, edit)
+	}
+	if newRule.HasCapHistory() {
+		open = cmp.Or(open, &wire.OpenCapPeriod{RuleId: newRule.Id})
+		open.Current = s.newCapPeriod(edit.newRule)
+		h.saveOpenPeriod(open)
+	} else if open != nil {
+		h.openPeriods.Delete(oldRule.Id)
+	}
+}
+
+// endCapPeriod merges the replaced version into the run, or appends both to their logs.
+func (s *State) endCapPeriod(open *wire.OpenCapPeriod, edit *ruleEdit) {
+	now, interval := s.clock.unixMicros, sustainedChangeInterval.Microseconds()
+	// The bucket holds two bursts, so that a pause in a stream does not end its run.
+	open.DrainedAt = min(max(open.DrainedAt, now)+interval, now+2*maxChangeBurst*interval)
+	open.Current.End = now
+	isFrequent := open.DrainedAt > now+maxChangeBurst*interval
+	if isFrequent && edit.isUpdate && !isLasting(open.Current) {
+		open.Run = mergePeriods(open.Run, open.Current)
+		return
+	}
+	replaced, briefClass := edit.oldRule, replacedPeriod
+	if edit.isUpdate {
+		replaced.rule = decodeRule(edit.replaced)
+	} else if edit.newRule.rule == nil {
+		briefClass = deletedPeriod
+	}
+	for _, period := range completePeriods(open, replaced) {
+		record := &wire.CapRecord{Period: period, Class: briefClass, IsSafety: replaced.rule.IsSafety()}
+		if isLasting(period) {
+			record.Class = lastingPeriod
+		}
+		// The versions of one log entry were never in force.
+		if period.End > period.Start {
+			s.appendCapRecord(record)
+		}
+	}
+	open.Run = nil
+}
+
+func isLasting(period *wire.CapPeriod) bool {
+	return period.End-period.Start >= caphistory.MinLastingPeriod.Microseconds()
+}
+
+// mergePeriods accepts a nil run.
+func mergePeriods(run, next *wire.CapPeriod) *wire.CapPeriod {
+	if run == nil {
+		return next
+	}
+	run.End, run.LastVersion, run.VersionCount = next.End, next.LastVersion, run.VersionCount+next.VersionCount
+	if run.LowestAmps == nil || next.LowestAmps == nil {
+		run.LowestAmps, run.HighestAmps = nil, nil
+	} else {
+		*run.LowestAmps, *run.HighestAmps = min(*run.LowestAmps, *next.LowestAmps), max(*run.HighestAmps, *next.HighestAmps)
+	}
+	addBriefExcesses(run, next.BriefExcessCount, next.BriefExcessMicros, next.BriefExcessAmps)
+	return run
+}
+
+func addBriefExcesses(period *wire.CapPeriod, count uint64, micros int64, highestAmps int32) {
+	period.BriefExcessCount += count
+	period.BriefExcessMicros += micros
+	period.BriefExcessAmps = max(period.BriefExcessAmps, highestAmps)
+}
+
+// completePeriods returns the run, if any, and the current period with their rules.
+func completePeriods(open *wire.OpenCapPeriod, current resolvedRule) []*wire.CapPeriod {
+	rule := current.rule
+	open.Current.Rule, open.Current.DepotIds = rule, appendChargerDepot(open.Current.DepotIds, current)
+	open.Current.LowestAmps, open.Current.HighestAmps = nil, nil
+	if open.Run == nil {
+		return []*wire.CapPeriod{open.Current}
+	}
+	open.Run.DepotIds = appendChargerDepot(open.Run.DepotIds, current)
+	open.Run.Rule = &wire.Rule{
+		Id: rule.Id, Tier: rule.Tier, Scope: rule.Scope, StartUnixMicros: rule.StartUnixMicros, EndUnixMicros: rule.EndUnixMicros, Daily: rule.Daily,
+	}
+	return []*wire.CapPeriod{open.Run, open.Current}
+}
+
+// recordExcess gives an ended excess a record, or only counts a brief one of a rule that has a run.
+func (s *State) recordExcess(depotID string, excess *wire.CapExcess) {
+	record := &wire.CapRecord{DepotId: depotID, Excess: excess, Class: lastingExcess, IsSafety: excess.IsSafety}
+	open := s.capHistory.loadOpenPeriod(excess.RuleId)
+	hasRun := open.GetRun() != nil && excess.Version >= open.Run.FirstVersion
+	isInRun := hasRun && excess.Version <= open.Run.LastVersion
+	durationMicros := excess.End - excess.Start
+	isBrief := durationMicros < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
+	switch {
+	case isBrief && hasRun:
+		period := open.Current
+		if isInRun {
+			period = open.Run
+		}
+		addBriefExcesses(period, 1, durationMicros, excess.ExcessAmps)
+		s.capHistory.saveOpenPeriod(open)
+		return
+	case isBrief:
+		record.Class = briefExcess
+	case isInRun:
+		record.Class = runExcess
+	}
+	s.appendCapRecord(record)
+}
