@@ -73,6 +73,7 @@ func (s *server) newHandler() http.Handler {
 	router := &router{server: s, api: humago.New(mux, newHumaConfig())}
 	s.registerRuleOperations(router)
 	s.registerAuditOperations(router)
+	s.registerHistoryOperations(router)
 	s.registerTopologyOperations(router)
 	s.registerMeterOperations(router)
 	s.registerStatusOperations(router)

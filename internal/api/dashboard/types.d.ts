@@ -249,3 +249,24 @@ interface Write {
   method: "PUT" | "DELETE";
   idempotencyKey: string;
 }
+
+interface CapInterval {
+  start: string;
+  end: string;
+  ongoing?: boolean;
+  state: "enforced" | "exceeded" | "briefly_exceeded" | "gap";
+  rule?: string;
+  depot?: string;
+  time_zone?: string;
+  definition?: RuleBody;
+  cap?: string;
+  detail?: string;
+}
+
+interface Shortfall {
+  charger: string;
+  depot: string;
+  night: string;
+  paused_seconds: number;
+  limited_seconds: number;
+}

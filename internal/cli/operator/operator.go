@@ -17,6 +17,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
 		newDeviceCommand(), newKeyCommand(), newMeterCommand(),
+		newDeviceCommand(), newKeyCommand(), newShortfallsCommand(),
 	}
 }
 

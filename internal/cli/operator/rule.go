@@ -17,7 +17,7 @@ const maxPageSize = 10_000
 func newRuleCommand() *cobra.Command {
 	return newGroupCommand("rule", "List, set, apply and delete rules",
 		newRuleListCommand(), newRuleGetCommand(), newRuleSetCommand(), newRuleApplyCommand(),
-		newRuleDeleteCommand(), newRuleStatusCommand(), newRuleAuditCommand(), newRuleExportCommand())
+		newRuleDeleteCommand(), newRuleStatusCommand(), newRuleAuditCommand(), newRuleHistoryCommand(), newRuleExportCommand())
 }
 
 func addTierFlag(command *cobra.Command, tier *client.Tier, usage string) {

@@ -15,3 +15,8 @@ func GetCapTier(isSafety bool) string {
 	}
 	return string(rules.TierUtility)
 }
+
+// IsRun reports whether the period stands for merged versions, whose effects are not kept.
+func (p *CapPeriod) IsRun() bool {
+	return p.Rule.Version == 0
+}

@@ -51,9 +51,23 @@ export function deleteToken() {
  * @param {RequestOptions} options
  * @returns {Promise<Result>} Rejects with a Problem or NoAnswer.
  */
-export async function callAPI(path, { method, query = {}, body, headers, signal } = {}) {
+export async function callAPI(path, options = {}) {
+  return readResult(await sendRequest(path, options));
+}
+
+/** Saves a response under fileName. A plain link could not carry the token. @param {string} path @param {string} fileName @param {RequestOptions} options */
+export async function downloadFile(path, fileName, options) {
+  const response = await sendRequest(path, options);
+  if (!response.ok) await readResult(response);
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(await response.blob()), download: fileName });
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/** @param {string} path @param {RequestOptions} options @returns {Promise<Response>} */
+function sendRequest(path, { method, query = {}, body, headers, signal }) {
   const timeout = AbortSignal.timeout(requestTimeoutMs);
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+  return fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, "Content-Type": "application/json", ...headers },
     body: body && JSON.stringify(body),
@@ -62,6 +76,10 @@ export async function callAPI(path, { method, query = {}, body, headers, signal 
   }).catch(() => {
     throw new NoAnswer("The server does not answer.");
   });
+}
+
+/** @template Result @param {Response} response @returns {Promise<Result>} */
+async function readResult(response) {
   const result = await response.json().catch(() => undefined);
   if (response.ok && result) return result;
   if (response.headers.get("Content-Type")?.startsWith("application/problem+json") && result?.detail) throw new Problem(result);

@@ -6,6 +6,7 @@ import { showDepot } from "./depot.js";
 import { getElement, renderContent, showView } from "./dom.js";
 import { showFieldError } from "./fields.js";
 import { showFleet } from "./fleet.js";
+import { showHistory } from "./history.js";
 import { getRoute, trackPosition } from "./navigation.js";
 import { refreshAll, sessionEvents, startPolling } from "./polling.js";
 import { closeRuleDialog } from "./rule_dialog.js";
@@ -67,9 +68,11 @@ function openView() {
   const { signal } = viewLifetime;
   const [section, id] = getRoute().segments;
   const isCluster = section === "cluster";
-  getElement("#fleet-link", HTMLElement).ariaCurrent = isCluster ? null : "page";
+  getElement("#fleet-link", HTMLElement).ariaCurrent = isCluster || section === "history" ? null : "page";
+  getElement("#history-link", HTMLElement).ariaCurrent = section === "history" ? "page" : null;
   getElement("#cluster-link", HTMLElement).ariaCurrent = isCluster ? "page" : null;
   if (section === "depots" && id) void trackPosition(signal, showDepot(signal, id, identity));
+  else if (section === "history") void trackPosition(signal, showHistory(signal));
   else void trackPosition(signal, isCluster ? showCluster(signal) : showFleet(signal));
 }
 

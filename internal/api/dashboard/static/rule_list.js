@@ -54,6 +54,7 @@ function listColumns(context, getStatus) {
 export function watchRules(signal, context) {
   /** @type {PromiseWithResolvers<void>} */
   const firstRender = Promise.withResolvers();
+  getElement("#depot-history", HTMLAnchorElement).href = `#/history?${new URLSearchParams({ depot: context.id })}`;
   const filter = bindParameter("#rule-filter", () => {
     render(poller.value, poller.isStale);
     refreshAll();

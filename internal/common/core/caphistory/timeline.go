@@ -130,7 +130,7 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 func (b *timelineBuilder) addWindow(window Interval) {
 	parts := []Interval{window}
 	for _, gap := range b.displaced {
-		isRun := window.Period.Rule.Version == 0
+		isRun := window.Period.IsRun()
 		if (gap.Tier == "" || gap.Tier == window.Period.Rule.Tier) && (isRun || gap.DisplacedClass != wire.CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS) {
 			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
 		}

@@ -1,0 +1,141 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+)
+
+// historyTimeLayout has milliseconds, since most excesses are that short.
+const historyTimeLayout = time.DateTime + ".000 -07:00"
+
+func newRuleHistoryCommand() *cobra.Command {
+	s := new(session)
+	var filter client.HistoryFilter
+	var isCSV bool
+	command := &cobra.Command{
+		Use:   "history [RULE]",
+		Short: "Show or export when safety and utility caps were enforced or exceeded",
+		Long: `Show when a safety or utility rule, or every such rule of a depot, was active, and when
+and where it was enforced or exceeded. Deleted rules are included. The table has each
+depot's local time.`,
+		Example: `  ampgrant rule history curtail-feeder
+  ampgrant rule history --depot north --from -24h
+  ampgrant rule history curtail-feeder --from 2027-01-01T00:00:00+01:00 --until 2027-02-01T00:00:00+01:00 --csv > january.csv`,
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) error {
+			if strings.Join(arguments, "") == "" && filter.Depot == "" {
+				return errors.New("name a RULE, a --depot or both")
+			}
+			return nil
+		}),
+		ValidArgsFunction: s.completeIDs(listRuleIDs),
+	}
+	flags := command.Flags()
+	flags.StringVar(&filter.Depot, "depot", "", "only the depot with this `id`")
+	flags.Func("from", "start of the period, as an RFC 3339 `time` or such as -24h (default 90 days before its end)", newPastTimeSetter(&filter.From))
+	flags.Func("until", "end of the period, a `time` as for --from (default now)", newPastTimeSetter(&filter.Until))
+	flags.BoolVar(&isCSV, "csv", false, "print CSV")
+	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
+	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		filter.Rule = strings.Join(arguments, "")
+		history, err := s.api.GetCapHistory(ctx, filter)
+		switch {
+		case err != nil:
+			return err
+		case isCSV:
+			return history.WriteCSV(command.OutOrStdout())
+		}
+		return s.printResult(history, func(r *report) { r.addCapHistory(history) })
+	})
+	command.MarkFlagsMutuallyExclusive("csv", "json")
+	return command
+}
+
+func newPastTimeSetter(target *time.Time) func(string) error {
+	return func(text string) (err error) {
+		if duration, err := time.ParseDuration(text); err == nil && duration < 0 {
+			*target = time.Now().Add(duration)
+			return nil
+		}
+		if *target, err = document.ParseTime(text); err != nil {
+			return fmt.Errorf("is not a duration such as -24h, and %w", err)
+		}
+		return nil
+	}
+}
+
+func (r *report) addCapHistory(history *client.CapHistory) {
+	if len(history.Intervals) == 0 {
+		r.addLine("No cap was active from %s until %s.", history.From.Format(time.RFC3339), history.Until.Format(time.RFC3339))
+		return
+	}
+	r.startTable("START", "DURATION", "RULE", "DEPOT", "CAP", "STATE", "DETAIL")
+	for _, interval := range history.Intervals {
+		duration := interval.End.Sub(interval.Start).Round(time.Millisecond).String()
+		if interval.Ongoing {
+			duration += " so far"
+		}
+		r.addRow(interval.Start.In(interval.LoadLocation()).Format(historyTimeLayout), duration, interval.Rule, interval.Depot, interval.Cap, interval.State, interval.Detail)
+	}
+}
+
+func newShortfallsCommand() *cobra.Command {
+	s := new(session)
+	var filter client.ShortfallFilter
+	command := &cobra.Command{
+		Use:   "shortfalls",
+		Short: "List the vehicles that were paused or below their demand for longest last night",
+		Long: `List the vehicles that were paused, or held below their demand, for longest in one night.
+A night lasts from 18:00 to 08:00 in the depot's time zone. A vehicle is known by its charger.`,
+		Example: "  ampgrant shortfalls\n  ampgrant shortfalls --depot north --paused --night 2027-01-07",
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&filter.Depot, "depot", "", "only the depot with this `id`")
+	flags.StringVar(&filter.Night, "night", "", "the local `date` on which the night began (default yesterday)")
+	flags.BoolVar(&filter.PausedOnly, "paused", false, "rank by the time paused alone")
+	flags.Uint32Var(&filter.Limit, "limit", 20, "`count` of vehicles, at most 10000")
+	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
+	return s.bindCommand(command, func(ctx context.Context, _ []string) error {
+		list, err := s.api.ListShortfalls(ctx, filter)
+		if err != nil {
+			return err
+		}
+		return s.printResult(list, func(r *report) { r.addShortfalls(list) })
+	})
+}
+
+func (r *report) addShortfalls(list *client.ShortfallList) {
+	toDuration := func(seconds uint32) time.Duration { return time.Duration(seconds) * time.Second }
+	if len(list.Shortfalls) == 0 {
+		r.addLine("No vehicle is on record as paused or below its demand.")
+	} else {
+		r.startTable("CHARGER", "DEPOT", "NIGHT", "PAUSED", "BELOW DEMAND")
+	}
+	for _, shortfall := range list.Shortfalls {
+		r.addRow(shortfall.Charger, shortfall.Depot, shortfall.Night, toDuration(shortfall.PausedSeconds), toDuration(shortfall.LimitedSeconds))
+	}
+	if list.OmittedCount > 0 {
+		r.addLine("%d more; raise --limit.", list.OmittedCount)
+	}
+	// Every night in progress lacks its last seconds.
+	incompleteCount, worst := 0, client.DepotNight{}
+	for _, night := range list.Nights {
+		if toDuration(night.MissingSeconds) >= time.Minute {
+			incompleteCount++
+		}
+		if night.MissingSeconds > worst.MissingSeconds {
+			worst = night
+		}
+	}
+	if incompleteCount > 0 {
+		r.addLine("The record is incomplete for %d of %d depots. The most is missing for %s: %s.", incompleteCount, len(list.Nights), worst.Depot, toDuration(worst.MissingSeconds))
+	}
+}

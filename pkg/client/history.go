@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"net/url"
+	"time"
+)
+
+// HistoryFilter selects the history of a rule, of a depot, or of a rule in a depot.
+type HistoryFilter struct {
+	Rule  string
+	Depot string
+	// A zero Until is now, and a zero From is 90 days before Until.
+	From, Until time.Time
+}
+
+// CapHistory says when safety and utility rules were active, and whether they held.
+type CapHistory struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+	// Intervals is ordered by start. Those of one rule in one depot do not overlap.
+	Intervals []CapInterval `json:"intervals"`
+}
+
+// CapState is what is known of a rule in an interval.
+type CapState string
+
+// The states of an interval.
+const (
+	// CapEnforced means that the chargers could not draw more than the cap.
+	CapEnforced CapState = "enforced"
+	// CapExceeded means that their limits allowed more. It is not a meter reading.
+	CapExceeded CapState = "exceeded"
+	// CapBrieflyExceeded is CapEnforced except for the excesses in BriefExcesses.
+	CapBrieflyExceeded CapState = "briefly_exceeded"
+	// CapGap means that nothing is known.
+	CapGap CapState = "gap"
+)
+
+// CapInterval is a time in which a rule was active in a depot, in one state. A gap
+// without Rule and Depot is a time from which records are missing.
+type CapInterval struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// Ongoing is set if the state had not ended when the history was read.
+	Ongoing bool     `json:"ongoing,omitempty"`
+	State   CapState `json:"state" enum:"enforced,exceeded,briefly_exceeded,gap"`
+
+	Rule     string `json:"rule,omitempty"`
+	Version  uint64 `json:"version,omitempty"`
+	Tier     Tier   `json:"tier,omitempty"`
+	Depot    string `json:"depot,omitempty"`
+	TimeZone string `json:"time_zone,omitempty"`
+	// Definition is the rule as it was saved. With Merged it has no effects.
+	Definition *Rule           `json:"definition,omitempty"`
+	Merged     *MergedVersions `json:"merged,omitempty"`
+	// Cap describes the rule's caps, for example "100 A".
+	Cap string `json:"cap,omitempty"`
+
+	Excess        *CapExcess     `json:"excess,omitempty"`
+	BriefExcesses *BriefExcesses `json:"brief_excesses,omitempty"`
+	GapCause      string         `json:"gap_cause,omitempty" enum:"no_owner,no_store_majority,unreported,displaced,not_recorded"`
+	// Detail explains any state but CapEnforced in a sentence.
+	Detail string `json:"detail,omitempty"`
+}
+
+// MergedVersions stands for the versions of a rule that changed too often for a record of each.
+type MergedVersions struct {
+	FirstVersion uint64 `json:"first_version"`
+	Count        uint64 `json:"count"`
+	// These are the range of max_amps, if every version had it.
+	LowestAmps  *int32 `json:"lowest_amps,omitempty"`
+	HighestAmps *int32 `json:"highest_amps,omitempty"`
+}
+
+// CapExcess is the highest excess of an interval.
+type CapExcess struct {
+	// Circuit is empty if CapAmps is the cap of each charger. Amps is then the sum of their excesses.
+	Circuit string `json:"circuit,omitempty"`
+	CapAmps int32  `json:"cap_amps"`
+	Amps    int32  `json:"amps"`
+	// Chargers has those that were furthest above their shares. It is empty for an
+	// excess of less than half a second.
+	Chargers            []ExcessCharger `json:"chargers,omitempty"`
+	OmittedChargerCount int             `json:"omitted_charger_count,omitempty"`
+}
+
+// ExcessCharger is a charger that kept a cap from being enforced.
+type ExcessCharger struct {
+	Charger      string `json:"charger"`
+	ExposureAmps int32  `json:"exposure_amps"`
+	ExcessAmps   int32  `json:"excess_amps"`
+	Unreachable  bool   `json:"unreachable"`
+}
+
+// BriefExcesses sums up the excesses of less than a second of a rule that changed
+// often, over all its depots and the whole time of the interval's versions.
+type BriefExcesses struct {
+	Count       uint64  `json:"count"`
+	TotalMs     float64 `json:"total_ms"`
+	HighestAmps int32   `json:"highest_amps"`
+}
+
+// GetCapHistory also finds rules and depots that have been deleted.
+func (c *Client) GetCapHistory(ctx context.Context, filter HistoryFilter) (*CapHistory, error) {
+	path, query := "/v1/depots/"+url.PathEscape(filter.Depot), url.Values{}
+	if filter.Rule != "" {
+		path, query = getRulePath(filter.Rule), newQuery(map[string]string{"depot": filter.Depot}, nil)
+	}
+	for name, instant := range map[string]time.Time{"from": filter.From, "until": filter.Until} {
+		if !instant.IsZero() {
+			query.Set(name, instant.Format(time.RFC3339Nano))
+		}
+	}
+	return fetchJSON[CapHistory](ctx, c, newGetRequest(path+"/history", query))
+}
+
+// ShortfallFilter selects a night's vehicles. A zero field has its default.
+type ShortfallFilter struct {
+	Depot string
+	// Night is the local date on which the night began, such as "2027-01-07". The
+	// default is yesterday in each depot.
+	Night string
+	// PausedOnly ranks by the time paused, and not by the time below demand in all.
+	PausedOnly bool
+	Limit      uint32
+}
+
+// ShortfallList has the vehicles that got less than their demand for longest.
+type ShortfallList struct {
+	Shortfalls []Shortfall `json:"shortfalls"`
+	// OmittedCount is the number of further ones.
+	OmittedCount int `json:"omitted_count"`
+	// Nights has one element for each depot.
+	Nights []DepotNight `json:"nights"`
+}
+
+// Shortfall is the sum over the vehicles that were plugged into a charger in one night.
+type Shortfall struct {
+	Charger       string `json:"charger"`
+	Depot         string `json:"depot"`
+	Night         string `json:"night"`
+	PausedSeconds uint32 `json:"paused_seconds"`
+	// LimitedSeconds is the time in which a vehicle charged below its demand.
+	LimitedSeconds uint32 `json:"limited_seconds"`
+}
+
+// DepotNight says how much of a night is on record.
+type DepotNight struct {
+	Depot string    `json:"depot"`
+	Night string    `json:"night"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// MissingSeconds is the part of the night so far for which there are no figures.
+	MissingSeconds uint32 `json:"missing_seconds"`
+}
+
+// ListShortfalls returns the vehicles that were paused, or held below their demand, for longest.
+func (c *Client) ListShortfalls(ctx context.Context, filter ShortfallFilter) (*ShortfallList, error) {
+	query := newQuery(map[string]string{"depot": filter.Depot, "night": filter.Night}, map[string]uint64{"limit": uint64(filter.Limit)})
+	if filter.PausedOnly {
+		query.Set("paused", "true")
+	}
+	return fetchJSON[ShortfallList](ctx, c, newGetRequest("/v1/shortfalls", query))
+}
