@@ -18,6 +18,7 @@ var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
 	wire.CapGap_CAUSE_NO_STORE:     {"no_store_majority", "The depot's controller had no contact with a majority of the store."},
 	wire.CapGap_CAUSE_UNREPORTED:   {"unreported", "The depot's controller has not reported on this time yet."},
 	wire.CapGap_CAUSE_DISPLACED:    {"displaced", "More rules were exceeded at once than a controller reports."},
+	wire.CapGap_CAUSE_RESTORED:     {"restored", "The store was restored from a state before this time."},
 	wire.CapGap_CAUSE_NOT_RECORDED: {"not_recorded", "The cluster kept no history before its upgrade."},
 }
 

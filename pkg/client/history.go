@@ -59,7 +59,7 @@ type CapInterval struct {
 
 	Excess        *CapExcess     `json:"excess,omitempty"`
 	BriefExcesses *BriefExcesses `json:"brief_excesses,omitempty"`
-	GapCause      string         `json:"gap_cause,omitempty" enum:"no_owner,no_store_majority,unreported,displaced,not_recorded"`
+	GapCause      string         `json:"gap_cause,omitempty" enum:"no_owner,no_store_majority,unreported,displaced,restored,not_recorded"`
 	// Detail explains any state but CapEnforced in a sentence.
 	Detail string `json:"detail,omitempty"`
 }

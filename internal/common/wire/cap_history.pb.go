@@ -40,7 +40,8 @@ const (
 	// A lasting excess in a run of merged versions.
 	CapRecordClass_CAP_RECORD_CLASS_RUN_EXCESS CapRecordClass = 6
 	// These two have no tier.
-	CapRecordClass_CAP_RECORD_CLASS_GAP  CapRecordClass = 7
+	CapRecordClass_CAP_RECORD_CLASS_GAP CapRecordClass = 7
+	// Also the gaps of restores, which concern all depots.
 	CapRecordClass_CAP_RECORD_CLASS_SPAN CapRecordClass = 8
 )
 
@@ -106,6 +107,7 @@ const (
 	CapGap_CAUSE_DISPLACED    CapGap_Cause = 3
 	CapGap_CAUSE_NOT_RECORDED CapGap_Cause = 4
 	CapGap_CAUSE_UNREPORTED   CapGap_Cause = 5
+	CapGap_CAUSE_RESTORED     CapGap_Cause = 6
 )
 
 // Enum value maps for CapGap_Cause.
@@ -117,6 +119,7 @@ var (
 		3: "CAUSE_DISPLACED",
 		4: "CAUSE_NOT_RECORDED",
 		5: "CAUSE_UNREPORTED",
+		6: "CAUSE_RESTORED",
 	}
 	CapGap_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":  0,
@@ -125,6 +128,7 @@ var (
 		"CAUSE_DISPLACED":    3,
 		"CAUSE_NOT_RECORDED": 4,
 		"CAUSE_UNREPORTED":   5,
+		"CAUSE_RESTORED":     6,
 	}
 )
 
@@ -1517,20 +1521,21 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\acurrent\x12-\n" +
 	"\x03run\x18\x03 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x03run\x12\x1d\n" +
 	"\n" +
-	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\"\xd1\x02\n" +
+	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\"\xe5\x02\n" +
 	"\x06CapGap\x124\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\x05cause\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x12\n" +
 	"\x04tier\x18\x04 \x01(\tR\x04tier\x12I\n" +
-	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\"\x89\x01\n" +
+	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\"\x9d\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_NO_OWNER\x10\x01\x12\x12\n" +
 	"\x0eCAUSE_NO_STORE\x10\x02\x12\x13\n" +
 	"\x0fCAUSE_DISPLACED\x10\x03\x12\x16\n" +
 	"\x12CAUSE_NOT_RECORDED\x10\x04\x12\x14\n" +
-	"\x10CAUSE_UNREPORTED\x10\x05\"\xcc\x01\n" +
+	"\x10CAUSE_UNREPORTED\x10\x05\x12\x12\n" +
+	"\x0eCAUSE_RESTORED\x10\x06\"\xcc\x01\n" +
 	"\tDepotSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x1b\n" +

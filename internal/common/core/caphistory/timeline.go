@@ -85,7 +85,7 @@ func (b *timelineBuilder) addRecord(record *wire.CapRecord) {
 	case hidesExcesses(record.Gap):
 		b.displaced = append(b.displaced, record.Gap)
 	default:
-		b.intervals = append(b.intervals, Interval{Start: b.filter.From, End: min(record.Gap.End, b.filter.Until), Gap: record.Gap})
+		b.intervals = append(b.intervals, Interval{Start: max(record.Gap.Start, b.filter.From), End: min(record.Gap.End, b.filter.Until), Gap: record.Gap})
 	}
 }
 

@@ -306,7 +306,9 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 }
 
 func (f *fixture) commit(write *wire.DepotWrite) {
-	f.writeCount++
+	if isHeartbeat := write.CapReport != nil && len(write.Records) == 0; !isHeartbeat {
+		f.writeCount++
+	}
 	for _, record := range write.Records {
 		if len(record.DeviceId) == 0 {
 			record.DeviceId = f.assignment.Records[record.Index].DeviceId

@@ -15,7 +15,7 @@ import (
 
 const settleDuration = 200 * time.Millisecond
 
-func TestRenewalsKeepLimitsAndWriteNothing(t *testing.T) {
+func TestRenewalsKeepLimitsAndWriteOnlyHeartbeats(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
 	f.clearLogs()
 	f.run(5 * time.Minute)

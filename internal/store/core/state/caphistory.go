@@ -99,6 +99,14 @@ func (s *State) startCapHistory() {
 	s.updateDepotSpans()
 }
 
+// recordRestoreGap says that rules may have come and gone after the backup.
+func (s *State) recordRestoreGap() {
+	if s.capHistory.isStarted {
+		gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: s.recovery.RecoveredUnixMicros, End: s.clock.unixMicros}
+		s.appendCapRecord(&wire.CapRecord{Class: spanClass, Gap: gap})
+	}
+}
+
 // listDisplaced returns a gap for each log that has dropped records.
 func (h *capHistory) listDisplaced() (gaps []*wire.CapGap) {
 	for index := range h.logs {

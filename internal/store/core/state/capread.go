@@ -92,7 +92,9 @@ func (q *capQuery) selectDepots(caller *wire.Token) {
 		}
 	}
 	for record := range q.scanLogs([]wire.CapRecordClass{spanClass}, q.filter.DepotId) {
-		addSpan(record.DepotId, record.Span)
+		if record.Span != nil {
+			addSpan(record.DepotId, record.Span)
+		}
 	}
 	for id, stored := range q.state.capHistory.depots {
 		addSpan(id, stored.Span)
@@ -181,9 +183,14 @@ func (q *capQuery) addSharedGaps() (exists bool) {
 	if !h.isStarted {
 		gaps[0].End = q.filter.Until
 	}
+	for record := range q.scanLogs([]wire.CapRecordClass{spanClass}) {
+		if record.Gap != nil {
+			gaps = append(gaps, record.Gap)
+		}
+	}
 	for _, gap := range gaps {
 		isOfOtherTier := q.filter.RuleId != "" && q.hasAnyPeriod && gap.Tier != "" && !q.tiers[gap.Tier]
-		if gap.End > q.filter.From && !isOfOtherTier {
+		if gap.End != 0 && q.overlaps(gap.Start, gap.End) && !isOfOtherTier {
 			q.addRecord(&wire.CapRecord{Gap: gap})
 			exists = true
 		}

@@ -51,5 +51,6 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	s.totals.forgetReports()
 	s.updateTotals(unixMicros)
 	s.releaseRuleUpdates()
+	s.recordRestoreGap()
 	return nil
 }
