@@ -16,8 +16,7 @@ import (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newExplainCommand(), newRuleCommand(), newTopologyCommand(), newTokenCommand(), newClusterCommand(),
-		newDeviceCommand(), newKeyCommand(), newMeterCommand(),
-		newDeviceCommand(), newKeyCommand(), newShortfallsCommand(),
+		newDeviceCommand(), newKeyCommand(), newMeterCommand(), newShortfallsCommand(),
 	}
 }
 

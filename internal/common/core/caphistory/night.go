@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A night lasts from NightStartHour on its date to NightEndHour on the next day, in local time.
+	// NightStartHour is the local hour at which a night begins on its date.
 	NightStartHour = 18
-	// NightEndHour is after the last vehicles have left.
+	// NightEndHour is on the next day, after the last vehicles have left.
 	NightEndHour = 8
 	// RetainedNightCount lets Monday see the whole weekend.
 	RetainedNightCount = 4
