@@ -17,9 +17,12 @@ const (
 	// TicketRefreshPeriod is the age at which a charger asks for a new ticket.
 	TicketRefreshPeriod = 6 * time.Hour
 
-	// A gateway has three round trips to answer a datagram, and at least minAnswerTimeout.
-	minAnswerTimeout = 100 * time.Millisecond
-	initialRoundTrip = 100 * time.Millisecond
+	// A gateway has three round trips to answer a datagram, and at least one of these. The
+	// short one is for a charger without a connection. As the only one, it would make
+	// the chargers of a busy gateway replace their sessions, and so add to the load.
+	urgentAnswerTimeout  = 200 * time.Millisecond
+	routineAnswerTimeout = time.Second
+	initialRoundTrip     = 100 * time.Millisecond
 	// maxRequestInterval bounds the traffic on a network that blocks UDP.
 	maxRequestInterval = 2 * time.Minute
 )
@@ -135,7 +138,8 @@ func (p *Paths) HandleFrame(now int64, path Path, frame *chargerpb.Downlink) {
 	case frame.Grant != nil || frame.Fence != nil:
 		p.replyPath = path
 	case frame.Heartbeat.GetRequestsProbes():
-		p.paths[PathConnection].isProbeDue, p.paths[PathStandby].isProbeDue = true, true
+		// The session is probed in any case, as the answer that its gateway waits for.
+		p.paths[PathConnection].isProbeDue, p.paths[PathStandby].isProbeDue = path == PathStandby, true
 	case frame.Welcome != nil && path == PathConnection:
 		p.domains[state.gatewayIndex] = frame.Welcome.FailureDomain
 		p.isWelcomed, p.hasTicket, p.ticketRefreshAt = true, true, now+TicketRefreshPeriod.Microseconds()
@@ -176,7 +180,10 @@ func (p *Paths) GetStandbyGatewayIndex() int {
 // can expect one soon. It should then wait a few seconds before it reconnects, so that
 // the handshakes after a gateway's failure delay no grant.
 func (p *Paths) CanDeferConnection() bool {
-	return p.HasStandby() || p.paths[PathStandby].isOpen && p.search.requestCount <= 2
+	if p.paths[PathStandby].isOpen {
+		return p.HasStandby() || p.search.requestCount <= 2
+	}
+	return p.search.requestCount == 1
 }
 
 // Advance returns what is due at now.
@@ -231,7 +238,10 @@ func (p *Paths) checkStandby(now int64, actions *PathActions) {
 }
 
 func (p *Paths) getAnswerTimeoutMicros() int64 {
-	return max(3*p.roundTripMicros, minAnswerTimeout.Microseconds())
+	if p.paths[PathConnection].isOpen {
+		return max(3*p.roundTripMicros, routineAnswerTimeout.Microseconds())
+	}
+	return max(3*p.roundTripMicros, urgentAnswerTimeout.Microseconds())
 }
 
 // Separations of a gateway from that of the connection, from worst to best.
@@ -292,9 +302,9 @@ func (p *Paths) searchStandby(now int64, actions *PathActions) {
 	actions.isDue(now, p.search.getDeadline(p.getAnswerTimeoutMicros()))
 }
 
-// getDeadline returns the time of the next request. After three doublings the interval grows
+// getDeadline returns the time of the next request. After one doubling the interval grows
 // with the age of the search, so a gateway that returns is found in an eighth of its downtime.
 func (s *search) getDeadline(answerTimeoutMicros int64) int64 {
-	interval := max(answerTimeoutMicros<<min(s.requestCount-1, 3), (s.requestedAt-s.startedAt)/8)
+	interval := max(answerTimeoutMicros<<min(s.requestCount-1, 1), (s.requestedAt-s.startedAt)/8)
 	return s.requestedAt + min(interval, maxRequestInterval.Microseconds())
 }

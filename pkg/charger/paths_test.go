@@ -68,7 +68,7 @@ func (h *pathsHarness) performActions(actions charger.PathActions) {
 
 func TestStandbyAvoidsTheConnectionsFailureDomain(t *testing.T) {
 	h := newPathsHarness(7, 7, 7, 8)
-	h.advanceTime(2 * time.Second)
+	h.advanceTime(5 * time.Second)
 	require.True(t, h.HasStandby())
 	require.Equal(t, 3, h.GetStandbyGatewayIndex())
 }
@@ -105,7 +105,7 @@ func TestLossOfBothGatewaysCostsNoHandshake(t *testing.T) {
 	h.advanceTime(time.Second)
 	h.isSilent[0], h.isSilent[1] = true, true
 	h.HandleDisconnect()
-	require.Equal(t, []string{"probe 1", "request 2", "probe 2"}, h.advanceTime(150*time.Millisecond))
+	require.Equal(t, []string{"probe 1", "request 2", "probe 2"}, h.advanceTime(250*time.Millisecond))
 	require.True(t, h.CanDeferConnection())
 }
 
@@ -114,7 +114,7 @@ func TestOwnersNoticeReplacesALostStandby(t *testing.T) {
 	h.advanceTime(time.Second)
 	h.isSilent[1] = true
 	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{RequestsProbes: true}})
-	h.advanceTime(time.Second)
+	h.advanceTime(2 * time.Second)
 	require.Equal(t, 2, h.GetStandbyGatewayIndex())
 }
 

@@ -708,7 +708,7 @@ func (x *Fence) GetEpoch() uint64 {
 // Heartbeat shows that the gateway is alive. It extends no lease.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner has lost the charger's other path. The charger probes both.
+	// The owner has lost the charger's other path. The charger probes that one, and its session.
 	RequestsProbes bool `protobuf:"varint,1,opt,name=requests_probes,json=requestsProbes,proto3" json:"requests_probes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

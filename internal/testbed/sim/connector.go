@@ -35,8 +35,7 @@ const (
 
 var (
 	// errRefused means that another gateway would refuse the charger too.
-	errRefused         = errors.New("refused")
-	errClosedByGateway = errors.New("closed by the gateway")
+	errRefused = errors.New("refused")
 )
 
 // connector keeps one device connected. Only its own goroutine uses it.
@@ -78,27 +77,27 @@ func (c *connector) run() {
 		c.untried = c.untried[1:]
 		gateway, connectedDuration, err := c.useGateway(gateway, record)
 		c.fleet.config.Node.Logger.Debug("connection ended", "charger_id", c.device.id, "gateway", gateway.address, "error", err)
-		// A gateway that sends a Close has chosen the time itself.
-		if connectedDuration >= stableDuration && !errors.Is(err, errClosedByGateway) {
-			c.deferAttempt()
-		}
 		delay = c.planNextAttempt(gateway, connectedDuration, err)
+		if connectedDuration >= stableDuration && c.deferAttempt() {
+			// A gateway that restarts is back by now, which saves the handshake of a later return.
+			c.untried = slices.Insert(c.untried, 0, c.home)
+		}
 	}
 }
 
-// deferAttempt waits while the standby session serves the device.
-func (c *connector) deferAttempt() {
+// deferAttempt waits while the standby session serves the device, and reports whether it still does.
+func (c *connector) deferAttempt() (isServed bool) {
 	deferral := time.After(drawDuration(c.random, minDeferral, maxDeferral))
 	for {
 		canDefer := false
 		c.device.update(func(time.Time) { canDefer = c.device.paths.CanDeferConnection() })
 		if !canDefer {
-			return
+			return false
 		}
 		select {
 		case <-c.device.needsConnection:
 		case <-deferral:
-			return
+			return true
 		case <-c.device.ctx.Done():
 		}
 	}

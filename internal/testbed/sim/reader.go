@@ -128,7 +128,7 @@ func (d *device) receiveFramesLocked(now time.Time, data []byte, decoder *frame.
 		if message.Close.GetRefused() {
 			return nil, fmt.Errorf("%w: %q", errRefused, message.Close.Reason)
 		} else if message.Close != nil {
-			return nil, fmt.Errorf("%w: %q", errClosedByGateway, message.Close.Reason)
+			return nil, fmt.Errorf("closed by the gateway: %q", message.Close.Reason)
 		}
 		data = rest
 	}

@@ -31,9 +31,12 @@ const (
 	ShedTimeout = 2 * time.Second
 	// UnclaimedTimeout is how long a charger that is in no depot stays connected.
 	UnclaimedTimeout = 10 * time.Second
+	// SolePathDelay is how long a charger has to notice by itself that it has lost a path.
+	// The frames that tell it would otherwise join the storm after a gateway's failure.
+	SolePathDelay = time.Second
 	// SolePathTimeout is how long a standby session may stay silent once it is its charger's
 	// only path. No close of a socket shows that such a charger has lost power.
-	SolePathTimeout = 1500 * time.Millisecond
+	SolePathTimeout = 3 * time.Second
 	// DrainDuration is the time over which Drain spreads the closes.
 	DrainDuration = 1500 * time.Millisecond
 	// SweepInterval is the time in which Tick checks every connection once.

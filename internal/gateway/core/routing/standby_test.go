@@ -40,7 +40,7 @@ func TestSoleStandbySessionEndsUnlessTheChargerAnswers(t *testing.T) {
 	h, stream, id := newStandbyHarness(t)
 	for _, isAnswered := range []bool{true, false} {
 		h.HandleDownlink(stream, &wire.RelayDownlink{SoleConnectionIds: []uint64{id}})
-		h.advanceTime(2 * routing.SweepInterval)
+		h.advanceTime(routing.SolePathDelay + 2*routing.SweepInterval)
 		_, frame, _ := h.PopFrame()
 		require.True(t, frame.GetHeartbeat().GetRequestsProbes())
 		if isAnswered {

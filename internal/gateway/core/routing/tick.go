@@ -97,7 +97,7 @@ func (r *Router) checkConnection(c *connection, current reachability) {
 		r.Close(c.id, ReasonUnknownCharger, fmt.Sprintf("charger_id %q is in no depot", c.chargerID))
 	case c.isSolePath && c.isStandby && r.now-c.solePathSince >= SolePathTimeout:
 		r.Close(c.id, ReasonIdleTimeout, fmt.Sprintf("no frame for %v since the charger lost its connection", SolePathTimeout))
-	case c.isSolePath:
+	case c.isSolePath && r.now-c.solePathSince >= SolePathDelay:
 		r.queueHeartbeat(c, probeRequest)
 	case !c.sendsProbes && r.now-c.lastSentAt >= charger.HeartbeatPeriod:
 		r.queueHeartbeat(c, heartbeat)

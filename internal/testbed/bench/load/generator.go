@@ -211,6 +211,9 @@ func (g *Generator) ReadRule(ctx context.Context, id string) {
 func (g *Generator) WriteRule(ctx context.Context, event workload.Event, query string) error {
 	request := g.newRuleRequest(&event, time.Now())
 	request.Path += query
+	if query == "" && g.canFailOver() {
+		request.firstAttemptTimeout = failoverTimeout
+	}
 	g.recordWriteStart(request)
 	reply := sendOnce(ctx, g.apiEndpoints, request)
 	g.recordRequest(request, reply)
