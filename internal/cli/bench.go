@@ -55,7 +55,7 @@ in a workload without faults. The logs and the history of such a run are kept.`,
 	addLocalClusterFlags(flags, &options.cluster, &options.run.HistoryDirectory)
 	options.existing.addFlags(flags)
 	addReportFlags(command, &options.verify, &options.isJSON)
-	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules"} {
+	for _, name := range []string{"seed", "scale", "rate", "duration", "warm-up", "short-lived-rules", "meters"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
 	for _, name := range []string{"network", "data-dir", "base-port", "stores", "controllers", "gateways", "apis", "sims"} {

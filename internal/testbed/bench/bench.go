@@ -147,6 +147,7 @@ func WithGenerator(ctx context.Context, config Config, target load.Target, run f
 	if err := generator.Prepare(ctx); err != nil {
 		return err
 	}
+	defer generator.StartMeters(ctx)()
 	if err := run(generator); err != nil {
 		return err
 	}

@@ -71,6 +71,7 @@ var catalog = []faultKind{
 	{name: "charger-loss", summary: "lose, delay, duplicate and reorder chargers' messages", weight: 5, inject: (*injection).impairChargers},
 	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
 	{name: "ocpp-faults", summary: "make OCPP chargers reject or lose profiles, and step their clocks", weight: 5, inject: (*injection).breakOCPPChargers, needsOCPP: true},
+	{name: meterScenario, summary: "stop meters while chargers are cut off (in the mix with --meters)", weight: 5, inject: (*injection).silenceMeters},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
 	{name: "slow-chargers", summary: "cap a depot whose chargers take seconds to answer", weight: 1, inject: (*injection).slowChargersDown},
 	{name: "scheduled-cap", summary: "cut chargers off across the start of a scheduled cap", weight: 2, prepare: (*injection).scheduleCap, inject: (*injection).cutOffAcrossStart},

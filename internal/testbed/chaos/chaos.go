@@ -73,6 +73,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Workload.HasMeters = config.Workload.HasMeters || config.Scenario == meterScenario; !config.Workload.HasMeters {
+		kinds = slices.DeleteFunc(kinds, func(kind faultKind) bool { return kind.name == meterScenario })
+	}
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}

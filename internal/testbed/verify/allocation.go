@@ -14,7 +14,8 @@ type ruleSet struct {
 	saved map[*ruleHistory]*operation
 	// activeByNode has, for each node, the active rules with an effect on it.
 	activeByNode [][]*operation
-	capAmps      []int32 // by node, the rating included
+	grossCapAmps []int32 // by node, the rating included
+	capAmps      []int32 // the same, less the maximum base load
 	priorities   []int32 // by charger
 	floorAmps    []int32 // by charger
 }
@@ -22,7 +23,8 @@ type ruleSet struct {
 func newRuleSet(d *depot) *ruleSet {
 	s := &ruleSet{
 		depot: d, saved: map[*ruleHistory]*operation{}, activeByNode: make([][]*operation, len(d.nodes)),
-		capAmps: make([]int32, len(d.nodes)), priorities: make([]int32, len(d.chargers)), floorAmps: make([]int32, len(d.chargers)),
+		grossCapAmps: make([]int32, len(d.nodes)),
+		capAmps:      make([]int32, len(d.nodes)), priorities: make([]int32, len(d.chargers)), floorAmps: make([]int32, len(d.chargers)),
 	}
 	for node := range d.nodes {
 		s.updateNode(node)
@@ -54,10 +56,11 @@ func (s *ruleSet) applyStep(step ruleStep) {
 }
 
 func (s *ruleSet) updateNode(node int) {
-	s.capAmps[node] = s.depot.nodes[node].subtractBaseLoad(s.depot.nodes[node].ratingAmps)
+	s.grossCapAmps[node] = s.depot.nodes[node].ratingAmps
 	for _, active := range s.activeByNode[node] {
-		s.capAmps[node] = min(s.capAmps[node], active.rule.getCap(s.depot, node))
+		s.grossCapAmps[node] = min(s.grossCapAmps[node], active.rule.getGrossCap(s.depot, node))
 	}
+	s.capAmps[node] = s.depot.nodes[node].subtractBaseLoad(s.grossCapAmps[node])
 	if s.depot.isCharger(node) {
 		s.priorities[node] = selectNarrowest(s.activeByNode[node], func(r *rule) int32 { return r.priority })
 		s.floorAmps[node] = selectNarrowest(s.activeByNode[node], func(r *rule) int32 { return r.floorAmps })
@@ -94,6 +97,11 @@ type allocator struct {
 	demands []demand
 	targets []int32
 	loads   phaseSums
+	// baseLoad is replaced, never modified.
+	baseLoad phaseSums
+	// A charger that isBounded gets at most its worstCaseAmps.
+	isBounded     []bool
+	worstCaseAmps []int32
 	// admissionOrder is kept between calls, because it is then nearly sorted.
 	admissionOrder []*charger
 	admitted       []*charger
@@ -104,13 +112,13 @@ func newAllocator(rules *ruleSet) *allocator {
 	return &allocator{
 		depot: d, rules: rules, demands: make([]demand, len(d.chargers)), targets: make([]int32, len(d.chargers)),
 		loads: make(phaseSums, len(d.nodes)), admissionOrder: slices.Clone(d.chargers),
+		baseLoad: d.maxBaseLoad, isBounded: make([]bool, len(d.chargers)), worstCaseAmps: make([]int32, len(d.chargers)),
 	}
 }
 
-// computeTargets sets targets from the current rules and demands.
-func (a *allocator) computeTargets() {
+func (a *allocator) allocate(baseLoad phaseSums) {
 	clear(a.targets)
-	clear(a.loads)
+	copy(a.loads, baseLoad)
 	for _, c := range a.depot.chargers {
 		if a.demands[c.index].isFixed {
 			a.assignAmps(c, a.demands[c.index].fixedAmps)
@@ -135,7 +143,10 @@ func (a *allocator) assignAmps(c *charger, amps int32) {
 func (a *allocator) getHeadroom(c *charger) int32 {
 	var headroom int32 = unsetAmount
 	for _, node := range c.path {
-		headroom = min(headroom, a.rules.capAmps[node]-a.loads.getHighestFor(c, node))
+		headroom = min(headroom, a.rules.grossCapAmps[node]-a.loads.getHighestFor(c, node))
+	}
+	if a.isBounded[c.index] {
+		headroom = min(headroom, a.worstCaseAmps[c.index]-a.targets[c.index])
 	}
 	return headroom
 }

@@ -33,7 +33,9 @@ type enforcement struct {
 type capChecker struct {
 	*depotChecker
 	exposures []int32
-	sums      phaseSums
+	// sums includes baseLoad less its maximum. baseLoads has its changes to come.
+	sums, baseLoad phaseSums
+	baseLoads      []baseLoadChange
 	// upcoming is sorted by start. enforcedByNode has the enforcements that have started.
 	upcoming       []enforcement
 	enforcedByNode [][]enforcement
@@ -43,13 +45,14 @@ type capChecker struct {
 func (c *depotChecker) checkCaps(changes []exposureChange, steps []ruleStep) {
 	checker := capChecker{
 		depotChecker: c, exposures: make([]int32, len(c.depot.chargers)), sums: make(phaseSums, len(c.depot.nodes)),
+		baseLoad: c.depot.maxBaseLoad, baseLoads: c.listLowestBaseLoads(),
 		upcoming: c.listEnforcements(steps), enforcedByNode: make([][]enforcement, len(c.depot.nodes)),
 	}
 	for _, change := range changes {
-		checker.startEnforcements(change.time)
+		checker.advanceTo(change.time)
 		checker.applyChange(change)
 	}
-	checker.startEnforcements(never)
+	checker.advanceTo(never)
 	checker.checkRaises(steps)
 }
 

@@ -14,6 +14,7 @@ type check int
 
 const (
 	checkRatings check = iota
+	checkBaseLoads
 	checkRaisingGrants
 	checkEnforcedCaps
 	checkScheduledCaps
@@ -40,6 +41,7 @@ const (
 
 var checkNames = [checkCount]struct{ promise, name string }{
 	checkRatings:           {promiseCaps, "ratings"},
+	checkBaseLoads:         {promiseCaps, "base_loads"},
 	checkRaisingGrants:     {promiseCaps, "raising_grants"},
 	checkEnforcedCaps:      {promiseCaps, "enforced_caps"},
 	checkScheduledCaps:     {promiseCaps, "scheduled_caps"},

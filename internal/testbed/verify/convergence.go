@@ -20,6 +20,8 @@ type change struct {
 	arrival *state
 	// isScheduled is set, and neither of those, if rules start or end by their schedules.
 	isScheduled bool
+	// isReading is the same for a meter's reading.
+	isReading bool
 	// affectedCount counts the affected chargers, and pendingCount those of them
 	// that have not converged.
 	affectedCount, pendingCount int
@@ -58,6 +60,7 @@ type referenceReplay struct {
 	allocator  *allocator
 	tracked    []referenceCharger
 	cutTracker *cutTracker
+	baseLoads  []baseLoadChange
 	// slow is nil in a depot without slow chargers.
 	slow *slowTracker
 }
@@ -67,7 +70,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 	rules := newRuleSet(c.depot)
 	r := &referenceReplay{
 		depotChecker: c, rules: rules, allocator: newAllocator(rules),
-		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot),
+		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot), baseLoads: c.listReferenceBaseLoads(),
 	}
 	r.slow = c.newSlowTracker(rules)
 	// At equal times the order is rules, exposures, states: a cause precedes its effect.
@@ -75,11 +78,14 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 		for {
 			switch {
 			case len(steps) > 0 && steps[0].time <= until && (len(exposures) == 0 || steps[0].time <= exposures[0].time):
+				r.applyBaseLoads(steps[0].time)
 				steps = r.applySteps(steps)
 			case len(exposures) > 0 && exposures[0].time <= until:
+				r.applyBaseLoads(exposures[0].time)
 				r.applyExposure(exposures[0])
 				exposures = exposures[1:]
 			default:
+				r.applyBaseLoads(until)
 				return
 			}
 		}
@@ -244,7 +250,7 @@ func (c *change) isReflectedBy(g *grant) bool {
 	if c.write != nil {
 		return g.ruleVersion >= c.write.version
 	}
-	if c.isScheduled {
+	if c.isScheduled || c.isReading {
 		return g.time >= c.start
 	}
 	return cmp.Or(cmp.Compare(g.bootID, c.arrival.bootID), cmp.Compare(g.seenClock, c.arrival.clock)) >= 0
@@ -302,6 +308,9 @@ func (c *change) String() string {
 	}
 	if c.isScheduled {
 		return "the start or end of scheduled rules"
+	}
+	if c.isReading {
+		return "a meter's reading"
 	}
 	return "the arrival of a vehicle"
 }

@@ -43,6 +43,9 @@ func (m *clockModel) correctFile(file *eventFile) {
 		for i := range calls.pages {
 			correct(&calls.pages[i].sent, &calls.pages[i].replied)
 		}
+		for i := range calls.readings {
+			correct(&calls.readings[i].sent, &calls.readings[i].replied)
+		}
 		for i := range calls.topologyWrites {
 			correct(&calls.topologyWrites[i].sent)
 		}

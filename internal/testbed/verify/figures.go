@@ -29,6 +29,7 @@ type result struct {
 	sample
 	write          *write
 	isScheduled    bool
+	isReading      bool
 	isAffecting    bool
 	isUnmeasurable bool
 }
@@ -40,7 +41,7 @@ func (c *depotChecker) listResults(changes []*change) []result {
 		if !c.run.measured.contains(measured.start) || measured.write != nil && measured.write.outcome != outcomeAcknowledged {
 			continue
 		}
-		r := result{sample: sample{start: measured.start}, write: measured.write, isScheduled: measured.isScheduled, isAffecting: measured.affectedCount > 0}
+		r := result{sample: sample{start: measured.start}, write: measured.write, isScheduled: measured.isScheduled, isReading: measured.isReading, isAffecting: measured.affectedCount > 0}
 		if r.isAffecting {
 			r.latency = measured.end - measured.start
 		}
@@ -89,13 +90,13 @@ type figureBuilder struct {
 	run     *timeline
 	report  *Report
 
-	writes, cuts, arrivals []result
-	hottestWrites          []result
-	scheduled, lateCaps    []result
-	recoveries             []sample
-	usage                  usage
-	grantCount             int
-	renewalCount           int
+	writes, cuts, arrivals  []result
+	hottestWrites, readings []result
+	scheduled, lateCaps     []result
+	recoveries              []sample
+	usage                   usage
+	grantCount              int
+	renewalCount            int
 }
 
 func (b *figureBuilder) addDepot(c *depotChecker) {
@@ -104,6 +105,8 @@ func (b *figureBuilder) addDepot(c *depotChecker) {
 		switch {
 		case r.write != nil:
 			writes = append(writes, r)
+		case r.isReading:
+			b.readings = append(b.readings, r)
 		case r.isScheduled:
 			b.scheduled = append(b.scheduled, r)
 		case b.options.PlugDepotID == "" || b.options.PlugDepotID == c.depot.id:
@@ -158,6 +161,9 @@ func (b *figureBuilder) computeFigures(log *ruleLog, results *checkResults) {
 		// A client that waits for enforcement cannot tell a slow answer from a failed api node.
 		isPrompt := func(r result) bool { return !r.write.waitsForEnforcement }
 		b.computeOutages(selectSamples(changes, isPrompt), selectSamples(mergeByWrite(b.cuts), isPrompt), arrivals)
+	}
+	if len(b.readings) > 0 {
+		report.ReadingToLimitMs = new(summarizeSamples(selectSamples(b.readings, nil)))
 	}
 	if b.options.MeasureSchedule {
 		report.ConvergenceMs = summarizeSamples(selectSamples(b.scheduled, nil))

@@ -67,14 +67,17 @@ type depot struct {
 	chargers     []*charger
 	nodes        []node
 	circuitNodes map[string]int
+
+	circuitsChildrenFirst []int
+	maxBaseLoad           phaseSums
 }
 
 type node struct {
 	// name is "circuit ID" or "charger ID".
 	name       string
 	ratingAmps int32
-	// maxBaseLoadAmps includes the circuits below the node.
-	maxBaseLoadAmps int32
+	// maxBaseLoadAmps includes the circuits below the node, and ownBaseLoadAmps is as configured.
+	maxBaseLoadAmps, ownBaseLoadAmps int32
 	// path lists the node itself and then its ancestors.
 	path []int
 	// chargers lists the chargers at or below the node.

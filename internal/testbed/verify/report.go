@@ -96,6 +96,8 @@ type Figures struct {
 	SafetyCutMs               Distribution `json:"safety_cut_ms"`
 	PlugToLimitMs             Distribution `json:"plug_to_limit_ms"`
 	WriteAckMs                Distribution `json:"write_ack_ms"`
+	// ReadingToLimitMs is set for a history with meters.
+	ReadingToLimitMs *Distribution `json:"reading_to_limit_ms,omitempty"`
 
 	// RecoveryMs and RecoveryChargerCount are set by Options.MeasureRecovery.
 	RecoveryMs           float64 `json:"recovery_ms,omitempty"`

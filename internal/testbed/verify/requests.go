@@ -82,9 +82,10 @@ type callList struct {
 	pages  []page
 	// topologyWrites has the accepted changes of the topology.
 	topologyWrites []call
+	readings       []reading
 }
 
-// addRequest ignores requests that say nothing about rules or the topology.
+// addRequest ignores requests that say nothing about rules, readings or the topology.
 func (l *callList) addRequest(event *historypb.Event, f *fleet) error {
 	request := event.Request
 	target, err := url.Parse(request.Path)
@@ -108,6 +109,8 @@ func (l *callList) addRequest(event *historypb.Event, f *fleet) error {
 	case isGet && target.Path == rulesPath:
 		return l.addPage(timing, query, request.ResponseBody, f)
 	case isGet:
+	case !isRulePath && strings.Contains(target.Path, "/circuits/") && strings.HasSuffix(target.Path, readingPathSuffix):
+		return l.addReading(timing, target.Path, request, f)
 	case isRulePath || target.Path == batchPath:
 		return l.addWrite(timing, ruleID, query, request, f)
 	case request.StatusCode == http.StatusOK && (target.Path == "/v1/topology" || strings.HasPrefix(target.Path, "/v1/depots/")):

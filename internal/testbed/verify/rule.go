@@ -166,8 +166,13 @@ func (r *rule) listNodes(d *depot) []int {
 	return nodes
 }
 
-// getCap returns the rule's cap on a node of d, or unsetAmount.
+// getCap returns what the rule's cap leaves for chargers without a reading, or unsetAmount.
 func (r *rule) getCap(d *depot, node int) int32 {
+	return d.nodes[node].subtractBaseLoad(r.getGrossCap(d, node))
+}
+
+// getGrossCap returns the rule's cap on a node of d, or unsetAmount.
+func (r *rule) getGrossCap(d *depot, node int) int32 {
 	var amps int32 = unsetAmount
 	if !r.appliesTo(d) {
 		return amps
@@ -182,7 +187,7 @@ func (r *rule) getCap(d *depot, node int) int32 {
 	if d.isCharger(node) && slices.Contains(d.nodes[node].path, scope) {
 		amps = min(amps, r.chargerMaxAmps)
 	}
-	return d.nodes[node].subtractBaseLoad(amps)
+	return amps
 }
 
 type nodeCap struct {

@@ -40,6 +40,10 @@ type slowTracker struct {
 }
 
 func (c *depotChecker) newSlowTracker(rules *ruleSet) *slowTracker {
+	// What a slow charger gets beside a reading depends on whether its owner knows it to be slow.
+	if len(c.readings) > 0 {
+		return nil
+	}
 	var answerMs int16
 	var settle int64
 	for _, events := range c.chargers {

@@ -51,6 +51,10 @@ type stopChecker struct {
 }
 
 func (c *depotChecker) checkStops(exposures []exposureChange, steps []ruleStep) {
+	// The checker's caps leave room for the maximum base load, and for no more.
+	if slices.ContainsFunc(c.readings, func(r reading) bool { return slices.Max(r.amps[:]) > c.depot.nodes[r.node].maxBaseLoadAmps }) {
+		return
+	}
 	var checker *stopChecker
 	for index := range c.chargers {
 		events := &c.chargers[index]

@@ -59,6 +59,9 @@ func (r *Report) FormatFigures() string {
 	writeRow("convergence, hottest depot", r.HottestDepotConvergenceMs)
 	writeRow("safety cut", r.SafetyCutMs)
 	writeRow("plug to limit", r.PlugToLimitMs)
+	if r.ReadingToLimitMs != nil {
+		writeRow("reading to limit", *r.ReadingToLimitMs)
+	}
 	writeRow("write acknowledgement", r.WriteAckMs)
 	for _, outage := range r.Outages {
 		writeRow(outage.Fault+": convergence", outage.ConvergenceMs)

@@ -81,9 +81,10 @@ func (v *verification) getRequestTolerance() int64 {
 
 func (v *verification) checkDepots() []*depotChecker {
 	rulesByDepot := v.log.splitByDepot(v.fleet)
+	readingsByDepot := groupReadings(v.files)
 	checkers := make([]*depotChecker, len(v.depots))
 	for i, events := range v.depots {
-		checkers[i] = &depotChecker{verification: v, depotEvents: events, savedRules: rulesByDepot[events.depot.index]}
+		checkers[i] = &depotChecker{verification: v, depotEvents: events, savedRules: rulesByDepot[events.depot.index], readings: readingsByDepot[events.depot]}
 	}
 	// The busiest depot determines the total time, so it starts first.
 	startOrder := slices.SortedFunc(slices.Values(checkers), func(a, b *depotChecker) int { return len(b.savedRules.operations) - len(a.savedRules.operations) })
@@ -127,6 +128,7 @@ type depotChecker struct {
 	*depotEvents
 	checkResults
 	savedRules   depotRules
+	readings     []reading
 	undetermined intervalSet
 
 	changes, cuts []*change
@@ -141,7 +143,7 @@ type depotChecker struct {
 }
 
 func (c *depotChecker) checkDepot() {
-	c.undetermined = newIntervalSet(c.savedRules.undetermined)
+	c.undetermined = newIntervalSet(append(c.listUnknownReadings(), c.savedRules.undetermined...))
 	c.recoveries = make([]recovery, len(c.chargers))
 	var exposures []exposureChange
 	for i := range c.chargers {

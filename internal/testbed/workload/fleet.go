@@ -42,6 +42,9 @@ func generateFleet(config Config) *topology.Fleet {
 	for index, size := range sizes {
 		fleet.Depots[index] = generateDepot(fmt.Sprintf("d%04d", index+1), size, random)
 	}
+	if config.HasMeters {
+		addBaseLoads(fleet.Depots)
+	}
 	for index := range config.IdleDepotCount {
 		fleet.Depots = append(fleet.Depots, generateDepot(fmt.Sprintf("idle%d", index+1), idleDepotSize, random))
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	// IdleDepotCount appends depots that get no timed event, so that any change
 	// of their limits is the system's own. It does not apply to Flip and Schedule.
 	IdleDepotCount int
+	// HasMeters gives each other depot's transformer a base load and a meter.
+	HasMeters bool
 }
 
 // Header describes a workload. It is the first line of a trace's event file.

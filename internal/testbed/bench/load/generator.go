@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,8 @@ type Generator struct {
 	keyPrefix        string
 	keyCount         atomic.Uint64
 	recorder         statisticsRecorder
+	// silentDepotIDs is the set of depots whose meters send nothing.
+	silentDepotIDs sync.Map
 }
 
 // NewGenerator checks config and opens no connection.
