@@ -75,7 +75,7 @@ func (w *world) editTopology(edit func(*wiring)) {
 		edited.depots[index] = depot.CloneVT()
 	}
 	edit(&edited)
-	if edited.isExpressible(&w.site.wiring) {
+	if edited.isExpressible(&w.site.wiring) && !slices.ContainsFunc(w.site.slots, edited.reusesIDPath) {
 		w.backup = nil
 		w.putTopology(edited)
 	}

@@ -39,7 +39,9 @@ type slot struct {
 	depotID string
 	// placement is where the charger is wired. It follows the configuration only
 	// after the drain, which is when an electrician may move it.
-	placement  placement
+	placement placement
+	// idPath has the ids of the circuits above placement, as of when the charger was last configured there.
+	idPath     []string
 	isDraining bool
 	// record is nil if the store does not count the charger.
 	record *wire.ChargerRecord
@@ -169,7 +171,7 @@ func (s *site) getSlot(id string) *slot {
 // recordSnapshot copies the store's view of each charger.
 func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
 	for _, target := range s.slots {
-		*target = slot{id: target.id, settle: target.settle, placement: target.placement}
+		*target = slot{id: target.id, settle: target.settle, placement: target.placement, idPath: target.idPath}
 	}
 	for _, depot := range snapshot.Depots {
 		for position, record := range depot.Records {
@@ -177,7 +179,7 @@ func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
 			switch drainingIndex := position - len(depot.ActiveIndexes); {
 			case drainingIndex < 0:
 				target = s.getSlot(depot.Config.Chargers[depot.ActiveIndexes[position]].Id)
-				target.placement = s.findPlacement(target.id)
+				target.placement, target.idPath = s.findPlacement(target.id), s.findIDPath(target.id)
 			case depot.Draining[drainingIndex].IsForeign:
 				continue
 			default:

@@ -112,6 +112,11 @@ func (w *world) runOutageAcrossStart() {
 	w.isSteady = true
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
 	w.isSteady = false
+	// No later change of the load may take the cap's current away again.
+	for range w.random.IntN(4) {
+		drawOne(w.scheduler, w.changeRule, func() { w.changeDemand(0) })()
+		w.runUntil(w.now + w.drawDuration(0, 2*time.Second))
+	}
 	startsAt := max(w.boundaryAt, w.now)
 	if startsAt-w.now > maxNotice {
 		return

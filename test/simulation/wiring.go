@@ -85,6 +85,21 @@ func (w *wiring) findPlacement(chargerID string) placement {
 	return result
 }
 
+// findIDPath returns the ids of the circuits above a charger, or nil.
+func (w *wiring) findIDPath(chargerID string) []string {
+	depot, config := findCharger(w.depots, chargerID)
+	if config == nil {
+		return nil
+	}
+	return w.listPath(slices.Index(w.depots, depot), config.Circuit)
+}
+
+// reusesIDPath extends the assumption of isExpressible over several edits: a draining charger
+// that gets its former path of ids back is on its former wires, as when an edit is undone.
+func (w *wiring) reusesIDPath(s *slot) bool {
+	return s.isDraining && slices.Equal(w.findIDPath(s.id), s.idPath) && w.findPlacement(s.id).circuitMask != s.placement.circuitMask
+}
+
 // differsOnlyInOmittedFuses reports a difference that the topology cannot describe,
 // and that no cap depends on.
 func (w *wiring) differsOnlyInOmittedFuses(a, b placement) bool {
