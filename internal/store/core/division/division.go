@@ -41,6 +41,9 @@ type Claim struct {
 	// Rank orders the claims for what cannot be divided in proportion. The lowest is first.
 	Rank    int64
 	Weights []Weight
+	// PreviousAmps breaks ties of Rank, or each change of demand would pause a vehicle
+	// in one depot to start one in another.
+	PreviousAmps int32
 
 	// ShareAmps is the result.
 	ShareAmps int32
@@ -71,10 +74,8 @@ func (f Free) Take(weights []Weight, amps int32) {
 // Divide sets the share of each claim and subtracts it from free. Afterwards no claim
 // that lacks anything has headroom that it could use.
 func Divide(free Free, claims []*Claim) {
-	ranked := slices.Clone(claims)
-	slices.SortStableFunc(ranked, func(a, b *Claim) int { return cmp.Compare(a.Rank, b.Rank) })
 	for stage := range stageCount {
-		s := stageDivision{free: free, stage: stage, claims: slices.Clone(ranked)}
+		s := stageDivision{free: free, stage: stage, claims: slices.Clone(claims)}
 		for range maxRoundCount {
 			if !s.divideInProportion() {
 				break
@@ -146,6 +147,9 @@ func (s *stageDivision) divideInProportion() (hasGiven bool) {
 
 // divideRemainder gives each claim one more step, and then all that it can use.
 func (s *stageDivision) divideRemainder() {
+	slices.SortStableFunc(s.claims, func(a, b *Claim) int {
+		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.ShareAmps-a.PreviousAmps, b.ShareAmps-b.PreviousAmps))
+	})
 	for _, claim := range s.claims {
 		s.give(claim, s.getUsableAmps(claim, s.getStepAmps(claim)))
 	}

@@ -23,6 +23,8 @@ func newClaim(fixedAmps, vanCount int32, limitIndexes ...int) *division.Claim {
 func TestDivide(t *testing.T) {
 	waiting, lowVoltage, highVoltage := newClaim(0, 1, 0), newClaim(0, 1, 0), newClaim(0, 1, 0)
 	waiting.Rank, lowVoltage.Weights[0].UnitsPerAmp, highVoltage.Weights[0].UnitsPerAmp = -1, 360, 690
+	running := newClaim(0, 1, 0)
+	running.PreviousAmps = 6
 	for name, test := range map[string]struct {
 		limits       division.Free
 		claims       []*division.Claim
@@ -33,6 +35,7 @@ func TestDivide(t *testing.T) {
 		"fixed current comes first":      {division.Free{40}, []*division.Claim{newClaim(0, 1, 0), newClaim(30, 0, 0)}, []int32{10, 30}},
 		"fixed current above the limit":  {division.Free{20}, []*division.Claim{newClaim(0, 1, 0), newClaim(30, 0, 0)}, []int32{0, 20}},
 		"no share below a van's minimum": {division.Free{14}, []*division.Claim{newClaim(0, 1, 0), newClaim(0, 1, 0), waiting}, []int32{7, 0, 7}},
+		"running van keeps running":      {division.Free{6}, []*division.Claim{newClaim(0, 1, 0), running}, []int32{0, 6}},
 		"inner limit frees current":      {division.Free{50, 20}, []*division.Claim{newClaim(0, 2, 0, 1), newClaim(0, 1, 0)}, []int32{20, 30}},
 		"watts at two voltages":          {division.Free{21_000}, []*division.Claim{lowVoltage, highVoltage}, []int32{20, 20}},
 	} {

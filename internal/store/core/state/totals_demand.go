@@ -117,7 +117,7 @@ func (d *depot) estimateDemand() *wire.DepotDemand {
 func (d *depot) newClaim(budget *wire.Budget, followsDemand bool) *division.Claim {
 	// A new owner counts a silent charger at its ceiling, which may be more than the depot holds.
 	fixedAmps := min(budget.FixedAmps, budget.HeldAmps)
-	claim := &division.Claim{}
+	claim := &division.Claim{PreviousAmps: budget.Amps}
 	claim.StageAmps[division.StageFixed] = fixedAmps
 	if d.summary == nil {
 		return claim

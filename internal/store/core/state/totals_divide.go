@@ -61,7 +61,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				claims = append(claims, claim)
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
-			claim.Weights = append(claim.Weights, weights...)
+			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
 			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
 			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining})
 		}
