@@ -84,7 +84,8 @@ func TestBenchRunsEveryWorkload(t *testing.T) {
 	for _, name := range workload.Names {
 		t.Run(name, func(t *testing.T) {
 			result := runForJSON[bench.Result](t, "bench", "--workload", name, "--scale=0.002", "--rate=100", "--duration=6s", "--warm-up=0s")
-			assert.Positive(t, result.ConvergenceMs.Count)
+			assert.Equal(t, name != workload.Curtail, result.ConvergenceMs.Count > 0)
+			assert.Equal(t, name == workload.Curtail, result.TotalEnforcedMs.Count > 0)
 			assert.Zero(t, result.LeaseExpiryCount)
 			assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
 			assert.Equal(t, name == workload.Outage, len(result.Outages) > 0)

@@ -47,7 +47,7 @@ func TestTotalFollowsDemandAcrossDepotsAndFailovers(t *testing.T) {
 
 	controllers := c.GetNodes(localcluster.RoleController)
 	require.NoError(t, bench.ForEachNode(controllers, (*localcluster.Node).Kill))
-	require.NoError(t, bench.ForEachNode(controllers, (*localcluster.Node).Start))
+	c.startNodes(controllers)
 	c.plug("w1")
 	c.waitForLimits(limits{"e1": 20, "e2": 20, "w1": 20})
 
@@ -100,6 +100,6 @@ func TestScheduledTotalHoldsFromItsStartWithoutServers(t *testing.T) {
 	require.NoError(t, bench.ForEachNode(c.GetNodes(localcluster.RoleController), (*localcluster.Node).Kill))
 	time.Sleep(time.Until(start))
 	assert.LessOrEqual(t, c.getCharger("e1").ActiveAmps+c.getCharger("w1").ActiveAmps, int32(24))
-	require.NoError(t, bench.ForEachNode(c.GetNodes(localcluster.RoleController), (*localcluster.Node).Start))
+	c.startNodes(c.GetNodes(localcluster.RoleController))
 	c.waitForLimits(limits{"e1": 12, "w1": 12})
 }

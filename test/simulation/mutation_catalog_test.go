@@ -30,6 +30,10 @@ const (
 	foreignFile      = "internal/store/core/state/foreign.go"
 	effectsFile      = "internal/store/core/state/effects.go"
 	recoveryFile     = "internal/store/core/state/recovery.go"
+	totalsFile       = "internal/store/core/state/totals.go"
+	totalsDivideFile = "internal/store/core/state/totals_divide.go"
+	totalsReadFile   = "internal/store/core/state/totals_read.go"
+	budgetReportFile = "internal/controller/core/reconciler/totals.go"
 	generationFile   = "internal/store/core/state/generation.go"
 )
 
@@ -255,5 +259,24 @@ var mutations = []mutation{
 	}},
 	{"P8 vehicle stops to cover for a lagging charger", []edit{
 		{targetsFile, "amps = max(amps, p.getLowerAmps(index, demands))", ""},
+	}},
+	{"S16 budget rises without free current", []edit{
+		{totalsDivideFile, "addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)", "addedAmps := max(amps-budget.HeldAmps, 0)"},
+	}},
+	{"S16 decrease frees current before it is reported", []edit{
+		{totalsDivideFile, "entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps)",
+			"entry.budget.Amps = min(entry.budget.Amps, entry.goalAmps); entry.budget.HeldAmps = entry.budget.Amps"},
+	}},
+	{"S16 late report frees current", []edit{
+		{totalsFile, "usage.Version < budget.RaisedVersion || ", ""},
+	}},
+	{"S16 owner reports a budget that it has only applied", []edit{
+		{budgetReportFile, "max(*budget.MaxAmps, r.getRootAmps(baseLoad, bounds))", "*budget.MaxAmps + 0*bounds[0]"},
+	}},
+	{"S16 scheduled budget is free before its steps are confirmed", []edit{
+		{budgetReportFile, "max(usage.HeldAmps, boundAmps)", "usage.HeldAmps + 0*boundAmps"},
+	}},
+	{"S16 total is enforced before every owner has reported", []edit{
+		{totalsReadFile, "if !budget.IsReported() {", "if false {"},
 	}},
 }

@@ -37,6 +37,14 @@ type edit struct {
 	path, original, replacement string
 }
 
+// getTestPattern selects the schedules that exercise the mutated rule.
+func (m *mutation) getTestPattern() string {
+	if strings.HasPrefix(m.name, "S16 ") {
+		return "^TestTotalSchedules$"
+	}
+	return "^TestSchedules$"
+}
+
 // writeOverlay returns the path of a file for "go test -overlay". The source tree
 // is not modified.
 func (m *mutation) writeOverlay(t *testing.T) string {
@@ -69,7 +77,7 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
-	for number := 1; number <= 15; number++ {
+	for number := 1; number <= 16; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
 }
@@ -89,7 +97,7 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			violationPattern := regexp.MustCompile(`seed \d+ violates ` + property + ` .*`)
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-timeout=0", ".",
-				"-run", "^TestSchedules$", fmt.Sprintf("-safety-only=%t", isSafetyRule), "-schedules", fmt.Sprint(maxMutationSchedules)).CombinedOutput()
+				"-run", m.getTestPattern(), fmt.Sprintf("-safety-only=%t", isSafetyRule), "-schedules", fmt.Sprint(maxMutationSchedules)).CombinedOutput()
 			require.Error(t, err, "the mutation survived %d schedules", maxMutationSchedules)
 			require.Regexp(t, violationPattern, string(output))
 			t.Logf("%.140s", violationPattern.Find(output))

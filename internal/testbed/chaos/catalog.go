@@ -72,6 +72,7 @@ var catalog = []faultKind{
 	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
 	{name: "ocpp-faults", summary: "make OCPP chargers reject or lose profiles, and step their clocks", weight: 5, inject: (*injection).breakOCPPChargers, needsOCPP: true},
 	{name: meterScenario, summary: "stop meters while chargers are cut off (in the mix with --meters)", weight: 5, inject: (*injection).silenceMeters},
+	{name: "dark-depot", summary: "cut off a depot that shares a feeder", weight: 3, inject: (*injection).darkenFeederDepot},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
 	{name: "slow-chargers", summary: "cap a depot whose chargers take seconds to answer", weight: 1, inject: (*injection).slowChargersDown},
 	{name: "scheduled-cap", summary: "cut chargers off across the start of a scheduled cap", weight: 2, prepare: (*injection).scheduleCap, inject: (*injection).cutOffAcrossStart},

@@ -92,6 +92,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	r.config.Workload.UseProtocol(config.Cluster.Protocol)
+	r.labelFeederDepots()
 	// Writes must keep reaching the cluster while a fault stalls earlier ones.
 	r.config.ConnectionCount = min(minConnectionCount+connectionsPerDepot*len(r.getBusyDepots()), maxConnectionCount)
 	if err := r.runOnCluster(ctx, config.Cluster); err != nil {
@@ -110,7 +111,7 @@ func (c *Config) applyDefaults() error {
 	if c.Workload.Duration <= 0 {
 		return fmt.Errorf("duration %v must be above 0", c.Workload.Duration)
 	}
-	c.Workload.Name, c.Workload.IdleDepotCount = workload.Peak, idleDepotCount
+	c.Workload.Name, c.Workload.IdleDepotCount = workload.Peak, idleDepotCount+feederDepotCount
 	c.Cluster.APICount = cmp.Or(c.Cluster.APICount, 2)
 	cluster := &c.Cluster
 	if slices.Contains([]int{cluster.StoreCount, cluster.ControllerCount, cluster.GatewayCount, cluster.APICount}, 1) {
@@ -189,11 +190,11 @@ func (r *run) takeCrashes() error {
 
 func (r *run) getBusyDepots() []topology.Depot {
 	depots := r.config.Workload.Fleet.Depots
-	return depots[:len(depots)-idleDepotCount]
+	return depots[:len(depots)-idleDepotCount-feederDepotCount]
 }
 
 func (r *run) getIdleDepots() []topology.Depot {
-	return r.config.Workload.Fleet.Depots[len(r.getBusyDepots()):]
+	return r.config.Workload.Fleet.Depots[len(r.getBusyDepots()):][:idleDepotCount]
 }
 
 func (r *run) evaluateHistory() (*Result, error) {

@@ -43,6 +43,9 @@ func (r *run) runLoadAndFaults(ctx context.Context) error {
 	for index := range enforcerCount {
 		clients.Go(func() { r.enforceCuts(ctx, loadContext, r.newRandom(-1-readerCount-index), index) })
 	}
+	for index, run := range []func(ctx, loadContext context.Context, random *rand.Rand){r.enforceFeederTotal, r.scheduleBranchTotal, r.moveFeederDemand} {
+		clients.Go(func() { run(ctx, loadContext, r.newRandom(feederRandomStream-index)) })
+	}
 	err := r.injectFaults(ctx)
 	stopLoad(errLoadStopped)
 	clients.Wait()

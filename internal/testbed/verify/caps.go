@@ -79,6 +79,9 @@ func (c *depotChecker) listEnforcements(steps []ruleStep) []enforcement {
 			}
 		}
 		holds := interval{start + c.clocks.errorBound, end - c.clocks.errorBound}
+		if o.rule.isTotal() && holds.start < holds.end && (step.isWrite || c.hadNotice(c.depot.root, o.write.saveWindow.end, start)) {
+			c.totalHolds = append(c.totalHolds, enforcement{check: checkTotals, interval: holds, operation: o})
+		}
 		for _, limit := range o.rule.listCaps(c.depot) {
 			if holds.start < holds.end && (step.isWrite || c.hadNotice(limit.node, o.write.saveWindow.end, start)) {
 				enforcements = append(enforcements, enforcement{kind, holds, limit, o})

@@ -18,6 +18,7 @@ const (
 	checkRaisingGrants
 	checkEnforcedCaps
 	checkScheduledCaps
+	checkTotals
 	checkRestoreIncreases
 	checkReadBack
 	checkReadContent
@@ -45,6 +46,7 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkRaisingGrants:     {promiseCaps, "raising_grants"},
 	checkEnforcedCaps:      {promiseCaps, "enforced_caps"},
 	checkScheduledCaps:     {promiseCaps, "scheduled_caps"},
+	checkTotals:            {promiseCaps, "totals"},
 	checkRestoreIncreases:  {promiseCaps, "restore_increases"},
 	checkReadBack:          {promiseDurability, "read_back"},
 	checkReadContent:       {promiseDurability, "read_content"},

@@ -22,6 +22,7 @@ type depotJSON struct {
 	ID             string            `json:"id"`
 	TimeZone       string            `json:"time_zone"`
 	Labels         map[string]string `json:"labels"`
+	Voltage        int32             `json:"voltage"`
 	ReserveStandby bool              `json:"reserve_standby"`
 	Circuits       []circuitJSON     `json:"circuits"`
 	Chargers       []chargerJSON     `json:"chargers"`
@@ -60,6 +61,7 @@ type depot struct {
 	index          int
 	labels         map[string]string
 	location       *time.Location
+	voltage        int32
 	reserveStandby bool
 	root           int
 	// chargers is sorted by id. nodes has one entry for each, at the same
@@ -142,6 +144,7 @@ func newDepot(index int, source depotJSON) (*depot, error) {
 		id: source.ID, index: index, labels: source.Labels, location: location, reserveStandby: source.ReserveStandby,
 		nodes:        make([]node, len(source.Chargers)+len(source.Circuits)),
 		circuitNodes: map[string]int{},
+		voltage:      cmp.Or(source.Voltage, defaultVoltage),
 	}
 	if err := d.addCircuits(source.Circuits, len(source.Chargers)); err != nil {
 		return nil, err

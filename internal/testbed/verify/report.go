@@ -98,6 +98,12 @@ type Figures struct {
 	WriteAckMs                Distribution `json:"write_ack_ms"`
 	// ReadingToLimitMs is set for a history with meters.
 	ReadingToLimitMs *Distribution `json:"reading_to_limit_ms,omitempty"`
+	// TotalEnforcedMs covers the writes of totals that wait until they are enforced.
+	TotalEnforcedMs Distribution `json:"total_enforced_ms,omitzero"`
+	// TotalUtilization is the part of Utilization under a total. It needs a history with only one.
+	TotalUtilization float64 `json:"total_utilization,omitzero"`
+	// FaultsUnderTotalCount counts the faults that started while a total was reported as enforced.
+	FaultsUnderTotalCount int `json:"faults_under_total_count,omitzero"`
 
 	// RecoveryMs and RecoveryChargerCount are set by Options.MeasureRecovery.
 	RecoveryMs           float64 `json:"recovery_ms,omitempty"`

@@ -26,6 +26,9 @@ type ruleJSON struct {
 	} `json:"scope"`
 	MaxAmps        *int32    `json:"max_amps"`
 	MaxPercent     *int32    `json:"max_percent"`
+	MaxWatts       *int32    `json:"max_watts"`
+	TotalMaxAmps   *int32    `json:"total_max_amps"`
+	TotalMaxWatts  *int32    `json:"total_max_watts"`
 	ChargerMaxAmps *int32    `json:"charger_max_amps"`
 	Priority       *int32    `json:"priority"`
 	FloorAmps      *int32    `json:"floor_amps"`
@@ -56,6 +59,9 @@ type effects struct {
 	tier           string
 	maxAmps        int32
 	maxPercent     int32
+	maxWatts       int32
+	totalMaxAmps   int32
+	totalMaxWatts  int32
 	chargerMaxAmps int32
 	priority       int32
 	floorAmps      int32
@@ -70,6 +76,7 @@ func newRule(source *ruleJSON, f *fleet) (*rule, error) {
 	}
 	r := &rule{effects: effects{
 		tier: source.Tier, maxAmps: getAmount(source.MaxAmps), maxPercent: getAmount(source.MaxPercent),
+		maxWatts: getAmount(source.MaxWatts), totalMaxAmps: getAmount(source.TotalMaxAmps), totalMaxWatts: getAmount(source.TotalMaxWatts),
 		chargerMaxAmps: getAmount(source.ChargerMaxAmps), priority: getAmount(source.Priority), floorAmps: getAmount(source.FloorAmps),
 	}, schedule: newSchedule(source)}
 	if !r.resolveScope(source, f) {
@@ -182,6 +189,9 @@ func (r *rule) getGrossCap(d *depot, node int) int32 {
 		amps = r.maxAmps
 		if r.maxPercent != unsetAmount {
 			amps = min(amps, d.nodes[node].ratingAmps*r.maxPercent/100)
+		}
+		if r.maxWatts != unsetAmount {
+			amps = min(amps, r.maxWatts/d.getWattsPerAmp())
 		}
 	}
 	if d.isCharger(node) && slices.Contains(d.nodes[node].path, scope) {

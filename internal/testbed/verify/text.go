@@ -63,6 +63,9 @@ func (r *Report) FormatFigures() string {
 		writeRow("reading to limit", *r.ReadingToLimitMs)
 	}
 	writeRow("write acknowledgement", r.WriteAckMs)
+	if r.TotalEnforcedMs.Count > 0 {
+		writeRow("total enforced", r.TotalEnforcedMs)
+	}
 	for _, outage := range r.Outages {
 		writeRow(outage.Fault+": convergence", outage.ConvergenceMs)
 		writeRow(outage.Fault+": safety cut", outage.SafetyCutMs)

@@ -35,6 +35,7 @@ func Check(directory string, options Options) (*Report, error) {
 		return nil, err
 	}
 	v := &verification{recording: r, options: options, run: run, log: newRuleLog(r.files)}
+	v.totalOperations = v.log.listTotalOperations()
 	return v.checkPromises(), nil
 }
 
@@ -44,6 +45,8 @@ type verification struct {
 	options Options
 	run     *timeline
 	log     *ruleLog
+	// totalOperations has the puts of rules with a total.
+	totalOperations []*operation
 }
 
 func (v *verification) checkPromises() *Report {
@@ -58,6 +61,7 @@ func (v *verification) checkPromises() *Report {
 		results.merge(&checker.checkResults)
 		figures.addDepot(checker)
 	}
+	v.checkTotals(checkers, &results, &figures)
 	figures.computeFigures(v.log, &results)
 	report.Warnings = v.listWarnings(checkers, unreadCount)
 	results.fillReport(report)
@@ -99,7 +103,7 @@ func (v *verification) listWarnings(checkers []*depotChecker, unreadCount int) [
 			warnings = append(warnings, fmt.Sprintf(format, count))
 		}
 	}
-	var truncatedCount, silentCount, reversedCount, undeterminedCount int
+	var truncatedCount, silentCount, reversedCount, undeterminedCount, totalCount int
 	for _, file := range v.files {
 		if file.isTruncated {
 			truncatedCount++
@@ -110,11 +114,15 @@ func (v *verification) listWarnings(checkers []*depotChecker, unreadCount int) [
 		if len(checker.undetermined) > 0 {
 			undeterminedCount++
 		}
+		if checker.isUnderTotal() {
+			totalCount++
+		}
 	}
 	addWarning(truncatedCount, "%d event files are shorter than their headers say; their last events are missing")
 	addWarning(silentCount, "%d chargers have no recorded state")
 	addWarning(reversedCount, "%d grants were applied before they were sent, so the clocks disagree")
 	addWarning(unreadCount, "%d acknowledged puts and deletes were not read back")
+	addWarning(totalCount, "%d depots are under a total at some time, so P4 and P8 are not checked in them")
 	addWarning(undeterminedCount, "writes with unknown outcome leave the reference targets of %d depots undetermined for some time")
 	if v.run.unhealthy.overlaps(interval{v.run.span.end - convergenceLimit, v.run.span.end}) {
 		warnings = append(warnings, "the history ends during a fault or its recovery time, so unconverged changes are not violations")
@@ -137,6 +145,9 @@ type depotChecker struct {
 	recoveries []recovery // by charger
 	usage      usage
 	activity   activity
+	// These two are set for a depot under a total.
+	feederLoad feederLoad
+	totalHolds []enforcement
 	// silentCount counts the chargers without a state, and reversedCount the
 	// grants that were applied before they were sent.
 	silentCount, reversedCount int
@@ -162,6 +173,10 @@ func (c *depotChecker) checkDepot() {
 	slices.SortStableFunc(exposures, func(a, b exposureChange) int { return cmp.Compare(a.time, b.time) })
 	steps := c.listSteps(c.savedRules)
 	c.checkCaps(exposures, steps)
+	if c.isUnderTotal() {
+		c.replayFeederLoad(exposures, steps)
+		return
+	}
 	c.replayReference(exposures, steps)
 	c.checkStops(exposures, steps)
 }

@@ -18,6 +18,8 @@ type Event struct {
 	OffsetMicros int64 `json:"at_us"`
 	// Depot decides which of several generator processes sends a batch.
 	Depot string `json:"depot,omitempty"`
+	// WaitsForEnforcement sends a Put with ?wait=enforced.
+	WaitsForEnforcement bool `json:"wait,omitempty"`
 
 	Put     *RulePut       `json:"put,omitempty"`
 	Delete  *RuleDelete    `json:"delete,omitempty"`

@@ -22,12 +22,13 @@ const (
 	Failover = "failover"
 	Outage   = "outage"
 	Schedule = "schedule"
+	Curtail  = "curtail"
 	// Abuse has the events of Peak. Package bench/abuse sends its other requests.
 	Abuse = "abuse"
 )
 
 // Names lists the workloads.
-var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Abuse}
+var Names = []string{Peak, Flip, Storm, Hub, Failover, Outage, Schedule, Curtail, Abuse}
 
 const (
 	maxScale            = 100
@@ -210,6 +211,8 @@ func newSources(config Config, model *fleetModel) []source {
 		sources = append(sources, newStormSource(config))
 	case Failover:
 		sources = append(sources, newFailoverSource())
+	case Curtail:
+		sources = append(sources, &curtailmentSource{model: model})
 	case Outage:
 		sources = append(sources, &outageSource{nextOffset: firstOutageOffset})
 	}

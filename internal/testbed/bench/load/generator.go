@@ -156,6 +156,9 @@ func (g *Generator) newRuleRequest(event *workload.Event, scheduled time.Time) *
 	case event.Put != nil:
 		request = g.newRequest(http.MethodPut, "/v1/rules/"+url.PathEscape(event.Put.ID), &event.Put.Rule, scheduled)
 		request.tier, request.changeCount = event.Put.Tier, 1
+		if event.WaitsForEnforcement {
+			request.Path += "?wait=enforced"
+		}
 	case event.Delete != nil:
 		request = g.newRequest(http.MethodDelete, "/v1/rules/"+url.PathEscape(event.Delete.ID), nil, scheduled)
 		request.tier, request.changeCount = event.Delete.Tier, 1
@@ -212,6 +215,12 @@ func (g *Generator) ReadRule(ctx context.Context, id string) {
 // WriteRule sends a rule change outside the workload and records the request.
 // query is empty or starts with "?".
 func (g *Generator) WriteRule(ctx context.Context, event workload.Event, query string) error {
+	_, err := g.SendRule(ctx, event, query)
+	return err
+}
+
+// SendRule is WriteRule, and also returns the reply's status code.
+func (g *Generator) SendRule(ctx context.Context, event workload.Event, query string) (statusCode int, err error) {
 	request := g.newRuleRequest(&event, time.Now())
 	request.Path += query
 	if query == "" && g.canFailOver() {
@@ -220,7 +229,7 @@ func (g *Generator) WriteRule(ctx context.Context, event workload.Event, query s
 	g.recordWriteStart(request)
 	reply := sendOnce(ctx, g.apiEndpoints, request)
 	g.recordRequest(request, reply)
-	return reply.decode(request, nil)
+	return reply.StatusCode, reply.decode(request, nil)
 }
 
 // ProbeWrite makes one attempt of a write that cannot change anything: the
