@@ -40,8 +40,10 @@ func (t *Timeline) RecordConfirmation(startedAt unit.Instant, revision unit.Revi
 
 // DateReadings returns the readings with the times at which they end.
 func (t *Timeline) DateReadings(stored []*wire.Reading) (readings []Reading) {
+	// The controller's clock may be 1% slow.
+	const duration = wire.ReadingDuration / 100 * 99
 	for _, reading := range stored {
-		readings = append(readings, Reading{Reading: reading, EndsAt: t.findStart(unit.Revision(reading.Revision)).Add(wire.ReadingDuration)})
+		readings = append(readings, Reading{Reading: reading, EndsAt: t.findStart(unit.Revision(reading.Revision)).Add(duration)})
 	}
 	return readings
 }

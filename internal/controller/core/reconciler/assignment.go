@@ -54,6 +54,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	// A wide rule changes without the depot's revision.
 	update = &wire.DepotUpdate{
 		DepotId: update.DepotId, Epoch: update.Epoch, Revision: uint64(r.shared.Revision), Assignment: assignment, CommittedWriteNumber: update.CommittedWriteNumber,
+		Readings: update.Readings,
 	}
 	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
