@@ -103,7 +103,7 @@ func TestExportedTopologyParsesToTheSameFleet(t *testing.T) {
 		var output bytes.Buffer
 		p := printer{command: new(cobra.Command), isJSON: isJSON}
 		p.command.SetOut(&output)
-		require.NoError(t, p.printDocument(expected))
+		require.NoError(t, printDocument(&p, expected.Depots, 1, func(depots []topology.Depot) any { return topology.Fleet{Depots: depots} }))
 		actual, err := topology.Parse(output.Bytes())
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual)

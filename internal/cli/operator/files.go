@@ -1,13 +1,17 @@
 package operator
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v4"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 )
@@ -40,16 +44,34 @@ func parseFile[T any](command *cobra.Command, path string, parse func([]byte) (*
 	return result, nil
 }
 
-// printDocument prints a rule or topology file, as YAML unless --json is set.
-func (p *printer) printDocument(content any) error {
+// printDocument prints a rule or topology file, as YAML unless --json is set. newDocument
+// returns a file whose only field has the given items. YAML is encoded chunkLength items at
+// a time, because the library needs 12 to 45 kB for each charger or rule of a document.
+func printDocument[Item any](p *printer, items []Item, chunkLength int, newDocument func([]Item) any) error {
 	if p.isJSON {
-		return writeJSON(p.command.OutOrStdout(), content)
+		return writeJSON(p.command.OutOrStdout(), newDocument(items))
 	}
-	encoded, err := encodeYAML(content)
-	if err != nil {
+	chunks := slices.Collect(slices.Chunk(items, chunkLength))
+	if len(chunks) == 0 {
+		chunks = append(chunks, items)
+	}
+	parts := make([][]byte, len(chunks))
+	var encoders errgroup.Group
+	encoders.SetLimit(runtime.GOMAXPROCS(0))
+	for index, chunk := range chunks {
+		encoders.Go(func() (err error) {
+			parts[index], err = encodeYAML(newDocument(chunk))
+			if index > 0 {
+				// The first line is the field's name.
+				_, parts[index], _ = bytes.Cut(parts[index], []byte("\n"))
+			}
+			return err
+		})
+	}
+	if err := encoders.Wait(); err != nil {
 		return err
 	}
-	_, err = p.command.OutOrStdout().Write(encoded)
+	_, err := p.command.OutOrStdout().Write(slices.Concat(parts...))
 	return err
 }
 

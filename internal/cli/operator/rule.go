@@ -66,7 +66,8 @@ func newRuleExportCommand() *cobra.Command {
 		for index := range file.Rules {
 			file.Rules[index].Version = 0
 		}
-		return s.printDocument(file)
+		const chunkLength = 100
+		return printDocument(&s.printer, file.Rules, chunkLength, func(entries []rules.Entry) any { return rules.File{Rules: entries} })
 	})
 }
 

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -106,29 +105,8 @@ func newTopologyExportCommand() *cobra.Command {
 		if fleet.Depots, err = selectDepots(fleet.Depots, depotIDs, "the cluster"); err != nil {
 			return err
 		}
-		return s.printFleet(fleet)
+		return printDocument(&s.printer, fleet.Depots, 1, func(depots []client.Depot) any { return client.Fleet{Depots: depots} })
 	})
-}
-
-// printFleet is printDocument one depot at a time, because the YAML library needs
-// 12 kB for each charger of a document.
-func (p *printer) printFleet(fleet *client.Fleet) error {
-	if p.isJSON || len(fleet.Depots) == 0 {
-		return p.printDocument(fleet)
-	}
-	for index := range fleet.Depots {
-		encoded, err := encodeYAML(client.Fleet{Depots: fleet.Depots[index : index+1]})
-		if err != nil {
-			return err
-		}
-		if index > 0 {
-			encoded = bytes.TrimPrefix(encoded, []byte("depots:\n"))
-		}
-		if _, err := p.command.OutOrStdout().Write(encoded); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func newTopologyRetireCommand() *cobra.Command {
