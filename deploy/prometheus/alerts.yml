@@ -34,6 +34,13 @@ groups:
           summary: An internal check failed in depot {{ $labels.depot }}, whose grants have stopped.
           runbook: docs/runbook.md#a-depots-grants-have-stopped
 
+      - alert: AmpgrantChargerOverdraws
+        expr: max by (depot) (ampgrant_controller_depot_overdrawing_chargers) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A charger in depot {{ $labels.depot }} was measured above its limit.
+          runbook: docs/runbook.md#a-charger-draws-more-than-its-limit
+
       - alert: AmpgrantNoQuorum
         expr: (max(ampgrant_store_is_leader) or vector(0)) == 0
         for: 15s

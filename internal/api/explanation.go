@@ -51,6 +51,12 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return describeCircuitConstraint(status) + describeBaseLoad(constraint)
 	case "worst_case":
 		return "it follows a cut too slowly to rely on a meter's reading, and gets its share beside max_base_load_amps"
+	case "min_pause":
+		return fmt.Sprintf("a paused vehicle is not restarted for another %d s", (constraint.RemainingMS+999)/1000)
+	case "increase_interval":
+		return fmt.Sprintf("its limit has just risen, and may rise again in %d s", (constraint.RemainingMS+999)/1000)
+	case "usage":
+		return "the vehicle has kept drawing less; the limit rises again when it draws more"
 	case "idle":
 		return "no vehicle is asking for current"
 	case "draining":

@@ -78,6 +78,7 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 		Connected:       charger.Connected,
 		Responsive:      charger.Responsive,
 		Slow:            charger.Slow,
+		MeasuredAmps:    charger.MeasuredAmps,
 		Draining:        charger.Draining,
 		DemandMinAmps:   charger.DemandMinAmps,
 		DemandMaxAmps:   charger.DemandMaxAmps,

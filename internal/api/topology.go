@@ -48,6 +48,10 @@ func (s *server) registerTopologyOperations(r *router) {
 		id: "isolate-charger", route: "POST /v1/chargers/{id}/isolate", summary: "Attest that a draining charger is electrically isolated",
 		access: accessAdmin,
 	}, s.isolateCharger)
+	register(r, operation{
+		id: "reset-charger", route: "POST /v1/chargers/{id}/reset", summary: "Trust a charger again that was measured above its limit",
+		access: accessAdmin,
+	}, s.resetCharger)
 }
 
 // readDepots reads the listed depots, or all of them.
@@ -258,4 +262,8 @@ func (s *server) retireCharger(ctx context.Context, caller *wire.Token, input *a
 
 func (s *server) isolateCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
 	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_IsolateChargerId{IsolateChargerId: input.ID}})
+}
+
+func (s *server) resetCharger(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
+	return s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: input.ID}})
 }

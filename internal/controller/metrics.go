@@ -84,6 +84,7 @@ var depotProblems = []struct {
 }{
 	{"depot_over_cap_seconds", "Whole seconds for which one cap has been exceeded.", func(s *wire.DepotSummary) int64 { return s.OverCapMs / 1000 }},
 	{"depot_unsecured_rules", "Scheduled caps that a charger has not confirmed.", func(s *wire.DepotSummary) int64 { return int64(s.UnsecuredRuleCount) }},
+	{"depot_overdrawing_chargers", "Chargers that were measured above their limit.", func(s *wire.DepotSummary) int64 { return int64(s.OverdrawingCount) }},
 	{"depot_offline", "1 if no charger answers.", func(s *wire.DepotSummary) int64 { return convertBool(isOffline(s)) }},
 	{"depot_assertion_failed", "1 if a failed check has stopped the grants.", func(s *wire.DepotSummary) int64 { return convertBool(s.AssertionFailure != "") }},
 }

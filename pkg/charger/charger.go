@@ -105,6 +105,12 @@ func (c *Charger) SetApplyDelay(delay time.Duration) {
 	c.applyDelayMicros = delay.Microseconds()
 }
 
+// SetMeasurement sets the metered current on the most loaded phase, which each later
+// Status carries. Firmware with a meter calls it at least once a second.
+func (c *Charger) SetMeasurement(amps int32) {
+	c.reporter.measuredAmps = &amps
+}
+
 // HandleConnect is called after Hello has been sent on a new connection.
 func (c *Charger) HandleConnect(now int64) Actions {
 	c.reporter.isConnected = true

@@ -20,8 +20,9 @@ type Demand struct {
 
 // reporter decides when a Status is sent.
 type reporter struct {
-	demand      Demand
-	isConnected bool
+	demand       Demand
+	measuredAmps *int32
+	isConnected  bool
 	// isDue asks for a Status regardless of the timer.
 	isDue bool
 	// resendInterval replaces StatusPeriod until the owner has echoed a Status
@@ -83,6 +84,7 @@ func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.
 		DemandMinAmps:   r.demand.MinAmps,
 		DemandMaxAmps:   r.demand.MaxAmps,
 		SessionEnergyWh: r.demand.SessionEnergyWh,
+		MeasuredAmps:    r.measuredAmps,
 		SupportsSteps:   true,
 	}
 	if r.unechoedClock == 0 {

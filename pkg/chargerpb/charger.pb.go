@@ -355,6 +355,8 @@ type Status struct {
 	AwaitsEcho bool `protobuf:"varint,20,opt,name=awaits_echo,json=awaitsEcho,proto3" json:"awaits_echo,omitempty"`
 	// The charger follows Grant.steps.
 	SupportsSteps bool `protobuf:"varint,11,opt,name=supports_steps,json=supportsSteps,proto3" json:"supports_steps,omitempty"`
+	// The metered current on the most loaded phase, if the charger has a meter.
+	MeasuredAmps *int32 `protobuf:"varint,12,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
 	// Set by a gateway for an OCPP charger. Firmware never sets it.
 	Ocpp          *OcppStatus `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -473,6 +475,13 @@ func (x *Status) GetSupportsSteps() bool {
 		return x.SupportsSteps
 	}
 	return false
+}
+
+func (x *Status) GetMeasuredAmps() int32 {
+	if x != nil && x.MeasuredAmps != nil {
+		return *x.MeasuredAmps
+	}
+	return 0
 }
 
 func (x *Status) GetOcpp() *OcppStatus {
@@ -831,7 +840,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x1d\n" +
 	"\n" +
 	"ticket_key\x18\x03 \x01(\fR\tticketKey\"\a\n" +
-	"\x05Probe\"\xc9\x03\n" +
+	"\x05Probe\"\x85\x04\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x14\n" +
@@ -847,8 +856,10 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	" \x01(\x03R\x0fsessionEnergyWh\x12\x1f\n" +
 	"\vawaits_echo\x18\x14 \x01(\bR\n" +
 	"awaitsEcho\x12%\n" +
-	"\x0esupports_steps\x18\v \x01(\bR\rsupportsSteps\x123\n" +
-	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocpp\"\xdc\x02\n" +
+	"\x0esupports_steps\x18\v \x01(\bR\rsupportsSteps\x12(\n" +
+	"\rmeasured_amps\x18\f \x01(\x05H\x00R\fmeasuredAmps\x88\x01\x01\x123\n" +
+	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
+	"\x0e_measured_amps\"\xdc\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -927,6 +938,7 @@ func file_ampgrant_charger_v1_charger_proto_init() {
 		return
 	}
 	file_ampgrant_charger_v1_ocpp_proto_init()
+	file_ampgrant_charger_v1_charger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -140,6 +140,10 @@ func (m *Status) CloneVT() *Status {
 	r.AwaitsEcho = m.AwaitsEcho
 	r.SupportsSteps = m.SupportsSteps
 	r.Ocpp = m.Ocpp.CloneVT()
+	if rhs := m.MeasuredAmps; rhs != nil {
+		tmpVal := *rhs
+		r.MeasuredAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -412,6 +416,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.SupportsSteps != that.SupportsSteps {
+		return false
+	}
+	if p, q := this.MeasuredAmps, that.MeasuredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.AwaitsEcho != that.AwaitsEcho {
@@ -913,6 +920,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.MeasuredAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MeasuredAmps))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SupportsSteps {
 		i--
 		if m.SupportsSteps {
@@ -1388,6 +1400,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.SupportsSteps {
 		n += 2
+	}
+	if m.MeasuredAmps != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MeasuredAmps))
 	}
 	if m.AwaitsEcho {
 		n += 3
@@ -2434,6 +2449,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SupportsSteps = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeasuredAmps = &v
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsEcho", wireType)

@@ -62,7 +62,7 @@ func (s *DepotSummary) HasFigures() bool {
 type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
-	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,restored,unresponsive,draining,paused,ok"`
+	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,restored,unresponsive,draining,paused,ok,min_pause,increase_interval,usage"`
 	// Owner is the name of the controller.
 	Owner string `json:"owner,omitempty"`
 	Epoch uint64 `json:"epoch"`
@@ -148,6 +148,8 @@ type ChargerStatus struct {
 	ExposureAmps int32 `json:"exposure_amps"`
 	Connected    bool  `json:"connected"`
 	Responsive   bool  `json:"responsive"`
+	// MeasuredAmps is the latest metered current, if the charger reports one.
+	MeasuredAmps *int32 `json:"measured_amps,omitempty"`
 	// Slow is set if the charger answers, but takes over a second to put a limit in force.
 	Slow            bool       `json:"slow,omitempty"`
 	Draining        bool       `json:"draining"`
@@ -172,9 +174,11 @@ type ChargerStatus struct {
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,worst_case,idle,unresponsive,draining"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,worst_case,idle,unresponsive,draining,min_pause,increase_interval,usage"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
+	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends.
+	RemainingMS int64 `json:"remaining_ms,omitempty"`
 	// Rule is empty for a circuit that is limited by its rating.
 	Rule     string   `json:"rule,omitempty"`
 	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot,total"`

@@ -85,3 +85,9 @@ func (c *Client) RetireCharger(ctx context.Context, id string, options WriteOpti
 func (c *Client) IsolateCharger(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
 	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPost, getChargerPath(id)+"/isolate", nil, options))
 }
+
+// ResetCharger stops counting a repaired charger at its hardware maximum, which began
+// when it was measured above its limit.
+func (c *Client) ResetCharger(ctx context.Context, id string, options WriteOptions) (*WriteResult, error) {
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPost, getChargerPath(id)+"/reset", nil, options))
+}

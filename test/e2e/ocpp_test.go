@@ -22,6 +22,7 @@ func useOCPP(depot topology.Depot, index int, model topology.OCPPModel) *topolog
 	charger := &depot.Chargers[index]
 	model.LeaseSeconds, model.ReplyTimeoutSeconds = topology.MinLeaseSeconds, 2
 	charger.Protocol, charger.OCPP, charger.SettleSeconds, charger.MinPauseSeconds = topology.ProtocolOCPP, &model, new(int32(0)), new(int32(0))
+	charger.MinIncreaseIntervalSeconds = new(int32(0))
 	return charger
 }
 

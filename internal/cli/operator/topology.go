@@ -13,7 +13,7 @@ import (
 func newTopologyCommand() *cobra.Command {
 	return newGroupCommand("topology", "Validate, compare, apply and export the depots' wiring",
 		newTopologyValidateCommand(), newTopologyDiffCommand(), newTopologyApplyCommand(), newTopologyExportCommand(),
-		newTopologyRetireCommand(), newTopologyIsolateCommand())
+		newTopologyRetireCommand(), newTopologyIsolateCommand(), newTopologyResetCommand())
 }
 
 // topologyFile is the input of validate, diff and apply.
@@ -152,5 +152,23 @@ If it is not, its circuit can be overdrawn. The audit trail records the attestat
 			return err
 		}
 		return s.printMessage(result, "Released the current of %s.", arguments[0])
+	})
+}
+
+func newTopologyResetCommand() *cobra.Command {
+	s := new(session)
+	command := &cobra.Command{
+		Use:               "reset CHARGER",
+		Short:             "Trust a repaired charger again that was measured above its limit",
+		Example:           "  ampgrant topology reset north-001",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: s.completeIDs(listChargerIDs),
+	}
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		result, err := s.api.ResetCharger(ctx, arguments[0], client.WriteOptions{})
+		if err != nil {
+			return err
+		}
+		return s.printMessage(result, "%s counts at its limit again.", arguments[0])
 	})
 }

@@ -79,6 +79,7 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 				settings: []attribute{
 					{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps},
 					{"settle_seconds", charger.GetSettleSeconds()}, {"min_pause_seconds", charger.GetMinPauseSeconds()},
+					{"min_increase_interval_seconds", charger.GetMinIncreaseIntervalSeconds()},
 					{"hardware_max_amps", hardwareMaxAmps}, {"ocpp", model},
 				},
 			}

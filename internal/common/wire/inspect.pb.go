@@ -141,8 +141,10 @@ type DepotSummary struct {
 	// Chargers with an uncontrolled_reason, and with a fault.
 	UncontrolledCount int32 `protobuf:"varint,50,opt,name=uncontrolled_count,json=uncontrolledCount,proto3" json:"uncontrolled_count,omitempty"`
 	FaultyCount       int32 `protobuf:"varint,51,opt,name=faulty_count,json=faultyCount,proto3" json:"faulty_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Chargers that were measured above their limit and not reset since.
+	OverdrawingCount int32 `protobuf:"varint,34,opt,name=overdrawing_count,json=overdrawingCount,proto3" json:"overdrawing_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DepotSummary) Reset() {
@@ -339,6 +341,13 @@ func (x *DepotSummary) GetUncontrolledCount() int32 {
 func (x *DepotSummary) GetFaultyCount() int32 {
 	if x != nil {
 		return x.FaultyCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetOverdrawingCount() int32 {
+	if x != nil {
+		return x.OverdrawingCount
 	}
 	return 0
 }
@@ -669,8 +678,10 @@ type ChargerReport struct {
 	Protocol           string `protobuf:"bytes,50,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	UncontrolledReason string `protobuf:"bytes,51,opt,name=uncontrolled_reason,json=uncontrolledReason,proto3" json:"uncontrolled_reason,omitempty"`
 	Fault              string `protobuf:"bytes,52,opt,name=fault,proto3" json:"fault,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The latest metered current, if the charger reports one.
+	MeasuredAmps  *int32 `protobuf:"varint,41,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChargerReport) Reset() {
@@ -857,6 +868,13 @@ func (x *ChargerReport) GetFault() string {
 	return ""
 }
 
+func (x *ChargerReport) GetMeasuredAmps() int32 {
+	if x != nil && x.MeasuredAmps != nil {
+		return *x.MeasuredAmps
+	}
+	return 0
+}
+
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -873,8 +891,10 @@ type Constraint struct {
 	// For "circuit": what other loads take of amps on the charger's tightest phase, and its BaseLoadReport.source.
 	BaseLoadAmps   int32  `protobuf:"varint,60,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	BaseLoadSource string `protobuf:"bytes,61,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For "min_pause" and "increase_interval": the time until the limit may rise.
+	RemainingMs   int64 `protobuf:"varint,20,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Constraint) Reset() {
@@ -954,6 +974,13 @@ func (x *Constraint) GetBaseLoadSource() string {
 		return x.BaseLoadSource
 	}
 	return ""
+}
+
+func (x *Constraint) GetRemainingMs() int64 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
 }
 
 type PendingIncrease struct {
@@ -1552,7 +1579,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xe7\a\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\x94\b\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1580,7 +1607,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vbound_count\x18! \x01(\x05R\n" +
 	"boundCount\x12-\n" +
 	"\x12uncontrolled_count\x182 \x01(\x05R\x11uncontrolledCount\x12!\n" +
-	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x1a9\n" +
+	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x12+\n" +
+	"\x11overdrawing_count\x18\" \x01(\x05R\x10overdrawingCount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
@@ -1607,7 +1635,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xb7\x06\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xf3\x06\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1637,8 +1665,10 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0fworst_case_amps\x18< \x01(\x05H\x00R\rworstCaseAmps\x88\x01\x01\x12\x1a\n" +
 	"\bprotocol\x182 \x01(\tR\bprotocol\x12/\n" +
 	"\x13uncontrolled_reason\x183 \x01(\tR\x12uncontrolledReason\x12\x14\n" +
-	"\x05fault\x184 \x01(\tR\x05faultB\x12\n" +
-	"\x10_worst_case_amps\"\xd9\x01\n" +
+	"\x05fault\x184 \x01(\tR\x05fault\x12(\n" +
+	"\rmeasured_amps\x18) \x01(\x05H\x01R\fmeasuredAmps\x88\x01\x01B\x12\n" +
+	"\x10_worst_case_ampsB\x10\n" +
+	"\x0e_measured_amps\"\xfc\x01\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -1648,7 +1678,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\arule_id\x18\x04 \x01(\tR\x06ruleId\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12$\n" +
 	"\x0ebase_load_amps\x18< \x01(\x05R\fbaseLoadAmps\x12(\n" +
-	"\x10base_load_source\x18= \x01(\tR\x0ebaseLoadSource\"\x88\x01\n" +
+	"\x10base_load_source\x18= \x01(\tR\x0ebaseLoadSource\x12!\n" +
+	"\fremaining_ms\x18\x14 \x01(\x03R\vremainingMs\"\x88\x01\n" +
 	"\x0fPendingIncrease\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +

@@ -86,6 +86,7 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.BoundCount = m.BoundCount
 	r.UncontrolledCount = m.UncontrolledCount
 	r.FaultyCount = m.FaultyCount
+	r.OverdrawingCount = m.OverdrawingCount
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -240,6 +241,10 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 		tmpVal := *rhs
 		r.WorstCaseAmps = &tmpVal
 	}
+	if rhs := m.MeasuredAmps; rhs != nil {
+		tmpVal := *rhs
+		r.MeasuredAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +268,7 @@ func (m *Constraint) CloneVT() *Constraint {
 	r.CapScope = m.CapScope
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.BaseLoadSource = m.BaseLoadSource
+	r.RemainingMs = m.RemainingMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -627,6 +633,9 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 	if this.BoundCount != that.BoundCount {
 		return false
 	}
+	if this.OverdrawingCount != that.OverdrawingCount {
+		return false
+	}
 	if this.UncontrolledCount != that.UncontrolledCount {
 		return false
 	}
@@ -877,6 +886,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 	if this.Slow != that.Slow {
 		return false
 	}
+	if p, q := this.MeasuredAmps, that.MeasuredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.Protocol != that.Protocol {
 		return false
 	}
@@ -915,6 +927,9 @@ func (this *Constraint) EqualVT(that *Constraint) bool {
 		return false
 	}
 	if this.RuleId != that.RuleId {
+		return false
+	}
+	if this.RemainingMs != that.RemainingMs {
 		return false
 	}
 	if this.CapScope != that.CapScope {
@@ -1394,6 +1409,13 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncontrolledCount))
 		i--
 		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.OverdrawingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdrawingCount))
+		i--
+		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x90
 	}
@@ -1882,6 +1904,13 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.MeasuredAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MeasuredAmps))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Slow {
 		i--
 		if m.Slow {
@@ -2069,6 +2098,13 @@ func (m *Constraint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.RemainingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.RuleId) > 0 {
 		i -= len(m.RuleId)
@@ -2772,6 +2808,9 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.BoundCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BoundCount))
 	}
+	if m.OverdrawingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdrawingCount))
+	}
 	if m.UncontrolledCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncontrolledCount))
 	}
@@ -2960,6 +2999,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 	if m.Slow {
 		n += 3
 	}
+	if m.MeasuredAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MeasuredAmps))
+	}
 	l = len(m.Protocol)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2999,6 +3041,9 @@ func (m *Constraint) SizeVT() (n int) {
 	l = len(m.RuleId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemainingMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingMs))
 	}
 	l = len(m.CapScope)
 	if l > 0 {
@@ -3948,6 +3993,25 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BoundCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdrawingCount", wireType)
+			}
+			m.OverdrawingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdrawingCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5165,6 +5229,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MeasuredAmps = &v
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
@@ -5447,6 +5531,25 @@ func (m *Constraint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RuleId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingMs", wireType)
+			}
+			m.RemainingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapScope", wireType)

@@ -195,9 +195,10 @@ type Charger struct {
 	// Bit 0 is phase 1.
 	PhaseMask uint32 `protobuf:"varint,6,opt,name=phase_mask,json=phaseMask,proto3" json:"phase_mask,omitempty"`
 	// Empty for the native protocol.
-	Protocol        string `protobuf:"bytes,7,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	SettleSeconds   int32  `protobuf:"varint,8,opt,name=settle_seconds,json=settleSeconds,proto3" json:"settle_seconds,omitempty"`
-	MinPauseSeconds int32  `protobuf:"varint,9,opt,name=min_pause_seconds,json=minPauseSeconds,proto3" json:"min_pause_seconds,omitempty"`
+	Protocol                   string `protobuf:"bytes,7,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	SettleSeconds              int32  `protobuf:"varint,8,opt,name=settle_seconds,json=settleSeconds,proto3" json:"settle_seconds,omitempty"`
+	MinPauseSeconds            int32  `protobuf:"varint,9,opt,name=min_pause_seconds,json=minPauseSeconds,proto3" json:"min_pause_seconds,omitempty"`
+	MinIncreaseIntervalSeconds int32  `protobuf:"varint,10,opt,name=min_increase_interval_seconds,json=minIncreaseIntervalSeconds,proto3" json:"min_increase_interval_seconds,omitempty"`
 	// The next two are set if and only if protocol is ocpp.
 	HardwareMaxAmps int32      `protobuf:"varint,20,opt,name=hardware_max_amps,json=hardwareMaxAmps,proto3" json:"hardware_max_amps,omitempty"`
 	Ocpp            *OcppModel `protobuf:"bytes,21,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
@@ -294,6 +295,13 @@ func (x *Charger) GetSettleSeconds() int32 {
 func (x *Charger) GetMinPauseSeconds() int32 {
 	if x != nil {
 		return x.MinPauseSeconds
+	}
+	return 0
+}
+
+func (x *Charger) GetMinIncreaseIntervalSeconds() int32 {
+	if x != nil {
+		return x.MinIncreaseIntervalSeconds
 	}
 	return 0
 }
@@ -827,7 +835,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
 	"\vrating_amps\x18\x03 \x01(\x05R\n" +
 	"ratingAmps\x12+\n" +
-	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\xf9\x02\n" +
+	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\xbc\x03\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -838,7 +846,9 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"phase_mask\x18\x06 \x01(\rR\tphaseMask\x12\x1a\n" +
 	"\bprotocol\x18\a \x01(\tR\bprotocol\x12%\n" +
 	"\x0esettle_seconds\x18\b \x01(\x05R\rsettleSeconds\x12*\n" +
-	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\x12*\n" +
+	"\x11min_pause_seconds\x18\t \x01(\x05R\x0fminPauseSeconds\x12A\n" +
+	"\x1dmin_increase_interval_seconds\x18\n" +
+	" \x01(\x05R\x1aminIncreaseIntervalSeconds\x12*\n" +
 	"\x11hardware_max_amps\x18\x14 \x01(\x05R\x0fhardwareMaxAmps\x12/\n" +
 	"\x04ocpp\x18\x15 \x01(\v2\x1b.ampgrant.wire.v1.OcppModelR\x04ocpp\"\xa7\x02\n" +
 	"\tOcppModel\x12\x14\n" +

@@ -94,6 +94,7 @@ func (m *Charger) CloneVT() *Charger {
 	r.Protocol = m.Protocol
 	r.SettleSeconds = m.SettleSeconds
 	r.MinPauseSeconds = m.MinPauseSeconds
+	r.MinIncreaseIntervalSeconds = m.MinIncreaseIntervalSeconds
 	r.HardwareMaxAmps = m.HardwareMaxAmps
 	r.Ocpp = m.Ocpp.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -414,6 +415,9 @@ func (this *Charger) EqualVT(that *Charger) bool {
 		return false
 	}
 	if this.MinPauseSeconds != that.MinPauseSeconds {
+		return false
+	}
+	if this.MinIncreaseIntervalSeconds != that.MinIncreaseIntervalSeconds {
 		return false
 	}
 	if this.HardwareMaxAmps != that.HardwareMaxAmps {
@@ -880,6 +884,11 @@ func (m *Charger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.MinIncreaseIntervalSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIncreaseIntervalSeconds))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MinPauseSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPauseSeconds))
@@ -1480,6 +1489,9 @@ func (m *Charger) SizeVT() (n int) {
 	}
 	if m.MinPauseSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPauseSeconds))
+	}
+	if m.MinIncreaseIntervalSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIncreaseIntervalSeconds))
 	}
 	if m.HardwareMaxAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HardwareMaxAmps))
@@ -2426,6 +2438,25 @@ func (m *Charger) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinPauseSeconds |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIncreaseIntervalSeconds", wireType)
+			}
+			m.MinIncreaseIntervalSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIncreaseIntervalSeconds |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -634,7 +634,13 @@ type ChargerRecord struct {
 	StepCeilings []*StepCeiling `protobuf:"bytes,11,rep,name=step_ceilings,json=stepCeilings,proto3" json:"step_ceilings,omitempty"`
 	// If not 0, the exposure is within fallback_ceiling_amps this long after the
 	// write. Otherwise that may take a whole lease.
-	HoldMs        uint32 `protobuf:"varint,12,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,12,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// The charger was measured above its exposure. Only an admin's reset clears this.
+	IsOverdrawing bool `protobuf:"varint,13,opt,name=is_overdrawing,json=isOverdrawing,proto3" json:"is_overdrawing,omitempty"`
+	// When a paused vehicle may start again, by the store leader's clock.
+	PausedUntilUnixMicros int64 `protobuf:"varint,14,opt,name=paused_until_unix_micros,json=pausedUntilUnixMicros,proto3" json:"paused_until_unix_micros,omitempty"`
+	// If not 0, the bound of a vehicle that keeps drawing far less than its limit.
+	UsageAmps     int32 `protobuf:"varint,15,opt,name=usage_amps,json=usageAmps,proto3" json:"usage_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +762,27 @@ func (x *ChargerRecord) GetStepCeilings() []*StepCeiling {
 func (x *ChargerRecord) GetHoldMs() uint32 {
 	if x != nil {
 		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *ChargerRecord) GetIsOverdrawing() bool {
+	if x != nil {
+		return x.IsOverdrawing
+	}
+	return false
+}
+
+func (x *ChargerRecord) GetPausedUntilUnixMicros() int64 {
+	if x != nil {
+		return x.PausedUntilUnixMicros
+	}
+	return 0
+}
+
+func (x *ChargerRecord) GetUsageAmps() int32 {
+	if x != nil {
+		return x.UsageAmps
 	}
 	return 0
 }
@@ -1049,7 +1076,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\x91\x04\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\x90\x05\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1067,7 +1094,11 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	" \x03(\fR\x10retiredDeviceIds\x12#\n" +
 	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\x12B\n" +
 	"\rstep_ceilings\x18\v \x03(\v2\x1d.ampgrant.wire.v1.StepCeilingR\fstepCeilings\x12\x17\n" +
-	"\ahold_ms\x18\f \x01(\rR\x06holdMs\"M\n" +
+	"\ahold_ms\x18\f \x01(\rR\x06holdMs\x12%\n" +
+	"\x0eis_overdrawing\x18\r \x01(\bR\risOverdrawing\x127\n" +
+	"\x18paused_until_unix_micros\x18\x0e \x01(\x03R\x15pausedUntilUnixMicros\x12\x1d\n" +
+	"\n" +
+	"usage_amps\x18\x0f \x01(\x05R\tusageAmps\"M\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xa1\x03\n" +

@@ -229,6 +229,9 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.Responsive = m.Responsive
 	r.IsConfigured = m.IsConfigured
 	r.HoldMs = m.HoldMs
+	r.IsOverdrawing = m.IsOverdrawing
+	r.PausedUntilUnixMicros = m.PausedUntilUnixMicros
+	r.UsageAmps = m.UsageAmps
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -734,6 +737,15 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		}
 	}
 	if this.HoldMs != that.HoldMs {
+		return false
+	}
+	if this.IsOverdrawing != that.IsOverdrawing {
+		return false
+	}
+	if this.PausedUntilUnixMicros != that.PausedUntilUnixMicros {
+		return false
+	}
+	if this.UsageAmps != that.UsageAmps {
 		return false
 	}
 	if this.IsConfigured != that.IsConfigured {
@@ -1433,6 +1445,26 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.UsageAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsageAmps))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.PausedUntilUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedUntilUnixMicros))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.IsOverdrawing {
+		i--
+		if m.IsOverdrawing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HoldMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldMs))
 		i--
@@ -1978,6 +2010,15 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	}
 	if m.HoldMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldMs))
+	}
+	if m.IsOverdrawing {
+		n += 2
+	}
+	if m.PausedUntilUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PausedUntilUnixMicros))
+	}
+	if m.UsageAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsageAmps))
 	}
 	if m.IsConfigured {
 		n += 3
@@ -3705,6 +3746,64 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverdrawing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverdrawing = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedUntilUnixMicros", wireType)
+			}
+			m.PausedUntilUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedUntilUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageAmps", wireType)
+			}
+			m.UsageAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsageAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

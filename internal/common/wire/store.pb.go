@@ -152,6 +152,7 @@ type Write struct {
 	//	*Write_Topology
 	//	*Write_RetireChargerId
 	//	*Write_IsolateChargerId
+	//	*Write_ResetChargerId
 	//	*Write_CreateToken
 	//	*Write_RevokeTokenId
 	//	*Write_ConfirmRecovery
@@ -262,6 +263,15 @@ func (x *Write) GetIsolateChargerId() string {
 	return ""
 }
 
+func (x *Write) GetResetChargerId() string {
+	if x != nil {
+		if x, ok := x.Change.(*Write_ResetChargerId); ok {
+			return x.ResetChargerId
+		}
+	}
+	return ""
+}
+
 func (x *Write) GetCreateToken() *Token {
 	if x != nil {
 		if x, ok := x.Change.(*Write_CreateToken); ok {
@@ -352,6 +362,11 @@ type Write_IsolateChargerId struct {
 	IsolateChargerId string `protobuf:"bytes,7,opt,name=isolate_charger_id,json=isolateChargerId,proto3,oneof"`
 }
 
+type Write_ResetChargerId struct {
+	// Trusts a charger again that was measured above its limit.
+	ResetChargerId string `protobuf:"bytes,40,opt,name=reset_charger_id,json=resetChargerId,proto3,oneof"`
+}
+
 type Write_CreateToken struct {
 	CreateToken *Token `protobuf:"bytes,8,opt,name=create_token,json=createToken,proto3,oneof"`
 }
@@ -385,6 +400,8 @@ func (*Write_Topology) isWrite_Change() {}
 func (*Write_RetireChargerId) isWrite_Change() {}
 
 func (*Write_IsolateChargerId) isWrite_Change() {}
+
+func (*Write_ResetChargerId) isWrite_Change() {}
 
 func (*Write_CreateToken) isWrite_Change() {}
 
@@ -2192,7 +2209,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc0\x05\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xec\x05\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
@@ -2200,7 +2217,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05rules\x18\x04 \x01(\v2\x1b.ampgrant.wire.v1.RuleBatchH\x00R\x05rules\x12>\n" +
 	"\btopology\x18\x05 \x01(\v2 .ampgrant.wire.v1.TopologyChangeH\x00R\btopology\x12,\n" +
 	"\x11retire_charger_id\x18\x06 \x01(\tH\x00R\x0fretireChargerId\x12.\n" +
-	"\x12isolate_charger_id\x18\a \x01(\tH\x00R\x10isolateChargerId\x12<\n" +
+	"\x12isolate_charger_id\x18\a \x01(\tH\x00R\x10isolateChargerId\x12*\n" +
+	"\x10reset_charger_id\x18( \x01(\tH\x00R\x0eresetChargerId\x12<\n" +
 	"\fcreate_token\x18\b \x01(\v2\x17.ampgrant.wire.v1.TokenH\x00R\vcreateToken\x12(\n" +
 	"\x0frevoke_token_id\x18\t \x01(\tH\x00R\rrevokeTokenId\x12+\n" +
 	"\x10confirm_recovery\x18\x1e \x01(\bH\x00R\x0fconfirmRecovery\x12$\n" +
@@ -2515,6 +2533,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Write_Topology)(nil),
 		(*Write_RetireChargerId)(nil),
 		(*Write_IsolateChargerId)(nil),
+		(*Write_ResetChargerId)(nil),
 		(*Write_CreateToken)(nil),
 		(*Write_RevokeTokenId)(nil),
 		(*Write_ConfirmRecovery)(nil),

@@ -79,6 +79,15 @@ func (m *Write_IsolateChargerId) CloneVT() isWrite_Change {
 	return r
 }
 
+func (m *Write_ResetChargerId) CloneVT() isWrite_Change {
+	if m == nil {
+		return (*Write_ResetChargerId)(nil)
+	}
+	r := new(Write_ResetChargerId)
+	r.ResetChargerId = m.ResetChargerId
+	return r
+}
+
 func (m *Write_CreateToken) CloneVT() isWrite_Change {
 	if m == nil {
 		return (*Write_CreateToken)(nil)
@@ -1030,6 +1039,23 @@ func (this *Write_ConfirmRecovery) EqualVT(thatIface isWrite_Change) bool {
 		return false
 	}
 	if this.ConfirmRecovery != that.ConfirmRecovery {
+		return false
+	}
+	return true
+}
+
+func (this *Write_ResetChargerId) EqualVT(thatIface isWrite_Change) bool {
+	that, ok := thatIface.(*Write_ResetChargerId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ResetChargerId != that.ResetChargerId {
 		return false
 	}
 	return true
@@ -2407,6 +2433,22 @@ func (m *Write_ConfirmRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0xf0
+	return len(dAtA) - i, nil
+}
+func (m *Write_ResetChargerId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Write_ResetChargerId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ResetChargerId)
+	copy(dAtA[i:], m.ResetChargerId)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResetChargerId)))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xc2
 	return len(dAtA) - i, nil
 }
 func (m *Write_Reading) MarshalToVT(dAtA []byte) (int, error) {
@@ -4290,6 +4332,16 @@ func (m *Write_ConfirmRecovery) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Write_ResetChargerId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ResetChargerId)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Write_Reading) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5515,6 +5567,38 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &Write_ConfirmRecovery{ConfirmRecovery: b}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetChargerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Change = &Write_ResetChargerId{ResetChargerId: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)

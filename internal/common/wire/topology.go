@@ -30,14 +30,15 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 
 func encodeCharger(charger *topology.Charger) *Charger {
 	encoded := &Charger{
-		Id:              charger.ID,
-		Circuit:         charger.Circuit,
-		MaxAmps:         charger.MaxAmps,
-		MinAmps:         charger.GetMinAmps(),
-		FallbackAmps:    charger.FallbackAmps,
-		PhaseMask:       uint32(charger.GetPhaseMask()),
-		SettleSeconds:   charger.GetSettleSeconds(),
-		MinPauseSeconds: charger.GetMinPauseSeconds(),
+		Id:                         charger.ID,
+		Circuit:                    charger.Circuit,
+		MaxAmps:                    charger.MaxAmps,
+		MinAmps:                    charger.GetMinAmps(),
+		FallbackAmps:               charger.FallbackAmps,
+		PhaseMask:                  uint32(charger.GetPhaseMask()),
+		SettleSeconds:              charger.GetSettleSeconds(),
+		MinPauseSeconds:            charger.GetMinPauseSeconds(),
+		MinIncreaseIntervalSeconds: charger.GetMinIncreaseIntervalSeconds(),
 	}
 	if charger.Protocol != topology.ProtocolNative {
 		encoded.Protocol = string(charger.Protocol)
@@ -90,6 +91,9 @@ func (c *Charger) Decode() topology.Charger {
 	}
 	if c.MinPauseSeconds != charger.GetMinPauseSeconds() {
 		charger.MinPauseSeconds = new(c.MinPauseSeconds)
+	}
+	if c.MinIncreaseIntervalSeconds != charger.GetMinIncreaseIntervalSeconds() {
+		charger.MinIncreaseIntervalSeconds = new(c.MinIncreaseIntervalSeconds)
 	}
 	if c.HardwareMaxAmps != c.MaxAmps {
 		charger.HardwareMaxAmps = c.HardwareMaxAmps

@@ -42,6 +42,8 @@ func newDemoDepot(id, timeZone, region string, panelCount int) topology.Depot {
 		for range chargersPerCircuit {
 			number := len(depot.Chargers) + 1
 			charger := topology.Charger{ID: fmt.Sprintf("%s-%03d", id, number), Circuit: circuit.ID, MaxAmps: 32, FallbackAmps: 6}
+			// A vehicle has 5 s to follow a decrease (IEC 61851-1).
+			charger.SettleSeconds, charger.MinPauseSeconds = new(int32(5)), new(int32(30))
 			if number%5 == 0 {
 				charger.MaxAmps = 80
 			}

@@ -20,6 +20,8 @@ type ChargerPatch struct {
 	Duplicate       *float64 `json:"duplicate,omitempty" minimum:"0" maximum:"1"`
 	ApplyDelayMs    *float64 `json:"apply_delay_ms,omitempty" minimum:"0" maximum:"3600000"`
 	ClockDriftPPM   *int32   `json:"clock_drift_ppm,omitempty" minimum:"-100000" maximum:"100000"`
+	// MeasuredAmps makes a native charger report this reading, whatever its limit.
+	MeasuredAmps *int32 `json:"measured_amps,omitempty" minimum:"0" maximum:"100000"`
 
 	// Only OCPP chargers use these.
 	ProfileFault    *ocppcharger.ProfileFault `json:"profile_fault,omitempty" enum:"none,ignore,reject,fail_write,unsupported"`
@@ -33,6 +35,9 @@ func (d *device) applyPatch(patch *ChargerPatch) {
 		patch.applyToLinks(&d.uplink.impairment, &d.downlink.impairment)
 		patchDuration(&d.applyDelay, patch.ApplyDelayMs)
 		d.logic.SetApplyDelay(d.applyDelay)
+		if patch.MeasuredAmps != nil {
+			d.logic.SetMeasurement(*patch.MeasuredAmps)
+		}
 		if patch.ClockDriftPPM != nil {
 			d.clock.setDrift(now, *patch.ClockDriftPPM)
 		}

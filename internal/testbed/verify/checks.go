@@ -37,6 +37,7 @@ const (
 	checkGrantedLimit
 	checkFallbackMinimum
 	checkNeedlessStops
+	checkMinPause
 	checkCount
 )
 
@@ -65,6 +66,7 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkGrantedLimit:      {promiseLease, "granted_limit"},
 	checkFallbackMinimum:   {promiseLease, "fallback_minimum"},
 	checkNeedlessStops:     {promiseNoStop, "needless_stops"},
+	checkMinPause:          {promiseNoStop, "min_pause"},
 }
 
 // checkResults collects the results of checks. Each goroutine has its own.

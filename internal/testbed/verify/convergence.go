@@ -44,6 +44,8 @@ type referenceCharger struct {
 	// mismatchStart is when the active limit left the target, or never.
 	mismatchStart int64
 	pastTargets   []pastTarget
+	// boundAmps is noBound unless the charger pauses or waits for its next increase.
+	boundAmps int32
 }
 
 // usage has integrals over the measured time.
@@ -73,10 +75,17 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot), baseLoads: c.listReferenceBaseLoads(),
 	}
 	r.slow = c.newSlowTracker(rules)
+	bounds := c.listBounds()
+	for index := range r.tracked {
+		r.tracked[index].boundAmps = noBound
+	}
 	// At equal times the order is rules, exposures, states: a cause precedes its effect.
 	applyInputs := func(until int64) {
 		for {
 			switch {
+			case len(bounds) > 0 && bounds[0].time <= until && (len(steps) == 0 || bounds[0].time <= steps[0].time):
+				r.applyBound(bounds[0])
+				bounds = bounds[1:]
 			case len(steps) > 0 && steps[0].time <= until && (len(exposures) == 0 || steps[0].time <= exposures[0].time):
 				r.applyBaseLoads(steps[0].time)
 				steps = r.applySteps(steps)
@@ -162,6 +171,21 @@ func (r *referenceReplay) applyExposure(exposure exposureChange) {
 	}
 }
 
+func (r *referenceReplay) getDemand(index int) demand {
+	tracked := &r.tracked[index]
+	s := tracked.state
+	input := demand{s.demandMinAmps, s.demandMaxAmps, s.energyStep, s.isImpaired, r.allocator.demands[index].fixedAmps}
+	return r.depot.chargers[index].applyBound(input, tracked.boundAmps)
+}
+
+func (r *referenceReplay) applyBound(b bound) {
+	if tracked := &r.tracked[b.charger]; tracked.boundAmps != b.amps {
+		tracked.boundAmps = b.amps
+		r.allocator.demands[b.charger] = r.getDemand(b.charger)
+		r.updateTargets(b.time, nil)
+	}
+}
+
 func (r *referenceReplay) applyState(s *state) {
 	index := int(s.charger)
 	tracked := &r.tracked[index]
@@ -173,10 +197,11 @@ func (r *referenceReplay) applyState(s *state) {
 	}
 	r.cutTracker.addActiveAmps(r.depot.chargers[index], s.activeAmps-previous.activeAmps, s.time)
 	input := &r.allocator.demands[index]
-	if next := (demand{s.demandMinAmps, s.demandMaxAmps, s.energyStep, s.isImpaired, input.fixedAmps}); next != *input || previous.bootID == 0 {
+	isArrival := previous.bootID != 0 && previous.demandMaxAmps == 0 && s.demandMaxAmps > 0
+	if next := r.getDemand(index); next != *input || previous.bootID == 0 {
 		*input = next
 		var cause *change
-		if previous.bootID != 0 && previous.demandMaxAmps == 0 && s.demandMaxAmps > 0 {
+		if isArrival {
 			cause = &change{start: s.time, arrival: s}
 			r.changes = append(r.changes, cause)
 		}

@@ -44,6 +44,9 @@ type chargerJSON struct {
 	FallbackAmps  int32  `json:"fallback_amps"`
 	Phases        []int  `json:"phases"`
 	SettleSeconds *int32 `json:"settle_seconds"`
+
+	MinPauseSeconds            *int32 `json:"min_pause_seconds"`
+	MinIncreaseIntervalSeconds *int32 `json:"min_increase_interval_seconds"`
 	ocppJSON
 }
 
@@ -95,7 +98,8 @@ type charger struct {
 	minAmps      int32
 	fallbackAmps int32
 	// settle is how long the vehicle of a native charger may go on drawing a superseded limit.
-	settle int64
+	settle                        int64
+	minPause, minIncreaseInterval int64
 	// ocpp is nil for a native charger.
 	ocpp *ocppModel
 }
@@ -193,6 +197,7 @@ func (d *depot) addCharger(source chargerJSON) error {
 	}
 	c := &charger{id: source.ID, depot: d, index: len(d.chargers), minAmps: defaultMinAmps, fallbackAmps: source.FallbackAmps}
 	c.ocpp = newOCPPModel(source)
+	c.setVehicleTiming(source)
 	if source.SettleSeconds != nil && c.ocpp == nil {
 		c.settle = int64(*source.SettleSeconds) * int64(time.Second)
 	}

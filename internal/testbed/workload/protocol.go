@@ -49,7 +49,7 @@ func (w *Workload) UseProtocol(protocol string) {
 	isOCPP := map[string]bool{}
 	for _, charger := range SelectOCPPChargers(w.Fleet, protocol) {
 		charger.Protocol, charger.OCPP, isOCPP[charger.ID] = topology.ProtocolOCPP, model, true
-		charger.SettleSeconds, charger.MinPauseSeconds = new(int32(0)), new(int32(0))
+		charger.SettleSeconds, charger.MinPauseSeconds, charger.MinIncreaseIntervalSeconds = new(int32(0)), new(int32(0)), new(int32(0))
 	}
 	if len(isOCPP) == 0 {
 		return

@@ -29,6 +29,8 @@ const (
 	// DefaultOCPPMinPauseSeconds protects vehicles that end the session after a few
 	// stops and starts in quick succession.
 	DefaultOCPPMinPauseSeconds = 60
+	// DefaultOCPPMinIncreaseIntervalSeconds spares the flash to which firmware writes each profile.
+	DefaultOCPPMinIncreaseIntervalSeconds = 30
 )
 
 // PhaseCount is the number of phases of every circuit.
@@ -90,6 +92,9 @@ type Charger struct {
 	// MinPauseSeconds is the least time for which a paused vehicle stays paused. It
 	// is nil for the protocol's default.
 	MinPauseSeconds *int32 `json:"min_pause_seconds,omitempty" round:"up"`
+	// MinIncreaseIntervalSeconds is the least time between two increases of the limit. It
+	// is nil for the protocol's default.
+	MinIncreaseIntervalSeconds *int32 `json:"min_increase_interval_seconds,omitempty" round:"up"`
 	// HardwareMaxAmps is what an OCPP charger can draw without any profile. It is 0 for MaxAmps.
 	HardwareMaxAmps int32 `json:"hardware_max_amps,omitempty" round:"up"`
 	// OCPP describes the model of an OCPP charger. It is nil for the defaults.
@@ -120,6 +125,14 @@ func (c *Charger) GetMinPauseSeconds() int32 {
 		return getOrDefault(c.MinPauseSeconds, DefaultOCPPMinPauseSeconds)
 	}
 	return getOrDefault(c.MinPauseSeconds, 0)
+}
+
+// GetMinIncreaseIntervalSeconds returns MinIncreaseIntervalSeconds or its default.
+func (c *Charger) GetMinIncreaseIntervalSeconds() int32 {
+	if c.Protocol == ProtocolOCPP {
+		return getOrDefault(c.MinIncreaseIntervalSeconds, DefaultOCPPMinIncreaseIntervalSeconds)
+	}
+	return getOrDefault(c.MinIncreaseIntervalSeconds, 0)
 }
 
 func getOrDefault(value *int32, defaultValue int32) int32 {

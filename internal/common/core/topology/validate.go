@@ -187,6 +187,7 @@ func (c *Charger) validate() error {
 		c.validateProtocol(),
 		invalid.CheckRange("settle_seconds", c.GetSettleSeconds(), 0, MaxSettleSeconds),
 		invalid.CheckRange("min_pause_seconds", c.GetMinPauseSeconds(), 0, MaxMinPauseSeconds),
+		invalid.CheckRange("min_increase_interval_seconds", c.GetMinIncreaseIntervalSeconds(), 0, MaxMinPauseSeconds),
 		c.validateOCPP(),
 	)
 }

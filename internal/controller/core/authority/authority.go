@@ -64,7 +64,9 @@ type chargerState struct {
 	// hold is the longest time for which one lease keeps current reserved.
 	hold    time.Duration
 	binding binding
-	goal    Goal
+	// isOverdrawing is set once a meter has shown the charger above its exposure.
+	isOverdrawing bool
+	goal          Goal
 }
 
 // Epoch describes the start of an epoch or an edit within one.
@@ -117,7 +119,9 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 		hold:         hold,
 		isConfigured: stored.IsConfigured,
 		binding:      binding{stored.DeviceId, stored.RetiredDeviceIds, inherited.isBound},
-		goal:         Goal{TargetAmps: inherited.targetAmps, Demand: inherited.demand, IsResponsive: inherited.isResponsive},
+		goal: Goal{
+			TargetAmps: inherited.targetAmps, Demand: inherited.demand, IsResponsive: inherited.isResponsive, VehicleState: inherited.vehicle,
+		},
 	}
 	a.writer.records[index] = recordState{written: inherited, usable: inherited.ceiling, highest: inherited.ceiling}
 
@@ -130,6 +134,9 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: unit.DistantFuture})
 	}
 	a.ledger.Reserve(index, reservation)
+	if stored.IsOverdrawing {
+		a.countOverdraw(index)
+	}
 	a.countIfUnconfigured(index)
 }
 

@@ -23,16 +23,25 @@ type Goal struct {
 	// readings, for as long as they last. Neither is stored.
 	MayBeMetered  bool
 	WorstCaseAmps unit.Amps
+	VehicleState
+}
+
+// VehicleState is the stored part of a vehicle.Vehicle.
+type VehicleState struct {
+	PausedUntil unit.StoreTime
+	UsageAmps   unit.Amps
 }
 
 // record is the part of a wire.ChargerRecord that changes within an epoch.
 type record struct {
 	ceiling
-	targetAmps   unit.Amps
-	demand       allocator.Demand
-	isResponsive bool
-	isBound      bool
-	isConfigured bool
+	targetAmps    unit.Amps
+	demand        allocator.Demand
+	isResponsive  bool
+	isBound       bool
+	isConfigured  bool
+	isOverdrawing bool
+	vehicle       VehicleState
 }
 
 // GetGoal returns the charger's latest goal, which at first is the stored one.
@@ -61,7 +70,7 @@ func (a *Authority) buildRecord(index int) (result record, required ceiling) {
 			a.writer.awaitingHeadroom.Add(index)
 		}
 	}
-	result = record{required, c.goal.TargetAmps, c.goal.Demand, c.goal.IsResponsive, len(c.binding.deviceID) > 0, c.isConfigured}
+	result = record{required, c.goal.TargetAmps, c.goal.Demand, c.goal.IsResponsive, len(c.binding.deviceID) > 0, c.isConfigured, c.isOverdrawing, c.goal.VehicleState}
 	switch {
 	case c.goal.IsResponsive && c.isFenced:
 		// An unfenced charger gets no slack: its exposure is the previous ceiling,
@@ -98,7 +107,8 @@ func (a *Authority) Review(now unit.Instant, index int) {
 	current, required := a.buildRecord(index)
 	written := &w.records[index].written
 	hasSameInputs := current.demand.IsEquivalent(written.demand) &&
-		current.isResponsive == written.isResponsive && current.isBound == written.isBound && current.isConfigured == written.isConfigured
+		current.isResponsive == written.isResponsive && current.isBound == written.isBound && current.isConfigured == written.isConfigured &&
+		current.isOverdrawing == written.isOverdrawing && current.vehicle == written.vehicle
 	isUnchanged := current.isEqual(&written.ceiling) && current.targetAmps == written.targetAmps
 	switch {
 	case !hasSameInputs || !isUnchanged && (a.layout.Chargers[index].Draining || !isSufficient(&written.ceiling, &required)):
@@ -122,12 +132,14 @@ func isSufficient(written, required *ceiling) bool {
 // decodeRecord counts a stored hold from now, which is after it was written.
 func decodeRecord(now unit.Instant, stored *wire.ChargerRecord) record {
 	result := record{
-		ceiling:      ceiling{limitAmps: unit.Amps(stored.LimitCeilingAmps), fallbackAmps: unit.Amps(stored.FallbackCeilingAmps), heldUntil: unit.DistantFuture},
-		targetAmps:   unit.Amps(stored.TargetAmps),
-		demand:       allocator.Demand{MinAmps: unit.Amps(stored.DemandMinAmps), MaxAmps: unit.Amps(stored.DemandMaxAmps), EnergyWh: stored.SessionEnergyWh},
-		isResponsive: stored.Responsive,
-		isBound:      len(stored.DeviceId) > 0,
-		isConfigured: stored.IsConfigured,
+		ceiling:       ceiling{limitAmps: unit.Amps(stored.LimitCeilingAmps), fallbackAmps: unit.Amps(stored.FallbackCeilingAmps), heldUntil: unit.DistantFuture},
+		targetAmps:    unit.Amps(stored.TargetAmps),
+		demand:        allocator.Demand{MinAmps: unit.Amps(stored.DemandMinAmps), MaxAmps: unit.Amps(stored.DemandMaxAmps), EnergyWh: stored.SessionEnergyWh},
+		isResponsive:  stored.Responsive,
+		isOverdrawing: stored.IsOverdrawing,
+		vehicle:       VehicleState{unit.StoreTime(stored.PausedUntilUnixMicros), unit.Amps(stored.UsageAmps)},
+		isBound:       len(stored.DeviceId) > 0,
+		isConfigured:  stored.IsConfigured,
 	}
 	if stored.HoldMs > 0 {
 		result.heldUntil = now.Add(time.Duration(stored.HoldMs) * time.Millisecond)
@@ -146,6 +158,8 @@ func (a *Authority) encodeRecord(now unit.Instant, index int, encoded *wire.Char
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = int32(written.demand.MinAmps), int32(written.demand.MaxAmps)
 	encoded.SessionEnergyWh = written.demand.EnergyWh
 	encoded.Responsive, encoded.IsConfigured = written.isResponsive, written.isConfigured
+	encoded.IsOverdrawing, encoded.UsageAmps = written.isOverdrawing, int32(written.vehicle.UsageAmps)
+	encoded.PausedUntilUnixMicros = int64(written.vehicle.PausedUntil)
 	if written.heldUntil != unit.DistantFuture {
 		encoded.HoldMs = uint32(max(written.heldUntil.Sub(now).Milliseconds(), 0) + 1)
 	}

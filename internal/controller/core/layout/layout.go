@@ -58,6 +58,8 @@ type Charger struct {
 	Settle time.Duration
 	// MinPause is the least time for which a paused vehicle stays paused.
 	MinPause time.Duration
+	// MinIncreaseInterval is the least time between two increases of the limit.
+	MinIncreaseInterval time.Duration
 	// HardwareMaxAmps and OCPP are set for ProtocolOCPP, with every default filled in.
 	HardwareMaxAmps unit.Amps
 	OCPP            *topology.OCPPModel
@@ -157,21 +159,22 @@ func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
 		}
 	}
 	l.Chargers = append(l.Chargers, Charger{
-		ID:              config.Id,
-		CircuitID:       config.Circuit,
-		MaxAmps:         unit.Amps(config.MaxAmps),
-		MinAmps:         unit.Amps(config.MinAmps),
-		FallbackAmps:    unit.Amps(config.FallbackAmps),
-		Protocol:        config.ResolveProtocol(),
-		Settle:          time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
-		MinPause:        time.Duration(config.MinPauseSeconds) * time.Second,
-		HardwareMaxAmps: unit.Amps(config.HardwareMaxAmps),
-		OCPP:            config.Ocpp.Decode(),
-		Draining:        draining,
-		PhaseMask:       config.PhaseMask,
-		RecordIndex:     len(l.Chargers),
-		Path:            path,
-		Counters:        counters,
+		ID:                  config.Id,
+		CircuitID:           config.Circuit,
+		MaxAmps:             unit.Amps(config.MaxAmps),
+		MinAmps:             unit.Amps(config.MinAmps),
+		FallbackAmps:        unit.Amps(config.FallbackAmps),
+		Protocol:            config.ResolveProtocol(),
+		Settle:              time.Duration(config.SettleSeconds) * time.Second * 101 / 100,
+		MinPause:            time.Duration(config.MinPauseSeconds) * time.Second,
+		MinIncreaseInterval: time.Duration(config.MinIncreaseIntervalSeconds) * time.Second,
+		HardwareMaxAmps:     unit.Amps(config.HardwareMaxAmps),
+		OCPP:                config.Ocpp.Decode(),
+		Draining:            draining,
+		PhaseMask:           config.PhaseMask,
+		RecordIndex:         len(l.Chargers),
+		Path:                path,
+		Counters:            counters,
 	})
 }
 

@@ -30,7 +30,9 @@ type account struct {
 	exposureAmps  unit.Amps
 	fallbackAmps  unit.Amps
 	worstCaseAmps unit.Amps
-	entries       []entry // In the order of their reservation.
+	// floorAmps is what the charger may draw whatever it is granted.
+	floorAmps unit.Amps
+	entries   []entry // In the order of their reservation.
 }
 
 type entry struct {
@@ -57,6 +59,12 @@ func New(depot *layout.Layout) *Ledger {
 func (l *Ledger) CopyAccount(charger int, source *Ledger, sourceCharger int) {
 	l.accounts[charger].entries = source.accounts[sourceCharger].entries
 	l.nextExpiry = unit.DistantPast
+	l.updateExposure(charger)
+}
+
+// SetFloor makes amps the charger's least exposure, with or without a lease.
+func (l *Ledger) SetFloor(charger int, amps unit.Amps) {
+	l.accounts[charger].floorAmps = amps
 	l.updateExposure(charger)
 }
 
@@ -95,6 +103,7 @@ func (l *Ledger) GetStandingLimit(charger int, storeTime unit.StoreTime) (amps u
 // GetExposureAt returns the charger's exposure from startsAt on, if it gets no
 // further grant. earliest is a lower bound of that time on the owner's clock.
 func (l *Ledger) GetExposureAt(charger int, startsAt unit.StoreTime, earliest unit.Instant) (amps unit.Amps) {
+	amps = l.accounts[charger].floorAmps
 	for index := range l.accounts[charger].entries {
 		if e := &l.accounts[charger].entries[index]; e.settledAt > earliest {
 			amps = max(amps, e.GetExposureAt(startsAt, earliest))
@@ -209,7 +218,7 @@ func (l *Ledger) Expire(confirmedAt unit.Instant) (lowered []int, expiryCount in
 
 func (l *Ledger) updateExposure(charger int) {
 	account := &l.accounts[charger]
-	var limitAmps, fallbackAmps unit.Amps
+	limitAmps, fallbackAmps := account.floorAmps, account.floorAmps
 	for index := range account.entries {
 		e := &account.entries[index]
 		limitAmps, fallbackAmps = max(limitAmps, e.LimitAmps), max(fallbackAmps, e.FallbackAmps)

@@ -59,7 +59,7 @@ func (l *Ledger) GetStandingWorstCase(charger int, storeTime unit.StoreTime) (am
 
 func (l *Ledger) updateWorstCase(charger int) {
 	account := &l.accounts[charger]
-	var amps unit.Amps
+	amps := account.floorAmps
 	for index := range account.entries {
 		amps = max(amps, account.entries[index].getWorstCaseAmps())
 	}

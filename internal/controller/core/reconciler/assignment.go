@@ -77,11 +77,13 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 			c.machine, c.handle = delivery.New(&r.shared, now, index), Handle(len(r.handles))
 			r.handles = append(r.handles, index)
 		} else {
-			c.machine, c.handle = previous.chargers[previousIndex].machine, previous.chargers[previousIndex].handle
+			*c = previous.chargers[previousIndex]
+			c.condition, c.lacksSteps = prompt, false
 			r.handles[c.handle] = index
 		}
 		c.progress = c.machine.GetProgress()
 		c.progress.Index = index
+		r.assignVehicle(now, index)
 		r.observeProgress(index)
 		r.dirty.Add(index)
 	}

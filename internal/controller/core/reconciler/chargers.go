@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/vehicle"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -34,6 +35,22 @@ type chargerState struct {
 	// condition and lacksSteps are as of the latest observeProgress.
 	condition  condition
 	lacksSteps bool
+
+	// vehicle is nil for a charger without a meter, a minimum pause or an increase interval.
+	vehicle *vehicle.Vehicle
+	// restraint and restraintDeadline are as of the latest observeVehicle.
+	restraint         vehicle.Restraint
+	restraintDeadline unit.Instant
+	// measuredAmps is nil or the latest reading, and sampleClock its time.
+	measuredAmps *int32
+	sampleClock  int64
+}
+
+func (c *chargerState) getDeadline() unit.Instant {
+	if c.vehicle == nil {
+		return c.progress.Deadline
+	}
+	return min(c.progress.Deadline, c.restraintDeadline)
 }
 
 // Attach admits a device's connection. The first device is bound to the id (S12).
@@ -74,6 +91,8 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	if r.chargers[index].machine.HandleStatus(now, route, status) {
 		r.dirty.Add(index)
 	}
+	r.observeVehicle(now, index)
+	r.readMeasurement(now, index, status)
 	r.observeProgress(index)
 	amps := r.authority.GetExposure(index)
 	if amps != previousAmps || !wasFenced {
@@ -85,12 +104,13 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 // observeProgress follows a change in the charger's state machine.
 func (r *Reconciler) observeProgress(index int) {
 	c := &r.chargers[index]
-	r.deadlines[index] = c.progress.Deadline
-	if !c.progress.Demand.IsEquivalent(r.demands[index]) {
+	r.deadlines[index] = c.getDeadline()
+	demand := c.restraint.Apply(&r.layout.Chargers[index], c.progress.Demand)
+	if !demand.IsEquivalent(r.demands[index]) {
 		r.needsAllocation = true
 		r.dirty.Add(index)
 	}
-	r.demands[index] = c.progress.Demand
+	r.demands[index] = demand
 	if c.lacksSteps != c.progress.LacksSteps {
 		c.lacksSteps = c.progress.LacksSteps
 		r.future.needsBudgets, r.needsAllocation = true, r.needsAllocation || r.future.hasHorizons()
@@ -114,7 +134,7 @@ func (r *Reconciler) observeProgress(index int) {
 
 func (r *Reconciler) getCondition(index int) condition {
 	switch progress := r.chargers[index].progress; {
-	case progress.State == delivery.Silent || progress.IsUncontrolled:
+	case progress.State == delivery.Silent || progress.IsUncontrolled || r.authority.IsOverdrawing(index):
 		return silent
 	case progress.State == delivery.Late || progress.IsSlow() || r.layout.Chargers[index].Settle > 0:
 		return lagging
@@ -147,6 +167,7 @@ func (r *Reconciler) scanTimers(now unit.Instant) {
 			if c.machine.Advance(now) {
 				r.dirty.Add(index)
 			}
+			r.observeVehicle(now, index)
 			r.observeProgress(index)
 		}
 		r.scheduleScan(now, index)

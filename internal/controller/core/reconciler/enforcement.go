@@ -123,7 +123,7 @@ func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []
 		if amps != oldTargets[index] {
 			changes = append(changes, &wire.TargetChange{
 				DepotId: s.summary.DepotId, ChargerId: s.layout.Chargers[index].ID,
-				OldTargetAmps: int32(oldTargets[index]), NewTargetAmps: int32(amps), Plugged: s.demands[index].MaxAmps > 0,
+				OldTargetAmps: int32(oldTargets[index]), NewTargetAmps: int32(amps), Plugged: s.chargers[index].demand.MaxAmps > 0,
 			})
 		}
 	}

@@ -34,9 +34,9 @@ func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
 }
 
 func (e *explainer) findConstraint(index int) *wire.Constraint {
-	config, demand, targetAmps := &e.layout.Chargers[index], &e.demands[index], e.chargers[index].targetAmps
+	config, demand, targetAmps := &e.layout.Chargers[index], &e.chargers[index].demand, e.chargers[index].targetAmps
 	capAmps, vehicleAmps := e.policy.Chargers[index].CapAmps, demand.GetUpperAmps(config.MinAmps)
-	upperAmps := min(capAmps, vehicleAmps)
+	upperAmps, restraint := min(capAmps, vehicleAmps), e.chargers[index].restraint
 	switch {
 	case config.Draining:
 		return &wire.Constraint{Kind: "draining"}
@@ -44,6 +44,8 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
 	case e.loads[index].condition == silent && demand.MaxAmps > 0:
 		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.loads[index].exposureAmps)}
+	case restraint.Kind != "" && targetAmps >= restraint.Amps && restraint.Amps < min(upperAmps, demand.MaxAmps):
+		return &wire.Constraint{Kind: restraint.Kind, Amps: int32(restraint.Amps), RemainingMs: restraint.Remaining.Milliseconds()}
 	case demand.MaxAmps == 0:
 		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps)}
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):

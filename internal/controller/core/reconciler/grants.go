@@ -10,8 +10,8 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 	for _, index := range r.dirty.Indexes {
 		c := &r.chargers[index]
 		r.authority.SetGoal(now, index, authority.Goal{
-			TargetAmps: r.targets[index], Demand: r.demands[index], IsResponsive: c.condition != silent, LacksSteps: c.lacksSteps,
-			MayBeMetered: r.mayBeMetered(index), WorstCaseAmps: r.getWorstCaseShare(index),
+			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, LacksSteps: c.lacksSteps,
+			MayBeMetered: r.mayBeMetered(index), WorstCaseAmps: r.getWorstCaseShare(index), VehicleState: r.getVehicleState(now, index),
 		})
 		isWaiting := r.isBelowTarget(index)
 		if isWaiting {
@@ -66,12 +66,15 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 		return
 	}
 	previousAmps, previousFallbackAmps := r.authority.GetExposure(index), r.authority.GetFallbackExposure(index)
-	limitAmps := r.chooseLimit(index, headroomAmps)
+	limitAmps, grantedAmps := r.chooseLimit(index, headroomAmps), c.progress.GrantedAmps
 	if r.delaysGrant(now, index, limitAmps) {
 		return
 	}
 	c.machine.Serve(now, limitAmps)
-	r.deadlines[index] = c.progress.Deadline
+	if c.vehicle != nil && c.progress.GrantedAmps != grantedAmps {
+		r.recordGrant(now, index, grantedAmps)
+	}
+	r.deadlines[index] = c.getDeadline()
 	r.scheduleScan(now, index)
 	if r.authority.GetExposure(index) != previousAmps || r.authority.GetFallbackExposure(index) != previousFallbackAmps {
 		r.authority.Review(now, index)
@@ -86,9 +89,11 @@ func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 		return limitAmps
 	}
 	// While a grant is in flight a partial increase waits, or each acknowledged 1 A cut would
-	// cause a grant. So does one that the write of a higher ceiling is about to supersede.
+	// cause a grant. So does one that the write of a higher ceiling is about to supersede, and one
+	// that would use up the charger's increase for a whole interval.
 	currentAmps := min(progress.GrantedAmps, r.authority.GetStandingLimit(index))
-	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > r.authority.GetCeiling(index)) {
+	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
+	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > r.authority.GetCeiling(index) || isPaced) {
 		limitAmps = min(limitAmps, currentAmps)
 	}
 	return r.authority.RoundToMinimum(index, limitAmps)

@@ -210,6 +210,7 @@ func (r *Reconciler) HandleConfirmation(startedAt unit.Instant, storeTime unit.S
 	r.authority.HandleConfirmation(startedAt, storeTime)
 	if isFirst {
 		r.authority.ApplyPassedSteps()
+		r.inheritPauses()
 	}
 	for _, index := range r.shared.Unanchored.Indexes {
 		r.dirty.Add(index)
@@ -251,6 +252,8 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 
 	lowered, expiryCount := r.authority.ExpireLeases()
 	for _, index := range lowered {
+		r.observeVehicle(now, index)
+		r.observeProgress(index)
 		r.handleExposureChange(index)
 	}
 	r.advanceReadings(now)

@@ -49,13 +49,15 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.OverCapCount, !slices.Equal(r.layout.GetPhases(counterBounds, circuit), r.layout.GetPhases(r.policy.Caps, circuit)))
 	}
 	for index := range r.chargers {
-		progress, isPlugged := r.chargers[index].progress, r.demands[index].MaxAmps > 0
+		progress := r.chargers[index].progress
+		isPlugged := progress.Demand.MaxAmps > 0
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
-		isCharging := progress.IsConnected && r.getLimitInForce(index) >= max(r.demands[index].MinAmps, 1)
+		isCharging := progress.IsConnected && r.getLimitInForce(index) >= max(progress.Demand.MinAmps, 1)
+		countIf(&summary.OverdrawingCount, a.IsOverdrawing(index))
 		countIf(&summary.BoundCount, a.IsBound(index))
 		countIf(&summary.ConnectedCount, progress.IsConnected)
 		countIf(&summary.UnresponsiveCount, progress.State == delivery.Silent)
-		description := r.chargers[index].machine.Describe()
+		description := r.describeCharger(index)
 		countIf(&summary.UncontrolledCount, description.UncontrolledReason != "")
 		countIf(&summary.FaultyCount, description.Fault != "")
 		countIf(&summary.PluggedCount, isPlugged)
@@ -121,7 +123,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 }
 
 func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerReport {
-	c, config, demand := &s.chargers[index], &s.layout.Chargers[index], &s.demands[index]
+	c, config, demand := &s.chargers[index], &s.layout.Chargers[index], &s.chargers[index].demand
 	return &wire.ChargerReport{
 		Id:                 config.ID,
 		Circuit:            config.CircuitID,
@@ -138,6 +140,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		UncontrolledReason: c.description.UncontrolledReason,
 		Fault:              c.description.Fault,
 		Slow:               c.isSlow,
+		MeasuredAmps:       c.measuredAmps,
 		Draining:           config.Draining,
 		DemandMinAmps:      int32(demand.MinAmps),
 		DemandMaxAmps:      int32(demand.MaxAmps),

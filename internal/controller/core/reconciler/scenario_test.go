@@ -151,6 +151,8 @@ func (s *scenario) runChargerCommand(c command, id string, d *device) {
 	case "plug":
 		d.demand.MinAmps = s.parseAmps(cmp.Or(c.options["min"], "0"))
 		s.setDemand(id, s.parseAmps(cmp.Or(c.options["max"], "32")))
+	case "bounce":
+		s.setDemand(id, 32-d.demand.MaxAmps)
 	case "unplug":
 		s.setDemand(id, 0)
 	case "cut-off":
@@ -166,6 +168,11 @@ func (s *scenario) runChargerCommand(c command, id string, d *device) {
 	case "slow":
 		d.applyDelay, d.linkDelay = s.parseDuration(c.options["apply"]), s.parseDuration(c.options["link"])
 		d.SetApplyDelay(d.applyDelay)
+	case "measure":
+		d.SetMeasurement(s.parseAmps(c.options["amps"]))
+	case "reset":
+		s.assignment.Records[slices.Index(s.listIDs(), id)].IsOverdrawing = false
+		s.publishEdit()
 	case "explain":
 		report := s.getReport(id)
 		s.printf("%s: limit %d A, fallback %d A, exposure %d A, responsive %t, limited by %s%s", id, report.LimitAmps, report.FallbackAmps,
@@ -188,6 +195,8 @@ func (s *scenario) addChargers(c command) {
 		config.FallbackAmps = s.parseAmps(cmp.Or(c.options["fallback"], "6"))
 		config.SettleSeconds = int32(s.parseDuration(c.options["settle"]).Seconds())
 		config.PhaseMask = uint32(s.parseAmps(cmp.Or(c.options["phase-mask"], "7")))
+		config.MinPauseSeconds = int32(s.parseDuration(c.options["pause"]).Seconds())
+		config.MinIncreaseIntervalSeconds = int32(s.parseDuration(c.options["interval"]).Seconds())
 		s.devices[id].lacksSteps = c.options["steps"] == "no"
 	}
 }
@@ -217,7 +226,7 @@ func (s *scenario) wait(c command) {
 	s.printf("%7v  %s", time.Duration(0), limits)
 	for elapsed, repeatAt := step, period; elapsed <= duration; elapsed += step {
 		if period > 0 && elapsed >= repeatAt {
-			s.runCommand(command{name: c.arguments[1]})
+			s.runCommand(command{name: c.arguments[1], arguments: c.arguments[2:]})
 			repeatAt += period
 		}
 		s.advance(step)

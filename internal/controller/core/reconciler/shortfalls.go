@@ -50,7 +50,8 @@ func (r *Reconciler) sampleShortfalls() {
 	}
 	c.chargers = append(c.chargers, make([]shortfall, len(r.handles)-len(c.chargers))...)
 	c.observed, c.isUnsaved, c.writeNumber = c.observed+elapsed, true, 0
-	for index, demand := range r.demands {
+	for index := range r.chargers {
+		demand := r.chargers[index].progress.Demand
 		config, total := &r.layout.Chargers[index], &c.chargers[r.chargers[index].handle]
 		if demand.MaxAmps == 0 || config.Draining {
 			continue

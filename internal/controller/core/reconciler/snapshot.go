@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/vehicle"
 )
 
 // Snapshot is a copy of what queries need, so that they run without the reconciler.
@@ -42,6 +43,10 @@ type Snapshot struct {
 }
 
 type chargerView struct {
+	// demand is the vehicle's own. Snapshot.demands has what restraint leaves of it.
+	demand                allocator.Demand
+	restraint             vehicle.Restraint
+	measuredAmps          *int32
 	targetAmps, shareAmps unit.Amps
 	worstCaseAmps         unit.Amps
 	isFast                bool
@@ -89,6 +94,9 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 	for index := range r.chargers {
 		progress := r.chargers[index].progress
 		s.chargers[index] = chargerView{
+			demand:               progress.Demand,
+			restraint:            r.getRestraint(now, index),
+			measuredAmps:         r.chargers[index].measuredAmps,
 			targetAmps:           r.targets[index],
 			shareAmps:            r.planner.shares[index],
 			worstCaseAmps:        r.getWorstCaseShare(index),
@@ -99,7 +107,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 			standingAmps:         a.GetStandingLimit(index),
 			ruleVersion:          progress.RuleVersion,
 			holdRemaining:        max(a.GetHoldEnd(index).Sub(now), 0),
-			description:          r.chargers[index].machine.Describe(),
+			description:          r.describeCharger(index),
 			isResponsive:         progress.State != delivery.Silent,
 			isConnected:          progress.IsConnected,
 			isFenced:             a.IsFenced(index),

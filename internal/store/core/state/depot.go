@@ -46,6 +46,9 @@ type record struct {
 	isResponsive, isConfigured                        bool
 	sessionEnergyWh                                   int64
 	binding                                           bindingSpan
+	isOverdrawing                                     bool
+	usageAmps                                         int32
+	pausedUntilUnixMicros                             int64
 	holdMillis                                        uint32
 	steps                                             stepCeilings
 }
@@ -59,16 +62,19 @@ type boundRecord struct {
 // decodeRecord leaves out the binding.
 func decodeRecord(encoded *wire.ChargerRecord) record {
 	return record{
-		targetAmps:          encoded.TargetAmps,
-		limitCeilingAmps:    encoded.LimitCeilingAmps,
-		fallbackCeilingAmps: encoded.FallbackCeilingAmps,
-		demandMinAmps:       encoded.DemandMinAmps,
-		demandMaxAmps:       encoded.DemandMaxAmps,
-		isResponsive:        encoded.Responsive,
-		isConfigured:        encoded.IsConfigured,
-		sessionEnergyWh:     encoded.SessionEnergyWh,
-		holdMillis:          encoded.HoldMs,
-		steps:               decodeStepCeilings(encoded.StepCeilings),
+		targetAmps:            encoded.TargetAmps,
+		limitCeilingAmps:      encoded.LimitCeilingAmps,
+		fallbackCeilingAmps:   encoded.FallbackCeilingAmps,
+		demandMinAmps:         encoded.DemandMinAmps,
+		demandMaxAmps:         encoded.DemandMaxAmps,
+		isResponsive:          encoded.Responsive,
+		isConfigured:          encoded.IsConfigured,
+		sessionEnergyWh:       encoded.SessionEnergyWh,
+		holdMillis:            encoded.HoldMs,
+		isOverdrawing:         encoded.IsOverdrawing,
+		usageAmps:             encoded.UsageAmps,
+		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
+		steps:                 decodeStepCeilings(encoded.StepCeilings),
 	}
 }
 
@@ -80,6 +86,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
 	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
 	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
+	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
 }
 
 func (d *depot) encodeRecords() []*wire.ChargerRecord {

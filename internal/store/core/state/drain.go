@@ -233,7 +233,7 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 	}
 	s.revision++
 	record := &target.depot.getWritableRecords()[index]
-	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps = 0, 0, 0
+	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps, record.isOverdrawing = 0, 0, 0, false
 	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID)
 	return &wire.WriteResult{Version: s.revision}

@@ -91,6 +91,8 @@ func (s *State) applyWrite(write *wire.Write, caller *wire.Token) *wire.WriteRes
 		return s.changeTopology(write, change.Topology)
 	case *wire.Write_RetireChargerId:
 		return s.retireCharger(write, change.RetireChargerId)
+	case *wire.Write_ResetChargerId:
+		return s.resetCharger(write, change.ResetChargerId)
 	case *wire.Write_IsolateChargerId:
 		return s.isolateCharger(write, change.IsolateChargerId)
 	case *wire.Write_ConfirmRecovery:

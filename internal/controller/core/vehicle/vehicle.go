@@ -1,0 +1,107 @@
+// Package vehicle lowers a charger's demand for what real vehicles and chargers need: a
+// pause lasts, increases are spaced, and current that is not drawn goes to others. The
+// allocation itself stays a function of rules and demands, so the verifier can repeat it.
+package vehicle
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// Vehicle is the recent history of one charger.
+type Vehicle struct {
+	// PausedUntil is when a paused vehicle may start again. It outlasts an unplugging,
+	// which may be a connector that bounces.
+	PausedUntil unit.Instant
+	// UsageAmps, unless it is 0, bounds a vehicle that keeps drawing far less than its limit.
+	UsageAmps unit.Amps
+
+	// Until pacedUntil, the limit does not rise above grantedAmps again.
+	pacedUntil  unit.Instant
+	grantedAmps unit.Amps
+	isOn        bool
+	usage       usageWindow
+	overdraw    overdrawDetector
+}
+
+// New returns the history of a charger that has none. An earlier owner may just have lowered it.
+func New(now unit.Instant) *Vehicle {
+	return &Vehicle{PausedUntil: unit.DistantPast, pacedUntil: unit.DistantPast, overdraw: overdrawDetector{loweredAt: now}}
+}
+
+// RecordGrant follows a grant that changes the limit from previousAmps. A pause starts
+// here already, because a restart could otherwise overtake the stop's acknowledgement.
+func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps) {
+	if amps > previousAmps {
+		v.pacedUntil = now.Add(config.MinIncreaseInterval)
+	}
+	if amps == 0 && demand.MaxAmps > 0 {
+		v.PausedUntil = now.Add(config.MinPause)
+	}
+	v.grantedAmps = amps
+}
+
+// RecordLimit follows the limit in force, which an expiry, a step or a reboot also lowers.
+func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand allocator.Demand, limitAmps, exposureAmps unit.Amps) {
+	isPlugged := demand.MaxAmps > 0
+	if v.isOn && isPlugged && limitAmps == 0 {
+		v.PausedUntil = now.Add(config.MinPause)
+	}
+	if v.isOn = isPlugged && limitAmps > 0; !isPlugged {
+		v.UsageAmps, v.usage = 0, usageWindow{}
+	}
+	v.overdraw.recordExposure(now, exposureAmps)
+}
+
+// Restraint is what lowers a demand.
+type Restraint struct {
+	// Kind is a wire.Constraint's, or empty if the demand is not lowered.
+	Kind string
+	Amps unit.Amps
+	// Remaining is 0 for one that does not end by itself.
+	Remaining time.Duration
+}
+
+// GetRestraint returns the lowest bound on the charger's target at now.
+func (v *Vehicle) GetRestraint(now unit.Instant) Restraint {
+	switch {
+	case now < v.PausedUntil:
+		return Restraint{"min_pause", 0, v.PausedUntil.Sub(now)}
+	case now < v.pacedUntil && (v.UsageAmps == 0 || v.grantedAmps < v.UsageAmps):
+		return Restraint{"increase_interval", v.grantedAmps, v.pacedUntil.Sub(now)}
+	case v.UsageAmps > 0:
+		return Restraint{Kind: "usage", Amps: v.UsageAmps}
+	}
+	return Restraint{}
+}
+
+// GetDeadline returns when GetRestraint next changes by itself.
+func (v *Vehicle) GetDeadline(now unit.Instant) unit.Instant {
+	switch {
+	case now < v.PausedUntil:
+		return v.PausedUntil
+	case now < v.pacedUntil:
+		return v.pacedUntil
+	}
+	return unit.DistantFuture
+}
+
+// Apply returns the demand by which the charger is allocated.
+func (r Restraint) Apply(config *layout.Charger, demand allocator.Demand) allocator.Demand {
+	neededAmps := demand.GetLowerAmps(config.MinAmps)
+	if demand.MaxAmps == 0 {
+		neededAmps = config.FallbackAmps
+	}
+	switch {
+	case r.Kind == "":
+	case r.Amps < neededAmps || r.Amps == 0 && demand.MaxAmps > 0:
+		// It is neither admitted nor idle, so it gets no standby current either.
+		demand.MinAmps, demand.MaxAmps = unit.Unlimited, max(demand.MaxAmps, 1)
+	default:
+		demand.MaxAmps = min(demand.MaxAmps, r.Amps)
+	}
+	return demand
+}

@@ -1,0 +1,21 @@
+package state
+
+import "github.com/veltra-depots/ampgrant/internal/common/wire"
+
+const actionResetCharger = "reset_charger"
+
+// resetCharger trusts a charger again that was measured above its limit.
+func (s *State) resetCharger(write *wire.Write, chargerID string) *wire.WriteResult {
+	target, index, refusal := s.findCharger(chargerID)
+	if refusal == nil && !target.depot.records[index].isOverdrawing {
+		refusal = refuse(wire.Refusal_CODE_CONFLICT, "charger_id", chargerID, "has not been measured above its limit, so there is nothing to reset")
+	}
+	if refusal != nil || write.DryRun {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	s.revision++
+	target.depot.getWritableRecords()[index].isOverdrawing = false
+	s.rebuildDepots(newLayoutSet(target))
+	s.recordAudit(write.TokenId, actionResetCharger, chargerID)
+	return &wire.WriteResult{Version: s.revision}
+}
