@@ -76,7 +76,7 @@ func TestAmbiguousOrWrongSheetIsRefusedWithItsLine(t *testing.T) {
 		`line 4: cell "left": is in a column without a name`:         {`"`, ""},
 		`line 2: labels "region=s` + "\uFFFD" + `d": is not UTF-8`:   {"east", "s\xfcd"},
 		`line 3: depots[0].circuits[1].parent "trafo": depot north`:  {"panel-1,transformer", "panel-1,trafo"},
-		`line 3: depots[0].chargers[0].max_amps "11 kW": must be an`: {",16,", ",11 kW,"},
+		`line 3: depots[0].chargers[0].max_amps "11 kW": must be a decimal integer`: {",16,", ",11 kW,"},
 		`line 1: found no header row`:                                {"depot", "site"},
 	} {
 		_, err := topologycsv.Parse([]byte(editSample(t, replacements...)))
