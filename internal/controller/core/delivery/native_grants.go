@@ -44,6 +44,8 @@ type lease struct {
 	renewAt    unit.Instant
 	// meteredEnd is when the readings end that terms depend on, if they do.
 	meteredEnd unit.Instant
+	// meteredClock is when the charger then steps, by its own clock.
+	meteredClock int64
 }
 
 // Serve implements Machine.
@@ -92,13 +94,19 @@ func (n *native) serveFence(now unit.Instant) {
 	}
 }
 
-// sendGrant reports false if no anchor can carry limitAmps yet.
-func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane) (isSent bool) {
-	a, from := n.depot.Authority, n.lease.anchor
+// chooseAnchor returns the anchor of a grant of limitAmps.
+func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
+	a := n.depot.Authority
 	confirmed := n.anchors.confirm(a.GetClock().ConfirmedAt)
 	if n.mayExtendLease(now, limitAmps) && a.AllowsLease(n.Index, limitAmps, n.getHoldEnd(confirmed)) {
-		from = confirmed
+		return confirmed
 	}
+	return n.lease.anchor
+}
+
+// sendGrant reports false if no anchor can carry limitAmps yet.
+func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane) (isSent bool) {
+	a, from := n.depot.Authority, n.chooseAnchor(now, limitAmps)
 	if !n.isLive(now, from) || !a.AllowsLease(n.Index, limitAmps, n.getHoldEnd(from)) {
 		n.depot.Unanchored.Add(n.Index)
 		n.depot.NeedsConfirmation = n.depot.NeedsConfirmation || n.anchors.unconfirmed != anchor{}
@@ -114,7 +122,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		n.lease.renewalAge = renewalAge + n.depot.GetJitter(renewalSpread) - min(n.answerTime/2, renewalSpread)
 		n.lease.anchor, n.lease.anchorSequence = from, sequence
 	}
-	n.lease.meteredEnd = n.getMeteredEnd()
+	n.lease.meteredEnd, n.lease.meteredClock = n.getMeteredEnd(), from.clock+n.getMeteredDelay(from).Microseconds()
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
 	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
 	n.scheduleRenewal()

@@ -50,21 +50,29 @@ func (n *native) needsMeteredGrant(now unit.Instant, terms authority.Terms) bool
 	if now < n.getMeteredRenewalTime() {
 		return false
 	}
-	// The end of one reading varies a little with each confirmation.
-	return !terms.IsMetered || n.getMeteredEnd().Sub(n.lease.meteredEnd) > stepLead
+	from := n.chooseAnchor(now, terms.LimitAmps)
+	// The end of one reading varies a little with each confirmation and anchor.
+	return !terms.IsMetered || from.clock+(n.getMeteredDelay(from)-stepLead).Microseconds() > n.lease.meteredClock
 }
 
+// getMeteredRenewalTime goes by the newest Status, because the anchor that a gateway hands
+// to a new owner may be seconds old, which makes the step that much earlier.
 func (n *native) getMeteredRenewalTime() unit.Instant {
 	if !n.lease.terms.IsMetered {
 		return unit.DistantFuture
 	}
-	return n.lease.meteredEnd.Add(-meteredRenewalLead)
+	newest := n.anchors.newest
+	return newest.receivedAt.Add(time.Duration(n.lease.meteredClock-newest.clock)*time.Microsecond - meteredRenewalLead)
+}
+
+// getMeteredDelay returns the time from an anchor to the step. The owner's clock may be 1% fast.
+func (n *native) getMeteredDelay(from anchor) time.Duration {
+	return shortenStepDelay(n.getMeteredEnd().Sub(from.receivedAt) / 100 * 99)
 }
 
 // addMeteredStep ends the part of a grant above the worst-case share with the readings (S17).
 func (n *native) addMeteredStep(grant *chargerpb.Grant, reservation *ledger.Reservation, worstCaseAmps unit.Amps, from anchor) {
-	// The owner's clock may be 1% fast.
-	delay := shortenStepDelay(n.getMeteredEnd().Sub(from.receivedAt) / 100 * 99)
+	delay := n.getMeteredDelay(from)
 	reservation.Metering = ledger.Metering{IsMetered: true, WorstCaseAmps: worstCaseAmps, MeteredUntil: from.receivedAt.Add(lengthenStepDelay(delay))}
 	clock := from.clock + delay.Microseconds()
 	if n.LacksSteps {
