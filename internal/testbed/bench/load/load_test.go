@@ -237,7 +237,7 @@ func TestConvergenceNeedsAResponsiveChargerAtItsTargetAndAConfirmedOwner(t *test
 	}
 }
 
-func TestApplyDelaysStartOnlyWithTheRun(t *testing.T) {
+func TestApplyDelaysArePartOfTheSetup(t *testing.T) {
 	var delayMs atomic.Int64
 	url := startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		var batch sim.Batch
@@ -250,7 +250,5 @@ func TestApplyDelaysStartOnlyWithTheRun(t *testing.T) {
 	generator := newTestGenerator(t, Config{Target: Target{SimulatorURLs: []string{url}}})
 	generator.config.Workload.Setup = []workload.Event{{Charger: &sim.BatchItem{ID: "late", ChargerPatch: sim.ChargerPatch{ApplyDelayMs: new(5000.0)}}}}
 	require.NoError(t, generator.Prepare(t.Context()))
-	assert.Zero(t, delayMs.Load())
-	runGenerator(t, generator)
 	assert.EqualValues(t, 5000, delayMs.Load())
 }
