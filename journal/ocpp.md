@@ -21,7 +21,7 @@ messages would have kept the OCPP fields out of `charger.proto`, at the price of
 | Setup writes the guard, then clears the higher levels. | Lease, guard, then one clear for each level. | A model with one stack level would have kept the guard and rejected the lease, and so never charged. Clearing the whole purpose is one call, but leaves the charger unlimited until the next. |
 | `uncontrolled` is a fixed load. | It also gets profiles, and its hardware maximum must fit the ratings. | A fire cap should reach every charger. Without the check, ten default chargers overdraw a 200 A circuit. |
 | `acknowledged` has an endless hold. | Its limit is its fallback in the ledger and the store. | A successor, or an edit to `leased`, would have shortened the hold. |
-| The lease is a setting. | A shorter lease repeats the setup. | A successor would hold a 300 s profile for 93 s. |
+| The lease is a setting. | An edit that shortens it raises the stored fallback ceiling to the limit ceiling. | A successor would hold a 300 s profile for 93 s. |
 | Message ids are random. | The CSMS's calls get ids of the session, and a grant's id is its `(epoch, sequence, rule version)`. | A late reply to the CSMS still cannot pass for an acceptance, and a charger's log can be matched with a history. |
 | A call of the CSMS blocks ours for 10 s. | 500 ms. | It would otherwise delay a safety cut past P6. |
 | A list of refused upstream calls. | A list of relayed ones. | Vendors add calls and keys. |

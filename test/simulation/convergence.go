@@ -66,7 +66,7 @@ func (w *world) isNearBoundary(lead time.Duration) bool {
 func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
 	for start, convergedAt := w.now, w.now; w.oracle.violation == nil; {
 		w.runUntil(w.now + pollPeriod)
-		if w.isNearBoundary(maxStepLead + 2*w.getSlowestResponse()) {
+		if w.isNearBoundary(maxStepLead + 2*w.getSlowestResponse() + w.getOCPPStepLead()) {
 			w.runUntil(w.boundaryAt)
 			start, convergedAt = w.now, w.now
 			continue
@@ -94,8 +94,11 @@ func (w *world) findMismatch() string {
 			return s.id + " has no bound device"
 		}
 	}
-	if mismatch := cmp.Or(w.findDeviceMismatch(nil), w.findTotalMismatch()); mismatch != "" {
+	if mismatch := cmp.Or(w.findStationMismatch(), w.findTotalMismatch()); mismatch != "" {
 		return mismatch
+	}
+	if slices.ContainsFunc(w.stations, (*station).isUncontrolled) {
+		return "" // It may keep a cap from being enforced.
 	}
 	for _, c := range w.oracle.caps {
 		isInScope := c.slot == nil && !w.site.isDeleted[c.depotIndex] || c.slot != nil && c.slot.record != nil
@@ -147,6 +150,7 @@ func (w *world) computeReference(fixedAmps map[*device]int32) (targets, fallback
 
 func (w *world) computeReferenceWith(fixedAmps map[*device]int32, listBudgets func(depotID string) []*wire.Rule) (targets, fallbacks map[*device]int32) {
 	targets, fallbacks = map[*device]int32{}, map[*device]int32{}
+	all := w.listAllDevices()
 	for _, depot := range w.site.buildConfigs() {
 		compiled := layout.New(depot, nil)
 		active := slices.DeleteFunc(slices.Clone(w.site.rules), func(rule *wire.Rule) bool {
@@ -156,7 +160,7 @@ func (w *world) computeReferenceWith(fixedAmps map[*device]int32, listBudgets fu
 		var demands []allocator.Demand
 		fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(compiled.Chargers))
 		for index, config := range compiled.Chargers {
-			d := w.devices[slices.IndexFunc(w.devices, func(d *device) bool { return d.slot.id == config.ID && d.slot.boundKey == d.key })]
+			d := all[slices.IndexFunc(all, func(d *device) bool { return d.slot.id == config.ID && d.slot.boundKey == d.key })]
 			devices = append(devices, d)
 			demands = append(demands, allocator.Demand{MinAmps: unit.Amps(d.demand.MinAmps), MaxAmps: unit.Amps(d.demand.MaxAmps), EnergyWh: d.demand.SessionEnergyWh})
 			if amps, isFixed := fixedAmps[d]; isFixed {

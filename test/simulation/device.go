@@ -56,6 +56,8 @@ type connection struct {
 	gateway     *gateway
 	id          routing.ConnectionID
 	lastFrameAt time.Duration
+	// ocpp is nil for a native charger.
+	ocpp *ocppConnection
 }
 
 func (w *world) addDevice(s *slot) {
@@ -226,6 +228,10 @@ func (d *device) sendStatus(status *chargerpb.Status) {
 // transmit carries a frame from the gateway. Loss and delay spare heartbeats and
 // closes, so that a connection can stay open without carrying grants.
 func (c *connection) transmit(frame *chargerpb.Downlink) {
+	if c.ocpp != nil {
+		c.ocpp.transmit(frame)
+		return
+	}
 	d := c.device
 	c.lastFrameAt = d.now
 	switch {
@@ -237,6 +243,10 @@ func (c *connection) transmit(frame *chargerpb.Downlink) {
 }
 
 func (c *connection) notifyClose(message *chargerpb.Close) {
+	if c.ocpp != nil {
+		c.ocpp.notifyClose(message)
+		return
+	}
 	d := c.device
 	d.sendUnordered(impairment{}, nil, func() {
 		if d.connection != c {

@@ -59,7 +59,7 @@ func newAdminAction(perform func(*world)) func(*world, time.Duration) {
 // injectFaults runs the schedule up to end, by which all faults have ended. Each
 // schedule enables only some actions, so that rare combinations of them are not
 // masked by the others. Actions come in bursts, to hit the windows of races.
-func (w *world) injectFaults(end time.Duration) {
+func (w *world) injectFaults(actions []action, end time.Duration) {
 	var enabled []*action
 	enableProbability := drawOne(w.scheduler, 0.25, 0.5, 0.9)
 	for index := range actions {

@@ -98,12 +98,18 @@ func (g *gateway) closeRelay(r *relay) {
 }
 
 func (g *gateway) accept(d *device) *connection {
+	c := &connection{device: d, gateway: g, lastFrameAt: g.now}
+	g.register(c)
+	return c
+}
+
+func (g *gateway) register(c *connection) {
+	d := c.device
 	g.logf(d, "connects to %v", g)
-	c := &connection{device: d, gateway: g, id: g.router.Connect(d.slot.id, []byte(d.key)), lastFrameAt: g.now}
+	c.id = g.router.Connect(d.slot.id, []byte(d.key))
 	g.connections = append(g.connections, c)
 	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: d.slot.id}})
 	g.flush()
-	return c
 }
 
 func (g *gateway) handleStatus(c *connection, status *chargerpb.Status) {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,6 +43,9 @@ func (m *mutation) getTestPattern() string {
 	if strings.HasPrefix(m.name, "S16 ") {
 		return "^TestTotalSchedules$"
 	}
+	if strings.HasPrefix(m.name, "O") {
+		return "^TestOCPPSchedules$"
+	}
 	return "^TestSchedules$"
 }
 
@@ -73,12 +77,15 @@ func (m *mutation) writeOverlay(t *testing.T) string {
 
 func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	coveredRules := map[string]bool{}
-	for _, m := range mutations {
+	for _, m := range slices.Concat(mutations, ocppMutations) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
 	for number := 1; number <= 16; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
+	}
+	for number := 1; number <= 8; number++ {
+		require.Contains(t, coveredRules, fmt.Sprintf("O%d", number))
 	}
 }
 
@@ -88,10 +95,10 @@ func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("pass -mutations to run it")
 	}
-	for _, m := range mutations {
+	for _, m := range slices.Concat(mutations, ocppMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel() // Most of the time is spent in the compiler and the linker.
-			property, isSafetyRule := "P[135]", strings.HasPrefix(m.name, "S")
+			property, isSafetyRule := "P[135]", strings.HasPrefix(m.name, "S") || strings.HasPrefix(m.name, "O")
 			if !isSafetyRule {
 				property = strings.Fields(m.name)[0]
 			}

@@ -141,6 +141,11 @@ func (o *oracle) checkSafety() {
 		if !o.options.SkipsInvariants {
 			o.checkCeilings(d)
 		}
+	}
+	for _, s := range o.stations {
+		o.checkStation(s)
+	}
+	for _, d := range o.listAllDevices() {
 		wiring := d.observation.placement
 		for circuit := range circuitCount {
 			for phase := range topology.PhaseCount {
@@ -231,7 +236,7 @@ func (o *oracle) isCurrent(depot *ownedDepot) bool {
 }
 
 func (o *oracle) getSlotExposure(s *slot) (amps int32) {
-	for _, d := range o.devices {
+	for _, d := range o.listAllDevices() {
 		if d.slot == s {
 			amps += d.observation.exposureAmps
 		}
@@ -240,7 +245,7 @@ func (o *oracle) getSlotExposure(s *slot) (amps int32) {
 }
 
 func (o *oracle) formatExposures() (text string) {
-	for _, d := range o.devices {
+	for _, d := range o.listAllDevices() {
 		text += fmt.Sprintf(" [%v draws %d A, exposure %d A]", d, d.getDrawAmps(), d.observation.exposureAmps)
 	}
 	return text

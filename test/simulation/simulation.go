@@ -25,6 +25,8 @@ type Options struct {
 	SkipsInvariants bool
 	// HasTotals selects the schedules of two depots under caps on their sum.
 	HasTotals bool
+	// HasOCPP selects a schedule with OCPP chargers.
+	HasOCPP bool
 }
 
 // Statistics show what schedules have exercised.
@@ -59,6 +61,7 @@ type settings struct {
 type world struct {
 	network
 	settings
+	ocppSite
 	options    Options
 	statistics Statistics
 	oracle     *oracle
@@ -95,18 +98,22 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	for index := range gatewayCount {
 		w.startGateway(index)
 	}
+	if options.HasOCPP {
+		w.runOCPPSchedule()
+		return statistics, violation
+	}
 	w.createSite()
 	w.runUntil(w.drawDuration(0, 4*time.Second))
 	switch kind := w.random.Float64(); {
 	case options.HasTotals:
 		w.changeTotal()
-		w.injectFaults(w.now + drawOne(w.scheduler, 20*time.Second, 90*time.Second))
+		w.injectFaults(actions, w.now+drawOne(w.scheduler, 20*time.Second, 90*time.Second))
 	case kind < 0.12:
 		w.injectLongFault()
 	case kind < 0.32:
 		w.runStory()
 	default:
-		w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
+		w.injectFaults(actions, w.now+drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
 	}
 	w.endFaults()
 	w.checkConvergence(w.getConvergenceTimeout(), drawOne(w.scheduler, settlingDuration, settlingDuration, settlingDuration, steadyDuration))

@@ -58,7 +58,7 @@ func (s *summary) add(statistics Statistics, violation *Violation) {
 }
 
 // runSchedules uses all CPUs, and starts no further schedule after a violation.
-func runSchedules(firstSeed, count uint64, hasTotals bool) summary {
+func runSchedules(firstSeed, count uint64, kind Options) summary {
 	result := summary{Statistics: Statistics{ActionCounts: map[string]int{}}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -66,7 +66,7 @@ func runSchedules(firstSeed, count uint64, hasTotals bool) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasTotals: hasTotals})
+				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
 				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
 					violation = nil
 				}
@@ -83,14 +83,14 @@ func runSchedules(firstSeed, count uint64, hasTotals bool) summary {
 	return result
 }
 
-func recordTrace(seed uint64, hasTotals bool) (string, Statistics) {
+func recordTrace(seed uint64, kind Options) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasTotals: hasTotals})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
 	return trace.String(), statistics
 }
 
-func failWithTrace(t *testing.T, violation *Violation, hasTotals bool) {
-	trace, _ := recordTrace(violation.Seed, hasTotals)
+func failWithTrace(t *testing.T, violation *Violation, kind Options) {
+	trace, _ := recordTrace(violation.Seed, kind)
 	lines := strings.SplitAfter(trace, "\n")
 	if !*printsTrace {
 		lines = lines[max(len(lines)-traceTailLineCount, 0):]
@@ -101,18 +101,18 @@ func failWithTrace(t *testing.T, violation *Violation, hasTotals bool) {
 }
 
 func TestSchedules(t *testing.T) {
-	result := runSchedules(*firstSeed, *scheduleCount, false)
+	result := runSchedules(*firstSeed, *scheduleCount, Options{})
 	if result.violation != nil {
-		failWithTrace(t, result.violation, false)
+		failWithTrace(t, result.violation, Options{})
 	}
 	t.Logf("%d schedules, %.0f simulated hours, %d events, %d grants, %d lowered caps enforced, %d secured caps started, actions: %v", result.scheduleCount,
 		result.SimulatedTime.Hours(), result.EventCount, result.GrantCount, result.EnforcedCapCount, result.SecuredCapCount, result.ActionCounts)
 }
 
 func TestTotalSchedules(t *testing.T) {
-	result := runSchedules(*firstSeed, *scheduleCount, true)
+	result := runSchedules(*firstSeed, *scheduleCount, Options{HasTotals: true})
 	if result.violation != nil {
-		failWithTrace(t, result.violation, true)
+		failWithTrace(t, result.violation, Options{HasTotals: true})
 	}
 	t.Logf("%d schedules, %d totals enforced, %d secured totals started", result.scheduleCount, result.EnforcedTotalCount, result.SecuredTotalCount)
 	if result.scheduleCount >= 300 {
@@ -122,7 +122,7 @@ func TestTotalSchedules(t *testing.T) {
 }
 
 func TestSchedulesExerciseEveryAction(t *testing.T) {
-	result := runSchedules(1, 300, false)
+	result := runSchedules(1, 300, Options{})
 	for _, action := range actions {
 		require.Positive(t, result.ActionCounts[action.name], action.name)
 	}
@@ -137,12 +137,25 @@ func TestSchedulesExerciseEveryAction(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	previousTrace := ""
 	for seed := range uint64(100) {
-		expectedTrace, expectedStatistics := recordTrace(seed, false)
-		actualTrace, _ := recordTrace(seed, false)
+		kind := Options{HasOCPP: seed%10 == 0}
+		expectedTrace, expectedStatistics := recordTrace(seed, kind)
+		actualTrace, _ := recordTrace(seed, kind)
 		require.Equal(t, expectedTrace, actualTrace, "seed %d", seed)
 		require.NotEqual(t, previousTrace, actualTrace)
-		untracedStatistics, _ := Run(Options{Seed: seed})
+		untracedStatistics, _ := Run(Options{Seed: seed, HasOCPP: kind.HasOCPP})
 		require.Equal(t, expectedStatistics, untracedStatistics, "seed %d", seed)
 		previousTrace = actualTrace
+	}
+}
+
+// TestOCPPSchedules runs a fifth as many, because each lasts longer.
+func TestOCPPSchedules(t *testing.T) {
+	result := runSchedules(*firstSeed, (*scheduleCount+4)/5, Options{HasOCPP: true})
+	if result.violation != nil {
+		failWithTrace(t, result.violation, Options{HasOCPP: true})
+	}
+	t.Logf("%d schedules, %.0f simulated hours, %d grants", result.scheduleCount, result.SimulatedTime.Hours(), result.GrantCount)
+	for _, action := range ocppActions {
+		require.True(t, result.ActionCounts[action.name] > 0 || result.scheduleCount < 100, action.name)
 	}
 }

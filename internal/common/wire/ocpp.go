@@ -32,11 +32,13 @@ func (m *OcppModel) Decode() *topology.OCPPModel {
 	}
 }
 
-// KeepsSetupOf reports whether a charger that was configured under previous still
-// is under c. If it is not, it counts at its hardware maximum until its next setup,
-// which covers a lease that is longer than those of c.
+// KeepsSetupOf reports whether a charger that was configured under previous still is
+// under c. Its guard has the purpose of the limit mode.
 func (c *Charger) KeepsSetupOf(previous *Charger) bool {
-	model, previousModel := c.Ocpp, previous.Ocpp
-	// The guard has the purpose of the limit mode.
-	return model.GetLeaseSeconds() >= previousModel.GetLeaseSeconds() && model.GetLimitMode() == previousModel.GetLimitMode()
+	return c.Protocol == previous.Protocol && c.Ocpp.GetLimitMode() == previous.Ocpp.GetLimitMode()
+}
+
+// HasShorterLeaseThan reports whether an owner that knows only c would release a lease from under previous too early.
+func (c *Charger) HasShorterLeaseThan(previous *Charger) bool {
+	return c.Ocpp.GetLeaseSeconds() < previous.Ocpp.GetLeaseSeconds()
 }

@@ -140,9 +140,12 @@ func (c *Charger) followLimit(now time.Time) time.Time {
 	case commanded.LimitAmps >= c.inForce.LimitAmps || c.Config.VehicleLag == 0:
 		c.inForce, c.lagging = commanded, nil
 	default:
-		// A vehicle does not follow a limit that has since been raised.
-		c.lagging = slices.DeleteFunc(c.lagging, func(s laggingState) bool { return s.LimitAmps < commanded.LimitAmps })
-		c.lagging = append(c.lagging, laggingState{commanded, now.Add(c.Config.VehicleLag)})
+		// The vehicle draws the highest limit of the last VehicleLag.
+		at := now.Add(c.Config.VehicleLag)
+		if index := slices.IndexFunc(c.lagging, func(s laggingState) bool { return s.LimitAmps <= commanded.LimitAmps }); index >= 0 {
+			at, c.lagging = c.lagging[index].at, c.lagging[:index]
+		}
+		c.lagging = append(c.lagging, laggingState{commanded, at})
 	}
 	if len(c.lagging) > 0 {
 		return getEarlier(changeAt, c.lagging[0].at)

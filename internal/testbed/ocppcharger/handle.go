@@ -148,7 +148,7 @@ func (c *Charger) trigger(now time.Time, requestedMessage string) (status string
 	for index := range c.connectors {
 		switch requestedMessage {
 		case "Heartbeat":
-			c.link.heartbeatAt = now
+			c.RequestHeartbeat(now)
 		case "StatusNotification":
 			c.connectors[index].reportedStatus = ""
 		case "MeterValues", "TransactionEvent":

@@ -126,3 +126,8 @@ func (c *Charger) handleReply(now time.Time, reply ocpp.Frame) error {
 	}
 	return nil
 }
+
+// RequestHeartbeat makes a Heartbeat due.
+func (c *Charger) RequestHeartbeat(now time.Time) {
+	c.link.heartbeatAt = now
+}

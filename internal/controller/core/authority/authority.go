@@ -61,6 +61,8 @@ type chargerState struct {
 	isFenced bool
 	// isConfigured is set while an OCPP charger is known to hold the guard profile (O6).
 	isConfigured bool
+	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
+	setupWriteNumber uint64
 	// hold is the longest time for which one lease keeps current reserved.
 	hold    time.Duration
 	binding binding
@@ -137,7 +139,7 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 	if stored.IsOverdrawing {
 		a.countOverdraw(index)
 	}
-	a.countIfUnconfigured(index)
+	a.inheritSetup(index)
 }
 
 // GetLayoutRevision returns the revision of the epoch's start or of its latest edit.

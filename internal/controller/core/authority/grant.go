@@ -127,6 +127,7 @@ func (a *Authority) Issue(index int, grant ledger.Reservation, anchoredAt unit.I
 		a.checkIncrease(index)
 	}
 	a.checkMetering(index, &grant, previousWorstCaseAmps)
+	a.countUnlessTrusted(index)
 	return c.epoch, c.sequence
 }
 

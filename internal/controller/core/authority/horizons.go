@@ -54,8 +54,12 @@ func (a *Authority) GetStepCeiling(index int, startsAt unit.StoreTime) unit.Amps
 
 // GetExposureAt returns the charger's exposure from startsAt on if it gets no further grant.
 func (a *Authority) GetExposureAt(index int, startsAt unit.StoreTime) unit.Amps {
+	amps := a.ledger.GetExposureAt(index, startsAt, a.clock.GetEarliest(startsAt))
+	if a.layout.Chargers[index].OCPP != nil && !a.chargers[index].isConfigured {
+		return amps // Its ceiling may date from when its profiles were trusted.
+	}
 	// The estimate of startsAt on the owner's clock varies, but a ceiling that was once right stays right.
-	return min(a.ledger.GetExposureAt(index, startsAt, a.clock.GetEarliest(startsAt)), a.GetStepCeiling(index, startsAt))
+	return min(amps, a.GetStepCeiling(index, startsAt))
 }
 
 func (a *Authority) setHighest(index int, highest ceiling) {

@@ -23,15 +23,15 @@ func getHighestFallback(config *layout.Charger) unit.Amps {
 	return config.FallbackAmps
 }
 
-// countIfUnconfigured follows the inheritance of a record.
-func (a *Authority) countIfUnconfigured(index int) {
+// inheritSetup follows the inheritance of a record.
+func (a *Authority) inheritSetup(index int) {
 	config := &a.layout.Chargers[index]
-	// A draining charger's ceilings cover it, and an isolated one must stay at 0 A.
-	if config.OCPP == nil || config.Draining {
-		return
+	if config.OCPP != nil && config.OCPP.Trust == topology.TrustUncontrolled {
+		a.chargers[index].isConfigured = false
 	}
-	if !a.chargers[index].isConfigured || config.OCPP.Trust == topology.TrustUncontrolled {
-		a.reserveHardwareMax(index)
+	// A draining charger's ceilings cover it, and an isolated one must stay at 0 A.
+	if !config.Draining {
+		a.countUnlessTrusted(index)
 	}
 }
 
@@ -46,29 +46,47 @@ func (a *Authority) keepsOCPPSettings(index int, old *Authority, previous int) b
 	return isSameModel && (a.chargers[index].isConfigured || !old.chargers[previous].isConfigured)
 }
 
-func (a *Authority) reserveHardwareMax(index int) {
-	c, amps := &a.chargers[index], unit.Amps(a.layout.Chargers[index].HardwareMaxAmps)
-	c.isConfigured = false
-	a.ledger.Reserve(index, ledger.Reservation{Sequence: c.sequence, LimitAmps: amps, FallbackAmps: amps, HeldUntil: unit.DistantFuture})
+// countUnlessTrusted holds an OCPP charger's hardware maximum until it accepts a later
+// grant than the latest, unless its profiles are relied on (O6).
+func (a *Authority) countUnlessTrusted(index int) {
+	if config := &a.layout.Chargers[index]; config.OCPP != nil && !a.IsTrusted(index) {
+		amps := unit.Amps(config.HardwareMaxAmps)
+		a.ledger.Reserve(index, ledger.Reservation{Sequence: a.chargers[index].sequence, LimitAmps: amps, FallbackAmps: amps, HeldUntil: unit.DistantFuture})
+	}
 }
 
-// CountAtHardwareMax records that no profile is known to limit the charger. That lasts until
-// it accepts a later grant than the latest, and for a successor until RecordSetup (O6).
+// CountAtHardwareMax records that an OCPP charger's profiles cannot be relied on until its next setup.
 func (a *Authority) CountAtHardwareMax(now unit.Instant, index int) {
 	previousAmps := a.ledger.GetExposure(index)
-	if a.reserveHardwareMax(index); a.ledger.GetExposure(index) > previousAmps {
+	a.chargers[index].isConfigured = false
+	if a.countUnlessTrusted(index); a.ledger.GetExposure(index) > previousAmps {
 		a.withdrawEnforcement(now, index)
 	}
 }
 
 // RecordSetup records that the charger holds the guard, and no profile above its lease.
 func (a *Authority) RecordSetup(index int) {
-	a.chargers[index].isConfigured = true
+	a.chargers[index].isConfigured, a.chargers[index].setupWriteNumber = true, a.writer.lastNumber+1
+	a.writer.urgent.Add(index)
+}
+
+// resolveSetup follows the commit of a write with the charger's record.
+func (a *Authority) resolveSetup(index int, number uint64, unblocked *layout.ChargerList) {
+	if c := &a.chargers[index]; c.setupWriteNumber != 0 && number >= c.setupWriteNumber {
+		c.setupWriteNumber = 0
+		unblocked.Add(index)
+	}
 }
 
 // IsConfigured reports whether a setup has been recorded since the last CountAtHardwareMax.
 func (a *Authority) IsConfigured(index int) bool {
 	return a.chargers[index].isConfigured
+}
+
+// IsTrusted reports whether the store also has that setup. A successor would otherwise repeat
+// it, which can leave the charger without any profile after its current has gone to others.
+func (a *Authority) IsTrusted(index int) bool {
+	return a.chargers[index].isConfigured && a.chargers[index].setupWriteNumber == 0
 }
 
 // SkipFence allows grants to an OCPP charger, and releases nothing. Once it accepts one,

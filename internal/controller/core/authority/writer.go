@@ -179,6 +179,7 @@ func (a *Authority) ResolveWrite(number uint64, unblocked *layout.ChargerList) {
 			unblocked.Add(entry.index)
 		}
 		binding.isStored = binding.isStored || entry.isBound
+		a.resolveSetup(entry.index, number, unblocked)
 		r.usable = entry.ceiling
 		a.setHighest(entry.index, entry.ceiling)
 	}

@@ -35,7 +35,7 @@ type ocpp struct {
 	anchors     anchors
 	lease       ocppLease
 
-	// accepted is the newest Status that names an accepted grant, of any connection or owner.
+	// accepted is the newest Status that names an accepted grant: an own one, or any on this connection.
 	// Its limit is in force until acceptedUntil, unless a later grant was refused.
 	accepted      *chargerpb.Status
 	acceptedUntil unit.Instant
@@ -88,6 +88,10 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	previous := o.status
 	if previous.GetBootId() != status.BootId {
 		previous, o.energyBaseWh = nil, o.Demand.EnergyWh-status.SessionEnergyWh
+		// That connection may have been dead for long, and an earlier owner have cut the limit since (O5).
+		if unit.Epoch(o.accepted.GetEpoch()) != a.GetEpoch(o.Index) {
+			o.accepted = nil
+		}
 	}
 	if o.status = status; o.useRoute(route) || previous == nil {
 		// What awaits an answer went to another connection, and is never sent on this one (O1).
@@ -151,9 +155,9 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 		return
 	}
 	isOwn := unit.Epoch(status.Epoch) == a.GetEpoch(o.Index)
+	o.acceptedUntil = now.Add(time.Duration(status.Ocpp.ExpiresAt-status.Clock) * time.Microsecond)
 	if status.Epoch != o.accepted.GetEpoch() || status.Sequence != o.accepted.GetSequence() {
 		o.accepted = status
-		o.acceptedUntil = now.Add(time.Duration(status.Ocpp.ExpiresAt-status.Clock) * time.Microsecond)
 		if o.RuleVersion = unit.Revision(status.RuleVersion); isOwn {
 			a.Acknowledge(now, o.Index, sequence)
 			o.unacceptedSince = unit.DistantFuture

@@ -28,6 +28,8 @@ type ocppLease struct {
 	sequence unit.Sequence
 	issuedAt unit.Instant
 	isSetup  bool
+	// isTrusted is set if its acceptance releases the hardware maximum.
+	isTrusted bool
 }
 
 // getLeaseDuration returns the time from its anchor at which a profile goes to the
@@ -65,8 +67,9 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	granted := o.lease.terms.ApplySteps(o.getImminentTime(now))
 	// Only a cut goes to a charger that has just refused a grant.
 	hasChanged := !terms.IsEqual(granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
-	needsSetup := !a.IsConfigured(o.Index)
-	isDue := o.needsGrant || hasChanged || needsSetup != o.lease.isSetup && o.retryAt == unit.DistantFuture
+	needsSetup := !a.IsConfigured(o.Index) && !o.lease.isSetup
+	mayRelease := a.IsTrusted(o.Index) && !o.lease.isTrusted
+	isDue := o.needsGrant || hasChanged || (needsSetup || mayRelease) && o.retryAt == unit.DistantFuture
 	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
 		return
 	}
@@ -147,11 +150,8 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	grant, reservation := o.buildGrant(terms, from)
 	epoch, sequence := a.Issue(o.Index, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
-	if grant.Ocpp.IsSetup {
-		a.CountAtHardwareMax(now, o.Index)
-	}
 
-	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup}
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(o.Index)}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})

@@ -169,8 +169,8 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		}
 		if !isKnown {
 			moved.binding = s.takeRetiredDevices(charger.Id)
-		} else if charger.Protocol != moved.previousConfig.Protocol || !charger.KeepsSetupOf(moved.previousConfig) {
-			moved.record.isConfigured = false
+		} else {
+			moved.record.followOCPPModel(charger, moved.previousConfig)
 		}
 		if s.mayHoldLostGrants(charger, moved.previousConfig) {
 			moved.record.assumeLostGrants(charger)

@@ -1,0 +1,248 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	ocppStationCount       = 2
+	ocppMaxAmps      int32 = 16
+	ocppFallbackAmps int32 = 6
+	// maxGatewayClockError is that of A4.
+	maxGatewayClockError = time.Second
+	// ocppConvergenceTimeout adds a silence that a station has yet to notice, and the longest delay of a retry.
+	ocppConvergenceTimeout = convergenceTimeout + 130*time.Second
+)
+
+// ocppSite is the part of a world that only a schedule with OCPP chargers uses.
+type ocppSite struct {
+	stations           []*station
+	hasCSMS            bool
+	gatewayClockErrors [gatewayCount]time.Duration
+	longestOCPPLease   time.Duration
+}
+
+// ocppActions are added to the actions that change no wiring and no device.
+var ocppActions = []action{
+	{"change OCPP demand", 6, func(w *world, _ time.Duration) { w.drawStation().changeDemand() }},
+	{"change OCPP model", 2, newAdminAction((*world).changeOCPPModel)},
+	{"add spare OCPP device", 1, (*world).addSpareStation},
+	{"stall OCPP link", 5, (*world).stallStationLink},
+	{"disconnect OCPP charger", 3, (*world).disconnectStation},
+	{"reboot OCPP charger", 2, (*world).rebootStation},
+	{"refuse profiles", 3, (*world).refuseProfiles},
+	{"step OCPP clock", 2, (*world).stepStationClock},
+	{"delay heartbeat reply", 3, (*world).delayHeartbeatReply},
+	{"call from the CSMS", 3, (*world).callFromCSMS},
+}
+
+var wiringActionNames = []string{
+	"change charger", "change circuit", "change ids", "rename charger", "replace device", "isolate charger", "take or restore backup", "set store clock",
+}
+
+// runOCPPSchedule shares one small depot between native and OCPP chargers.
+func (w *world) runOCPPSchedule() {
+	w.createOCPPSite()
+	w.runUntil(w.drawDuration(0, 10*time.Second))
+	available := slices.DeleteFunc(slices.Clone(actions), func(a action) bool { return slices.Contains(wiringActionNames, a.name) })
+	w.injectFaults(append(available, ocppActions...), w.now+drawOne(w.scheduler, 20*time.Second, 90*time.Second, 180*time.Second))
+	w.endFaults()
+	w.checkConvergence(w.getConvergenceTimeout()+ocppConvergenceTimeout, drawOne(w.scheduler, settlingDuration, steadyDuration))
+}
+
+// createOCPPSite gives each circuit room for the chargers' hardware maximums, which they draw before their setup.
+func (w *world) createOCPPSite() {
+	w.hasCSMS = w.drawBool(0.3)
+	for index := range w.gatewayClockErrors {
+		w.gatewayClockErrors[index] = drawOne(w.scheduler, 0, -maxGatewayClockError, maxGatewayClockError)
+	}
+	ratingAmps := ocppStationCount*ocppMaxAmps + w.random.Int32N(4)
+	depot := &wire.Depot{Id: depotIDs[0], Circuits: []*wire.Circuit{
+		{Id: circuitIDs[0], RatingAmps: ratingAmps},
+		{Id: circuitIDs[1], Parent: circuitIDs[0], RatingAmps: ratingAmps},
+		{Id: circuitIDs[2], Parent: circuitIDs[0], RatingAmps: ratingAmps},
+	}}
+	native := w.drawCharger(w.addSlot().id)
+	native.FallbackAmps = 0
+	depot.Chargers = append(depot.Chargers, native)
+	for range ocppStationCount {
+		added := &slot{id: fmt.Sprintf("c%d", len(w.site.slots)), settle: drawOne(w.scheduler, 0, min(w.maxSettle, 5*time.Second))}
+		w.site.slots = append(w.site.slots, added)
+		config := w.drawOCPPCharger(added)
+		depot.Chargers = append(depot.Chargers, config)
+		w.addStation(added, config, false)
+	}
+	if !w.putTopology(wiring{depots: []*wire.Depot{depot}, ids: newInitialIDs()}) {
+		panic("the store refused the initial topology")
+	}
+}
+
+func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
+	depot := topology.Depot{Chargers: []topology.Charger{{
+		ID: target.id, Circuit: drawOne(w.scheduler, circuitIDs[:]...), MaxAmps: ocppMaxAmps, FallbackAmps: drawOne(w.scheduler, 0, ocppFallbackAmps),
+		Protocol: topology.ProtocolOCPP, SettleSeconds: new(int32(target.settle / time.Second)), MinPauseSeconds: new(int32(0)),
+		OCPP: &topology.OCPPModel{
+			Trust:               drawOne(w.scheduler, w.drawTrust(), w.drawTrust(), w.drawTrust(), w.drawTrust(), w.drawTrust(), topology.TrustUncontrolled),
+			LeaseSeconds:        w.drawOCPPLease(),
+			ReplyTimeoutSeconds: drawOne[int32](w.scheduler, 5, 20),
+			Unit:                drawOne(w.scheduler, topology.UnitAmps, topology.UnitWatts),
+		},
+	}}}
+	return wire.EncodeDepot(&depot).Chargers[0]
+}
+
+func (w *world) drawTrust() topology.Trust {
+	return drawOne(w.scheduler, topology.TrustLeased, topology.TrustLeased, topology.TrustLeased, topology.TrustAcknowledged)
+}
+
+func (w *world) drawOCPPLease() int32 {
+	seconds := drawOne[int32](w.scheduler, 30, 30, 30, 60)
+	w.longestOCPPLease = max(w.longestOCPPLease, time.Duration(seconds)*time.Second)
+	return seconds
+}
+
+func (w *world) drawStation() *station {
+	return drawOne(w.scheduler, w.stations...)
+}
+
+func (s *station) getConfig() *wire.Charger {
+	_, config := findCharger(s.site.depots, s.slot.id)
+	return config
+}
+
+func (s *station) isUncontrolled() bool {
+	return s.getConfig().Ocpp.Trust == string(topology.TrustUncontrolled)
+}
+
+func (w *world) changeOCPPModel() {
+	if s := w.drawStation(); !s.isUncontrolled() {
+		w.editTopology(func(edited *wiring) {
+			_, config := findCharger(edited.depots, s.slot.id)
+			config.Ocpp.Trust, config.Ocpp.LeaseSeconds = string(w.drawTrust()), w.drawOCPPLease()
+		})
+	}
+}
+
+// addSpareStation connects a second device under an id that is bound.
+func (w *world) addSpareStation(time.Duration) {
+	if s := w.drawStation(); s.slot.boundKey != "" && len(w.stations) == ocppStationCount {
+		w.addStation(s.slot, s.getConfig(), true)
+	}
+}
+
+func (w *world) stallStationLink(until time.Duration) {
+	s := w.drawStation()
+	for _, direction := range []*impairment{&s.uplink, &s.downlink} {
+		if w.drawBool(0.7) {
+			*direction = w.drawImpairment(until)
+		}
+	}
+}
+
+func (w *world) disconnectStation(until time.Duration) {
+	s := w.drawStation()
+	s.disconnect(drawOne(w.scheduler, 0, until-w.now))
+	s.step()
+}
+
+func (w *world) rebootStation(until time.Duration) {
+	s := w.drawStation()
+	s.disconnect(drawOne(w.scheduler, 0, until-w.now))
+	s.charger.Reboot()
+	s.step()
+}
+
+func (w *world) refuseProfiles(until time.Duration) {
+	if s := w.drawStation(); !s.isUncontrolled() {
+		s.charger.Fault = drawOne(w.scheduler, ocppcharger.RejectsProfiles, ocppcharger.FailsWrites)
+		w.logf(s, "has the fault %s", s.charger.Fault)
+		w.schedule(until, nil, func() { s.charger.Fault = ocppcharger.NoFault })
+	}
+}
+
+// stepStationClock moves a clock forward. The next Heartbeat reply moves it back.
+func (w *world) stepStationClock(until time.Duration) {
+	s, offset := w.drawStation(), w.drawLogDuration(time.Second, 200*time.Second)
+	w.logf(s, "steps its clock by %v", offset)
+	s.charger.StepClock(offset)
+	s.step()
+	if w.drawBool(0.5) {
+		s.cutOff(w.drawDuration(w.now, min(w.now+15*time.Second, until)), until)
+	}
+}
+
+// delayHeartbeatReply sets a clock back by nearly the reply timeout, and then cuts the charger off.
+func (w *world) delayHeartbeatReply(until time.Duration) {
+	s := w.drawStation()
+	arrival := min(w.now+s.charger.Config.ReplyTimeout-w.drawLogDuration(100*time.Millisecond, 4*time.Second), until)
+	s.downlink = impairment{until: arrival, delayProbability: 1}
+	s.charger.RequestHeartbeat(w.getTimeOfDay())
+	s.step()
+	s.cutOff(min(arrival+2*w.maxChargerLatency, until), until)
+}
+
+func (s *station) cutOff(from, until time.Duration) {
+	s.schedule(from, nil, func() {
+		s.disconnect(until - from)
+		s.step()
+	})
+}
+
+// callFromCSMS tries to lift a limit.
+func (w *world) callFromCSMS(time.Duration) {
+	s := w.drawStation()
+	if !w.hasCSMS || s.connection == nil {
+		return
+	}
+	request := ocpp.Frame{Type: ocpp.TypeCall, ID: "csms", Action: "ClearChargingProfile", Payload: []byte("{}")}
+	if w.drawBool(0.7) {
+		profile := ocpp.Profile{
+			ID: drawOne(w.scheduler, 7, ocpp.GuardProfileID, ocpp.LeaseProfileID), Level: 2, Start: startOfDay, Periods: []ocpp.Period{{Amps: 100}},
+		}
+		encoding := &chargerpb.OcppEncoding{MilliwattsPerAmp: int64(s.charger.Config.WattsPerAmp * 1000), UsesTransactionDefault: w.drawBool(0.5)}
+		request.Action, request.Payload = "SetChargingProfile", profile.Encode(s.charger.Config.Version, encoding)
+	}
+	s.connection.ocpp.sendFromCSMS(request)
+}
+
+// listAllDevices returns the native devices, and those parts of the stations.
+func (w *world) listAllDevices() []*device {
+	all := slices.Clip(w.devices)
+	for _, s := range w.stations {
+		all = append(all, s.device)
+	}
+	return all
+}
+
+// getOCPPStepLead returns how much earlier than a native charger a station may be lowered for a scheduled cap (O4).
+func (w *world) getOCPPStepLead() (lead time.Duration) {
+	for _, s := range w.stations {
+		lead = max(lead, s.charger.Config.ReplyTimeout+s.slot.settle+5*time.Second)
+	}
+	return lead
+}
+
+// findStationMismatch is findDeviceMismatch for a site that may have OCPP chargers.
+func (w *world) findStationMismatch() string {
+	fixedAmps := map[*device]int32{}
+	for _, s := range w.stations {
+		if s.isUncontrolled() {
+			fixedAmps[s.device] = ocppMaxAmps
+		}
+	}
+	targets, _ := w.computeReference(fixedAmps)
+	for _, s := range w.stations {
+		if amps := s.charger.GetState().LimitAmps; amps != targets[s.device] && !s.isUncontrolled() {
+			return fmt.Sprintf("%v holds %d A, expected %d A", s, amps, targets[s.device])
+		}
+	}
+	return w.findDeviceMismatch(fixedAmps)
+}
