@@ -183,6 +183,9 @@ from 32 to 16 A at each takeover.
   inherited steps never release current, so with a correct clock a safety cap would stay blocked and stop the neighbours.
 - **An edit and a takeover within one write** leave no enforced revision after the edit. The successor takes all
   caps for pending, and may stop a vehicle beside a silent charger. One cap that stays blocked does the same to all later ones.
+- **A takeover can expire the lease of a very slow charger** (1 in 500,000): 10.6 s to apply and a round trip of 2.5 s.
+  The fence waits for the grant that is being applied, and the successor's grant takes as long again. Two such answers and an
+  anchor that is 5 s old exceed 30 s. The stories exempt answers above 11 s, and above 1 s across a restart of the servers.
 - **After a silence** a charger's answer time includes the outage, so a step that is seconds ahead counts as imminent.
   The charger is lowered to it for one round trip, and then raised again.
 

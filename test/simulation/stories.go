@@ -30,6 +30,9 @@ const (
 	storedStateDelay = 5 * time.Second
 	// maxRestartDuration is the longest restart that may stop no vehicle.
 	maxRestartDuration = 10 * time.Second
+	// maxTakeoverAnswerTime fits into a lease twice, after the age of its anchor: a successor
+	// waits for the grant that is being applied (S11), and its own then takes as long.
+	maxTakeoverAnswerTime = 11 * time.Second
 )
 
 func (w *world) runStory() {
@@ -68,8 +71,15 @@ func (w *world) protectVehicles() {
 func (w *world) protectVehiclesUntilRelease() {
 	const shortestRemainingLease = 10 * time.Second
 	w.protectVehicles()
+	w.exemptSlowerThan(maxTakeoverAnswerTime)
 	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.demand.MaxAmps > 0 && d.commandAmps == 0 }) {
 		w.schedule(w.now+shortestRemainingLease, nil, w.endProtection)
+	}
+}
+
+func (w *world) exemptSlowerThan(answerTime time.Duration) {
+	for _, d := range w.devices {
+		d.observation.mustKeepCharging = d.observation.mustKeepCharging && d.getAnswerTime() <= answerTime
 	}
 }
 
@@ -168,10 +178,8 @@ func (w *world) runTakeoverWithSilentChargers() {
 func (w *world) runRestartOfServers() {
 	w.protectVehicles()
 	w.oracle.keepsEnforcement = true
-	for _, d := range w.devices {
-		// A lease has no room for both the restart and an answer that takes seconds.
-		d.observation.mustKeepCharging = d.observation.mustKeepCharging && d.getAnswerTime() < time.Second
-	}
+	// A lease has no room for both the restart and an answer that takes seconds.
+	w.exemptSlowerThan(time.Second)
 	drawEnd := func() time.Duration {
 		return w.now + drawOne(w.scheduler, maxRestartDuration, w.drawDuration(0, maxRestartDuration))
 	}
