@@ -171,6 +171,7 @@ Rates are from the first run in which each appeared.
 | 11 | P8 | 1 in 15,000 | A silent charger's inherited current counted as its fallback. The room that this seemed to leave admitted a paused vehicle, which displaced a running one and then got nothing. | While a vehicle is paused, it counts as its stored target. |
 | 12 | P8 | 1 in 60,000 | The inherited ceiling from which a vehicle was settling became a fixed load when its gateway restarted. | Settling current withholds increases, but is no fixed load. |
 | 13 | P4 | 1 in 25,000 | A slow charger with a dead downlink stayed late for ever, and kept its share: its periodic `Status` passed for the answer to a repetition. | It is silent after 30 s without an acknowledgement. |
+| 14 | P4 | A schedule with totals | Edits moved a charger to another depot and back while its owner had no session. That owner saw no change and sent no new claim, so the gateways had no route to the charger any more. | A gateway keeps the outranked claim, and returns to it. |
 
 The first fix of 11 always used the stored target. A scenario file showed the cost at once: a neighbour fell
 from 32 to 16 A at each takeover.

@@ -1,6 +1,11 @@
 package routing
 
-import "github.com/veltra-depots/ampgrant/internal/common/wire"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // claim is the highest epoch seen of a depot. It outlives its stream and its
 // release, so that lower epochs stay rejected and each charger's depot known.
@@ -26,10 +31,16 @@ func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
 	added := &claim{depotID: message.DepotId, epoch: message.Epoch, chargerIDs: message.ChargerIds, stream: stream}
 	r.claimsByDepot[added.depotID] = added
 	for _, chargerID := range added.chargerIDs {
-		if other := r.claimsByCharger[chargerID]; other == nil || other.epoch <= added.epoch {
-			r.claimsByCharger[chargerID] = added
-			r.attachCharger(chargerID)
+		other := r.claimsByCharger[chargerID]
+		if other != nil && other.epoch > added.epoch {
+			r.outrankedClaims[chargerID] = append(r.outrankedClaims[chargerID], added)
+			continue
 		}
+		if other != nil && other != previous {
+			r.outrankedClaims[chargerID] = append(r.outrankedClaims[chargerID], other)
+		}
+		r.claimsByCharger[chargerID] = added
+		r.attachCharger(chargerID)
 	}
 	if previous != nil {
 		r.removeRoutes(previous)
@@ -46,13 +57,29 @@ func (r *Router) suspendClaim(suspended *claim) {
 	}
 }
 
-// removeRoutes forgets the chargers of removed that no later claim lists.
+// removeRoutes gives the chargers of removed that no later claim lists to the next
+// highest claim, or forgets them.
 func (r *Router) removeRoutes(removed *claim) {
 	for _, chargerID := range removed.chargerIDs {
-		if r.claimsByCharger[chargerID] == removed {
-			delete(r.claimsByCharger, chargerID)
-			r.attachCharger(chargerID)
+		if r.claimsByCharger[chargerID] != removed {
+			r.removeOutrankedClaim(chargerID, removed)
+			continue
 		}
+		delete(r.claimsByCharger, chargerID)
+		if others := r.outrankedClaims[chargerID]; len(others) > 0 {
+			next := slices.MaxFunc(others, func(a, b *claim) int { return cmp.Compare(a.epoch, b.epoch) })
+			r.claimsByCharger[chargerID] = next
+			r.removeOutrankedClaim(chargerID, next)
+		}
+		r.attachCharger(chargerID)
+	}
+}
+
+func (r *Router) removeOutrankedClaim(chargerID string, removed *claim) {
+	if others := slices.DeleteFunc(r.outrankedClaims[chargerID], func(c *claim) bool { return c == removed }); len(others) > 0 {
+		r.outrankedClaims[chargerID] = others
+	} else {
+		delete(r.outrankedClaims, chargerID)
 	}
 }
 

@@ -77,6 +77,21 @@ func TestMovedChargerFollowsTheHighestEpoch(t *testing.T) {
 	h.requireUplink(destination, "detach 1")
 }
 
+func TestChargerReturnsToAnOwnerThatMissedItsMove(t *testing.T) {
+	h := newHarness(t)
+	home, other := h.openStream(), h.openStream()
+	h.connectCharger("a")
+	h.sendClaim(home, "south", 5, "a")
+	h.requireUplink(home, "attach 1 to south@5", "status 1 at 1/1")
+	h.sendClaim(other, "north", 8, "a")
+	h.requireUplink(home, "detach 1")
+
+	h.sendClaim(other, "north", 9)
+	h.requireUplink(home, "attach 1 to south@5", "status 1 at 1/1")
+	h.sendClaim(home, "south", 10)
+	h.requireUplink(home, "detach 1")
+}
+
 func TestOnlyTheNewestStatusIsRelayed(t *testing.T) {
 	h := newHarness(t)
 	stream := h.openStream()

@@ -63,6 +63,9 @@ type Router struct {
 	streams         []*Stream
 	claimsByDepot   map[string]*claim
 	claimsByCharger map[string]*claim
+	// outrankedClaims has the other claims that list a charger. An owner that misses the edits
+	// which take a charger to another depot and back sends no new claim, so its old one must apply again.
+	outrankedClaims map[string][]*claim
 
 	// isolatedSince is the time from which the gateway has reached none of the
 	// owners, or noIsolation. ShedTimeout runs from then for new connections too,
@@ -114,6 +117,7 @@ func New() *Router {
 		isolatedSince:        noIsolation,
 		claimsByDepot:        make(map[string]*claim),
 		claimsByCharger:      make(map[string]*claim),
+		outrankedClaims:      make(map[string][]*claim),
 		connectionsByID:      make(map[ConnectionID]*connection),
 		connectionsByCharger: make(map[string][]*connection),
 	}
