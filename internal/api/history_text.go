@@ -10,8 +10,8 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-// maxNamedChargerCount keeps a sentence short. The interval's excess lists more.
-const maxNamedChargerCount = 5
+// maxNamedCount keeps a sentence short. The interval's excess lists more.
+const maxNamedCount = 5
 
 var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
 	wire.CapGap_CAUSE_NO_OWNER:     {"no_owner", "No controller observed the depot."},
@@ -56,11 +56,12 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 			converted.Detail = "The store no longer has this time's records of " + records + "."
 		}
 	case interval.Excess != nil:
-		converted.State, converted.Excess, converted.Detail = client.CapExceeded, convertCapExcess(interval.Excess), describeExcess(interval.Excess)
+		converted.State, converted.Excess = client.CapExceeded, convertCapExcess(interval.Excess)
+		converted.Detail = describeExcess(converted.Excess)
 	case period.BriefExcessCount > 0:
 		brief := client.BriefExcesses{Count: period.BriefExcessCount, TotalMs: float64(period.BriefExcessMicros) / 1000, HighestAmps: period.BriefExcessAmps}
 		converted.State, converted.BriefExcesses = client.CapBrieflyExceeded, &brief
-		converted.Detail = fmt.Sprintf("Enforced, apart from excesses of less than a second: %d, of up to %d A and %.0f ms in all.", brief.Count, brief.HighestAmps, brief.TotalMs)
+		converted.Detail = fmt.Sprintf("Enforced, apart from excesses of less than a second: %d, of %.0f ms in all.", brief.Count, brief.TotalMs)
 	}
 	return converted
 }
@@ -68,6 +69,7 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 func convertCapExcess(excess *wire.CapExcess) *client.CapExcess {
 	return &client.CapExcess{
 		Circuit: excess.CircuitId, CapAmps: excess.CapAmps, Amps: excess.ExcessAmps, OmittedChargerCount: int(excess.OmittedChargerCount),
+		Total: convertTotalExcess(excess.Total),
 		Chargers: convertAll(excess.Chargers, func(charger *wire.ExcessCharger) client.ExcessCharger {
 			return client.ExcessCharger{Charger: charger.Id, ExposureAmps: charger.ExposureAmps, ExcessAmps: charger.ExcessAmps, Unreachable: charger.IsUnreachable}
 		}),
@@ -100,24 +102,48 @@ func describeCaps(period *wire.CapPeriod) string {
 	return strings.Join(texts, ", ")
 }
 
-func describeExcess(excess *wire.CapExcess) string {
-	text := fmt.Sprintf("Up to %d A against %d A on circuit %s.", excess.CapAmps+excess.ExcessAmps, excess.CapAmps, excess.CircuitId)
-	if excess.CircuitId == "" {
-		text = fmt.Sprintf("Up to %d A in all above the chargers' cap of %d A.", excess.ExcessAmps, excess.CapAmps)
+func convertTotalExcess(total *wire.TotalExcess) *client.TotalExcess {
+	if total == nil {
+		return nil
 	}
-	var names []string
-	for _, charger := range excess.Chargers[:min(len(excess.Chargers), maxNamedChargerCount)] {
-		state := ""
-		if charger.IsUnreachable {
-			state = ", unreachable"
+	converted := &client.TotalExcess{Unit: "A", Cap: total.Cap, Excess: total.Excess, Depots: convertAll(total.Depots, func(depot *wire.ExcessDepot) client.ExcessDepot {
+		return client.ExcessDepot{Depot: depot.Id, HeldAmps: depot.HeldAmps, BudgetAmps: depot.BudgetAmps}
+	})}
+	if total.IsInWatts {
+		converted.Unit = "W"
+	}
+	return converted
+}
+
+func describeExcess(excess *client.CapExcess) string {
+	var text string
+	switch total := excess.Total; {
+	case total != nil:
+		text = fmt.Sprintf("Up to %d %s against %d %s in all depots together.", total.Cap+total.Excess, total.Unit, total.Cap, total.Unit)
+		text += formatNames(" Above budget: ", 0, convertAll(total.Depots, func(depot client.ExcessDepot) string {
+			return fmt.Sprintf("%s (%d of %d A)", depot.Depot, depot.HeldAmps, depot.BudgetAmps)
+		}))
+	case excess.Circuit == "":
+		text = fmt.Sprintf("Up to %d A in all above the chargers' cap of %d A.", excess.Amps, excess.CapAmps)
+	default:
+		text = fmt.Sprintf("Up to %d A against %d A on circuit %s.", excess.CapAmps+excess.Amps, excess.CapAmps, excess.Circuit)
+	}
+	return text + formatNames(" Not cut: ", excess.OmittedChargerCount, convertAll(excess.Chargers, func(charger client.ExcessCharger) string {
+		if charger.Unreachable {
+			return fmt.Sprintf("%s (%d A, unreachable)", charger.Charger, charger.ExposureAmps)
 		}
-		names = append(names, fmt.Sprintf("%s (%d A%s)", charger.Id, charger.ExposureAmps, state))
-	}
+		return fmt.Sprintf("%s (%d A)", charger.Charger, charger.ExposureAmps)
+	}))
+}
+
+// formatNames returns a sentence with the first names, or "" if there are none.
+func formatNames(prefix string, omittedCount int, names []string) string {
 	if len(names) == 0 {
-		return text
+		return ""
 	}
-	if count := len(excess.Chargers) - len(names) + int(excess.OmittedChargerCount); count > 0 {
-		names = append(names, fmt.Sprintf("%d more", count))
+	shown := names[:min(len(names), maxNamedCount)]
+	if omittedCount += len(names) - len(shown); omittedCount > 0 {
+		shown = append(shown, fmt.Sprintf("%d more", omittedCount))
 	}
-	return text + " Not cut: " + strings.Join(names, ", ") + "."
+	return prefix + strings.Join(shown, ", ") + "."
 }

@@ -79,10 +79,29 @@ type CapExcess struct {
 	Circuit string `json:"circuit,omitempty"`
 	CapAmps int32  `json:"cap_amps"`
 	Amps    int32  `json:"amps"`
+	// Total is set instead of those three if the sum over the rule's depots was too high.
+	// Every depot of the rule then has the interval, with its own chargers.
+	Total *TotalExcess `json:"total,omitempty"`
 	// Chargers has those that were furthest above their shares. It is empty for an
 	// excess of less than half a second.
 	Chargers            []ExcessCharger `json:"chargers,omitempty"`
 	OmittedChargerCount int             `json:"omitted_charger_count,omitempty"`
+}
+
+// TotalExcess is the excess of total_max_amps or total_max_watts.
+type TotalExcess struct {
+	Unit   string `json:"unit" enum:"A,W"`
+	Cap    int64  `json:"cap"`
+	Excess int64  `json:"excess"`
+	// Depots has those that were furthest above their budgets.
+	Depots []ExcessDepot `json:"depots"`
+}
+
+// ExcessDepot is a depot that kept a total from being enforced.
+type ExcessDepot struct {
+	Depot      string `json:"depot"`
+	HeldAmps   int32  `json:"held_amps"`
+	BudgetAmps int32  `json:"budget_amps"`
 }
 
 // ExcessCharger is a charger that kept a cap from being enforced.
@@ -96,9 +115,10 @@ type ExcessCharger struct {
 // BriefExcesses sums up the excesses of less than a second of a rule that changed
 // often, over all its depots and the whole time of the interval's versions.
 type BriefExcesses struct {
-	Count       uint64  `json:"count"`
-	TotalMs     float64 `json:"total_ms"`
-	HighestAmps int32   `json:"highest_amps"`
+	Count   uint64  `json:"count"`
+	TotalMs float64 `json:"total_ms"`
+	// HighestAmps leaves out the excesses of a total.
+	HighestAmps int32 `json:"highest_amps"`
 }
 
 // GetCapHistory also finds rules and depots that have been deleted.

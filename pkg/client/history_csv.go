@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/csv"
 	"io"
 	"regexp"
@@ -16,7 +17,7 @@ const (
 
 var csvHeader = []string{
 	"start_utc", "end_utc", "start_local", "end_local", "duration_seconds", "ongoing", "state", "rule", "version", "tier", "depot", "cap",
-	"circuit", "cap_amps", "excess_amps", "chargers", "gap_cause", "detail", "reason",
+	"circuit", "exceeded_cap", "excess", "unit", "chargers", "gap_cause", "detail", "reason",
 }
 
 // formulaStart matches where a spreadsheet would begin a formula. One that expects
@@ -54,13 +55,14 @@ func (i *CapInterval) LoadLocation() *time.Location {
 }
 
 func (i *CapInterval) formatCSVRow(location *time.Location) []string {
-	var version, circuit, capAmps, excessAmps, reason string
+	var version, circuit, exceededCap, amount, unit, reason string
 	var chargerIDs []string
 	if i.Definition != nil {
 		version, reason = strconv.FormatUint(i.Version, 10), i.Definition.Reason
 	}
 	if excess := i.Excess; excess != nil {
-		circuit, capAmps, excessAmps = excess.Circuit, strconv.Itoa(int(excess.CapAmps)), strconv.Itoa(int(excess.Amps))
+		size := cmp.Or(excess.Total, &TotalExcess{Unit: "A", Cap: int64(excess.CapAmps), Excess: int64(excess.Amps)})
+		circuit, exceededCap, amount, unit = excess.Circuit, strconv.FormatInt(size.Cap, 10), strconv.FormatInt(size.Excess, 10), size.Unit
 		for _, charger := range excess.Chargers {
 			chargerIDs = append(chargerIDs, charger.Charger)
 		}
@@ -68,6 +70,6 @@ func (i *CapInterval) formatCSVRow(location *time.Location) []string {
 	return []string{
 		i.Start.UTC().Format(csvUTCLayout), i.End.UTC().Format(csvUTCLayout), i.Start.In(location).Format(csvLocalLayout), i.End.In(location).Format(csvLocalLayout),
 		strconv.FormatFloat(i.End.Sub(i.Start).Seconds(), 'f', 3, 64), strconv.FormatBool(i.Ongoing), string(i.State), i.Rule, version, string(i.Tier), i.Depot, i.Cap,
-		circuit, capAmps, excessAmps, strings.Join(chargerIDs, " "), i.GapCause, i.Detail, reason,
+		circuit, exceededCap, amount, unit, strings.Join(chargerIDs, " "), i.GapCause, i.Detail, reason,
 	}
 }

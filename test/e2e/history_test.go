@@ -199,3 +199,33 @@ func TestShortfallsFollowEachDepotsNightAndSurviveAFailover(t *testing.T) {
 	b.typeText("rule", "unknown\r")
 	b.waitForText("#intervals", "No such rule")
 }
+
+func TestHistoryOfATotalNamesTheDepotAndChargerThatExceededIt(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 64, "a", "b"), newDepot("south", 64, "s"))
+	c.plug("a", "b", "s")
+	c.waitForLimits(limits{"a": 32, "b": 32, "s": 32})
+	c.setLinkLoss("a", 1)
+	c.setLinkLoss("b", 1)
+	c.runCLI("rule set feeder --tier utility --fleet --total-max-watts 27600")
+	const exceeded = `north +27600 W in total +exceeded +Up to \d+ W against 27600 W in all depots together\. Above budget: north \(\d+ of \d+ A\).* Not cut: a \(32 A, unreachable\)`
+	c.waitForOutput("rule history --depot north", exceeded)
+	c.setLinkLoss("a", 0)
+	c.setLinkLoss("b", 0)
+	c.waitForLastInterval("feeder", client.CapEnforced, time.Millisecond)
+
+	// Budgets move between the depots while the total holds.
+	c.patchCharger("s", object{"demand_max_amps": 0})
+	unpluggedAt := time.Now()
+	c.waitForLastInterval("feeder", client.CapEnforced, 3*time.Second)
+	c.runCLI("rule delete feeder")
+	t.Log(c.runCLI("rule history feeder"))
+	assert.Regexp(t, exceeded, c.runCLI("rule history feeder"))
+	for _, interval := range c.exportHistory("feeder", "--from", unpluggedAt.Format(time.RFC3339Nano)) {
+		assert.NotEqual(t, client.CapExceeded, interval.State)
+	}
+	bearer := c.runCLI("token create south-viewer --role viewer --depots south")
+	limited := c.runCLI("rule history feeder --json --api-url", c.APIURL, "--token-file", writeFile(t, "token", bearer))
+	assert.Contains(t, limited, "exceeded")
+	assert.NotContains(t, limited, "north")
+}

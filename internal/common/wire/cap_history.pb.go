@@ -156,7 +156,7 @@ func (x CapGap_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CapGap_Cause.Descriptor instead.
 func (CapGap_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5, 0}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // CapReport is an owner's account of a depot. It repeats what no committed write has carried.
@@ -279,8 +279,10 @@ type CapExcess struct {
 	OmittedChargerCount uint32           `protobuf:"varint,11,opt,name=omitted_charger_count,json=omittedChargerCount,proto3" json:"omitted_charger_count,omitempty"`
 	// It starts where a lasting excess of another size or version ends.
 	IsContinuation bool `protobuf:"varint,12,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set instead of the amperes and the circuit if the sum over the depots exceeded a total.
+	Total         *TotalExcess `protobuf:"bytes,13,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CapExcess) Reset() {
@@ -397,6 +399,142 @@ func (x *CapExcess) GetIsContinuation() bool {
 	return false
 }
 
+func (x *CapExcess) GetTotal() *TotalExcess {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+type TotalExcess struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IsInWatts bool                   `protobuf:"varint,1,opt,name=is_in_watts,json=isInWatts,proto3" json:"is_in_watts,omitempty"`
+	Cap       int64                  `protobuf:"varint,2,opt,name=cap,proto3" json:"cap,omitempty"`
+	Excess    int64                  `protobuf:"varint,3,opt,name=excess,proto3" json:"excess,omitempty"`
+	// The depots that were furthest above their budgets.
+	Depots        []*ExcessDepot `protobuf:"bytes,4,rep,name=depots,proto3" json:"depots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TotalExcess) Reset() {
+	*x = TotalExcess{}
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalExcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalExcess) ProtoMessage() {}
+
+func (x *TotalExcess) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalExcess.ProtoReflect.Descriptor instead.
+func (*TotalExcess) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TotalExcess) GetIsInWatts() bool {
+	if x != nil {
+		return x.IsInWatts
+	}
+	return false
+}
+
+func (x *TotalExcess) GetCap() int64 {
+	if x != nil {
+		return x.Cap
+	}
+	return 0
+}
+
+func (x *TotalExcess) GetExcess() int64 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
+func (x *TotalExcess) GetDepots() []*ExcessDepot {
+	if x != nil {
+		return x.Depots
+	}
+	return nil
+}
+
+type ExcessDepot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	HeldAmps      int32                  `protobuf:"varint,2,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
+	BudgetAmps    int32                  `protobuf:"varint,3,opt,name=budget_amps,json=budgetAmps,proto3" json:"budget_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcessDepot) Reset() {
+	*x = ExcessDepot{}
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcessDepot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcessDepot) ProtoMessage() {}
+
+func (x *ExcessDepot) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcessDepot.ProtoReflect.Descriptor instead.
+func (*ExcessDepot) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExcessDepot) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExcessDepot) GetHeldAmps() int32 {
+	if x != nil {
+		return x.HeldAmps
+	}
+	return 0
+}
+
+func (x *ExcessDepot) GetBudgetAmps() int32 {
+	if x != nil {
+		return x.BudgetAmps
+	}
+	return 0
+}
+
 type ExcessCharger struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -409,7 +547,7 @@ type ExcessCharger struct {
 
 func (x *ExcessCharger) Reset() {
 	*x = ExcessCharger{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +559,7 @@ func (x *ExcessCharger) String() string {
 func (*ExcessCharger) ProtoMessage() {}
 
 func (x *ExcessCharger) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +572,7 @@ func (x *ExcessCharger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcessCharger.ProtoReflect.Descriptor instead.
 func (*ExcessCharger) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExcessCharger) GetId() string {
@@ -491,7 +629,7 @@ type CapPeriod struct {
 
 func (x *CapPeriod) Reset() {
 	*x = CapPeriod{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +641,7 @@ func (x *CapPeriod) String() string {
 func (*CapPeriod) ProtoMessage() {}
 
 func (x *CapPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +654,7 @@ func (x *CapPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPeriod.ProtoReflect.Descriptor instead.
 func (*CapPeriod) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CapPeriod) GetRule() *Rule {
@@ -611,14 +749,16 @@ type OpenCapPeriod struct {
 	// The merged versions just before current.
 	Run *CapPeriod `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	// A leaky bucket of the rule's changes is empty at this time.
-	DrainedAt     int64 `protobuf:"varint,4,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	DrainedAt int64 `protobuf:"varint,4,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	// Set while the rule's total is exceeded.
+	TotalExcess   *CapExcess `protobuf:"bytes,5,opt,name=total_excess,json=totalExcess,proto3" json:"total_excess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenCapPeriod) Reset() {
 	*x = OpenCapPeriod{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +770,7 @@ func (x *OpenCapPeriod) String() string {
 func (*OpenCapPeriod) ProtoMessage() {}
 
 func (x *OpenCapPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +783,7 @@ func (x *OpenCapPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCapPeriod.ProtoReflect.Descriptor instead.
 func (*OpenCapPeriod) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenCapPeriod) GetRuleId() string {
@@ -674,6 +814,13 @@ func (x *OpenCapPeriod) GetDrainedAt() int64 {
 	return 0
 }
 
+func (x *OpenCapPeriod) GetTotalExcess() *CapExcess {
+	if x != nil {
+		return x.TotalExcess
+	}
+	return nil
+}
+
 // CapGap is an interval about which nothing is known.
 type CapGap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -690,7 +837,7 @@ type CapGap struct {
 
 func (x *CapGap) Reset() {
 	*x = CapGap{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +849,7 @@ func (x *CapGap) String() string {
 func (*CapGap) ProtoMessage() {}
 
 func (x *CapGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +862,7 @@ func (x *CapGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapGap.ProtoReflect.Descriptor instead.
 func (*CapGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CapGap) GetCause() CapGap_Cause {
@@ -767,7 +914,7 @@ type DepotSpan struct {
 
 func (x *DepotSpan) Reset() {
 	*x = DepotSpan{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +926,7 @@ func (x *DepotSpan) String() string {
 func (*DepotSpan) ProtoMessage() {}
 
 func (x *DepotSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +939,7 @@ func (x *DepotSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSpan.ProtoReflect.Descriptor instead.
 func (*DepotSpan) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DepotSpan) GetStart() int64 {
@@ -826,7 +973,7 @@ func (x *DepotSpan) GetLabels() map[string]string {
 // CapRecord has one of period, excess, gap and span.
 type CapRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for a period, and for a gap of all depots.
+	// Empty for a period, and for a gap or an excess of all depots.
 	DepotId string     `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	Period  *CapPeriod `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
 	Excess  *CapExcess `protobuf:"bytes,3,opt,name=excess,proto3" json:"excess,omitempty"`
@@ -842,7 +989,7 @@ type CapRecord struct {
 
 func (x *CapRecord) Reset() {
 	*x = CapRecord{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1001,7 @@ func (x *CapRecord) String() string {
 func (*CapRecord) ProtoMessage() {}
 
 func (x *CapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1014,7 @@ func (x *CapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapRecord.ProtoReflect.Descriptor instead.
 func (*CapRecord) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CapRecord) GetDepotId() string {
@@ -942,7 +1089,7 @@ type NightTotals struct {
 
 func (x *NightTotals) Reset() {
 	*x = NightTotals{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1101,7 @@ func (x *NightTotals) String() string {
 func (*NightTotals) ProtoMessage() {}
 
 func (x *NightTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1114,7 @@ func (x *NightTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NightTotals.ProtoReflect.Descriptor instead.
 func (*NightTotals) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NightTotals) GetDate() string {
@@ -1009,7 +1156,7 @@ type ShortfallList struct {
 
 func (x *ShortfallList) Reset() {
 	*x = ShortfallList{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1168,7 @@ func (x *ShortfallList) String() string {
 func (*ShortfallList) ProtoMessage() {}
 
 func (x *ShortfallList) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1181,7 @@ func (x *ShortfallList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallList.ProtoReflect.Descriptor instead.
 func (*ShortfallList) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShortfallList) GetChargers() []*Shortfall {
@@ -1063,7 +1210,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1222,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1235,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shortfall) GetChargerId() string {
@@ -1126,7 +1273,7 @@ type StoredCapHistory struct {
 
 func (x *StoredCapHistory) Reset() {
 	*x = StoredCapHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1285,7 @@ func (x *StoredCapHistory) String() string {
 func (*StoredCapHistory) ProtoMessage() {}
 
 func (x *StoredCapHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1298,7 @@ func (x *StoredCapHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCapHistory.ProtoReflect.Descriptor instead.
 func (*StoredCapHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredCapHistory) GetStartedAt() int64 {
@@ -1188,7 +1335,7 @@ type StoredDepotHistory struct {
 
 func (x *StoredDepotHistory) Reset() {
 	*x = StoredDepotHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1347,7 @@ func (x *StoredDepotHistory) String() string {
 func (*StoredDepotHistory) ProtoMessage() {}
 
 func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1360,7 @@ func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDepotHistory.ProtoReflect.Descriptor instead.
 func (*StoredDepotHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredDepotHistory) GetDepotId() string {
@@ -1257,7 +1404,7 @@ type CapHistoryFilter struct {
 
 func (x *CapHistoryFilter) Reset() {
 	*x = CapHistoryFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1416,7 @@ func (x *CapHistoryFilter) String() string {
 func (*CapHistoryFilter) ProtoMessage() {}
 
 func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1429,7 @@ func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryFilter.ProtoReflect.Descriptor instead.
 func (*CapHistoryFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CapHistoryFilter) GetRuleId() string {
@@ -1323,7 +1470,7 @@ type CapHistoryResult struct {
 
 func (x *CapHistoryResult) Reset() {
 	*x = CapHistoryResult{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1482,7 @@ func (x *CapHistoryResult) String() string {
 func (*CapHistoryResult) ProtoMessage() {}
 
 func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1495,7 @@ func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryResult.ProtoReflect.Descriptor instead.
 func (*CapHistoryResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CapHistoryResult) GetRecords() []*CapRecord {
@@ -1368,7 +1515,7 @@ type ShortfallFilter struct {
 
 func (x *ShortfallFilter) Reset() {
 	*x = ShortfallFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1527,7 @@ func (x *ShortfallFilter) String() string {
 func (*ShortfallFilter) ProtoMessage() {}
 
 func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1540,7 @@ func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallFilter.ProtoReflect.Descriptor instead.
 func (*ShortfallFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShortfallFilter) GetDepotId() string {
@@ -1414,7 +1561,7 @@ type DepotShortfalls struct {
 
 func (x *DepotShortfalls) Reset() {
 	*x = DepotShortfalls{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1573,7 @@ func (x *DepotShortfalls) String() string {
 func (*DepotShortfalls) ProtoMessage() {}
 
 func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1586,7 @@ func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotShortfalls.ProtoReflect.Descriptor instead.
 func (*DepotShortfalls) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DepotShortfalls) GetDepotId() string {
@@ -1476,7 +1623,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vended_count\x18\x05 \x01(\x04R\n" +
 	"endedCount\x125\n" +
 	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\x12;\n" +
-	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\x9d\x03\n" +
+	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\xd2\x03\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -1492,7 +1639,18 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\bchargers\x18\n" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ExcessChargerR\bchargers\x122\n" +
 	"\x15omitted_charger_count\x18\v \x01(\rR\x13omittedChargerCount\x12'\n" +
-	"\x0fis_continuation\x18\f \x01(\bR\x0eisContinuation\"\x8c\x01\n" +
+	"\x0fis_continuation\x18\f \x01(\bR\x0eisContinuation\x123\n" +
+	"\x05total\x18\r \x01(\v2\x1d.ampgrant.wire.v1.TotalExcessR\x05total\"\x8e\x01\n" +
+	"\vTotalExcess\x12\x1e\n" +
+	"\vis_in_watts\x18\x01 \x01(\bR\tisInWatts\x12\x10\n" +
+	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x16\n" +
+	"\x06excess\x18\x03 \x01(\x03R\x06excess\x125\n" +
+	"\x06depots\x18\x04 \x03(\v2\x1d.ampgrant.wire.v1.ExcessDepotR\x06depots\"[\n" +
+	"\vExcessDepot\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
+	"\theld_amps\x18\x02 \x01(\x05R\bheldAmps\x12\x1f\n" +
+	"\vbudget_amps\x18\x03 \x01(\x05R\n" +
+	"budgetAmps\"\x8c\x01\n" +
 	"\rExcessCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rexposure_amps\x18\x02 \x01(\x05R\fexposureAmps\x12\x1f\n" +
@@ -1515,13 +1673,14 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x11brief_excess_amps\x18\v \x01(\x05R\x0fbriefExcessAmps\x12\x1b\n" +
 	"\tdepot_ids\x18\f \x03(\tR\bdepotIdsB\x0e\n" +
 	"\f_lowest_ampsB\x0f\n" +
-	"\r_highest_amps\"\xad\x01\n" +
+	"\r_highest_amps\"\xed\x01\n" +
 	"\rOpenCapPeriod\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x125\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\acurrent\x12-\n" +
 	"\x03run\x18\x03 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x03run\x12\x1d\n" +
 	"\n" +
-	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\"\xe5\x02\n" +
+	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\x12>\n" +
+	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\"\xe5\x02\n" +
 	"\x06CapGap\x124\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\x05cause\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -1616,59 +1775,64 @@ func file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(CapRecordClass)(0),        // 0: ampgrant.wire.v1.CapRecordClass
 	(CapGap_Cause)(0),          // 1: ampgrant.wire.v1.CapGap.Cause
 	(*CapReport)(nil),          // 2: ampgrant.wire.v1.CapReport
 	(*CapExcess)(nil),          // 3: ampgrant.wire.v1.CapExcess
-	(*ExcessCharger)(nil),      // 4: ampgrant.wire.v1.ExcessCharger
-	(*CapPeriod)(nil),          // 5: ampgrant.wire.v1.CapPeriod
-	(*OpenCapPeriod)(nil),      // 6: ampgrant.wire.v1.OpenCapPeriod
-	(*CapGap)(nil),             // 7: ampgrant.wire.v1.CapGap
-	(*DepotSpan)(nil),          // 8: ampgrant.wire.v1.DepotSpan
-	(*CapRecord)(nil),          // 9: ampgrant.wire.v1.CapRecord
-	(*NightTotals)(nil),        // 10: ampgrant.wire.v1.NightTotals
-	(*ShortfallList)(nil),      // 11: ampgrant.wire.v1.ShortfallList
-	(*Shortfall)(nil),          // 12: ampgrant.wire.v1.Shortfall
-	(*StoredCapHistory)(nil),   // 13: ampgrant.wire.v1.StoredCapHistory
-	(*StoredDepotHistory)(nil), // 14: ampgrant.wire.v1.StoredDepotHistory
-	(*CapHistoryFilter)(nil),   // 15: ampgrant.wire.v1.CapHistoryFilter
-	(*CapHistoryResult)(nil),   // 16: ampgrant.wire.v1.CapHistoryResult
-	(*ShortfallFilter)(nil),    // 17: ampgrant.wire.v1.ShortfallFilter
-	(*DepotShortfalls)(nil),    // 18: ampgrant.wire.v1.DepotShortfalls
-	nil,                        // 19: ampgrant.wire.v1.DepotSpan.LabelsEntry
-	(*Rule)(nil),               // 20: ampgrant.wire.v1.Rule
+	(*TotalExcess)(nil),        // 4: ampgrant.wire.v1.TotalExcess
+	(*ExcessDepot)(nil),        // 5: ampgrant.wire.v1.ExcessDepot
+	(*ExcessCharger)(nil),      // 6: ampgrant.wire.v1.ExcessCharger
+	(*CapPeriod)(nil),          // 7: ampgrant.wire.v1.CapPeriod
+	(*OpenCapPeriod)(nil),      // 8: ampgrant.wire.v1.OpenCapPeriod
+	(*CapGap)(nil),             // 9: ampgrant.wire.v1.CapGap
+	(*DepotSpan)(nil),          // 10: ampgrant.wire.v1.DepotSpan
+	(*CapRecord)(nil),          // 11: ampgrant.wire.v1.CapRecord
+	(*NightTotals)(nil),        // 12: ampgrant.wire.v1.NightTotals
+	(*ShortfallList)(nil),      // 13: ampgrant.wire.v1.ShortfallList
+	(*Shortfall)(nil),          // 14: ampgrant.wire.v1.Shortfall
+	(*StoredCapHistory)(nil),   // 15: ampgrant.wire.v1.StoredCapHistory
+	(*StoredDepotHistory)(nil), // 16: ampgrant.wire.v1.StoredDepotHistory
+	(*CapHistoryFilter)(nil),   // 17: ampgrant.wire.v1.CapHistoryFilter
+	(*CapHistoryResult)(nil),   // 18: ampgrant.wire.v1.CapHistoryResult
+	(*ShortfallFilter)(nil),    // 19: ampgrant.wire.v1.ShortfallFilter
+	(*DepotShortfalls)(nil),    // 20: ampgrant.wire.v1.DepotShortfalls
+	nil,                        // 21: ampgrant.wire.v1.DepotSpan.LabelsEntry
+	(*Rule)(nil),               // 22: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
 	3,  // 1: ampgrant.wire.v1.CapReport.ended_excesses:type_name -> ampgrant.wire.v1.CapExcess
-	10, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
+	12, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
 	1,  // 3: ampgrant.wire.v1.CapReport.gap_cause:type_name -> ampgrant.wire.v1.CapGap.Cause
-	4,  // 4: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
-	20, // 5: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
-	5,  // 6: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
-	5,  // 7: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
-	1,  // 8: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
-	0,  // 9: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
-	19, // 10: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
-	5,  // 11: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
-	3,  // 12: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
-	7,  // 13: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
-	8,  // 14: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
-	0,  // 15: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
-	12, // 16: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
-	7,  // 17: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
-	14, // 18: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
-	8,  // 19: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
-	2,  // 20: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	9,  // 21: ampgrant.wire.v1.CapHistoryResult.records:type_name -> ampgrant.wire.v1.CapRecord
-	10, // 22: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 4: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
+	4,  // 5: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
+	5,  // 6: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
+	22, // 7: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
+	7,  // 8: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
+	7,  // 9: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
+	3,  // 10: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
+	1,  // 11: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
+	0,  // 12: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
+	21, // 13: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
+	7,  // 14: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
+	3,  // 15: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
+	9,  // 16: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
+	10, // 17: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
+	0,  // 18: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
+	14, // 19: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
+	9,  // 20: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
+	16, // 21: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
+	10, // 22: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
+	2,  // 23: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
+	11, // 24: ampgrant.wire.v1.CapHistoryResult.records:type_name -> ampgrant.wire.v1.CapRecord
+	12, // 25: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }
@@ -1677,14 +1841,14 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_model_proto_init()
-	file_ampgrant_wire_v1_cap_history_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_cap_history_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_cap_history_proto_rawDesc), len(file_ampgrant_wire_v1_cap_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,17 @@ const (
 	MinLastingPeriod = 15 * time.Minute
 )
 
+// IsSplitDue reports whether an open excess whose size has changed gets a new record. The
+// first record has the time before the cuts were in force. Later ones are longer, so that
+// a size which follows a meter does not fill the log.
+func IsSplitDue(excess *wire.CapExcess, now int64) bool {
+	minDuration := MinLastingExcess
+	if excess.IsContinuation {
+		minDuration = 20 * time.Second
+	}
+	return now-excess.Start >= minDuration.Microseconds()
+}
+
 // IsInScope reports whether the rule of period applied to a depot during span.
 func IsInScope(period *wire.CapPeriod, depotID string, span *wire.DepotSpan) bool {
 	switch scope := period.Rule.Scope; {

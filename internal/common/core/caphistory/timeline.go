@@ -135,7 +135,7 @@ func (b *timelineBuilder) addWindow(window Interval) {
 			parts = overwrite(parts, gap.Start, gap.End, nil, gap)
 		}
 	}
-	for _, excess := range b.excesses[excessKey{window.DepotID, window.Period.Rule.Id}] {
+	for _, excess := range b.listExcesses(window.DepotID, window.Period.Rule.Id) {
 		if excess.Version < window.Period.FirstVersion || excess.FirstVersion > window.Period.LastVersion {
 			continue
 		}
@@ -161,6 +161,21 @@ func (b *timelineBuilder) addWindow(window Interval) {
 			b.intervals = append(b.intervals, part)
 		}
 	}
+}
+
+// listExcesses gives those of the rule's total the depot's chargers that were above its budget.
+func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess {
+	excesses := slices.Clip(b.excesses[excessKey{depotID, ruleID}])
+	for _, total := range b.excesses[excessKey{"", ruleID}] {
+		for _, budget := range b.excesses[excessKey{depotID, wire.GetBudgetID(ruleID)}] {
+			if budget.Start < b.getEnd(total.End) && total.Start < b.getEnd(budget.End) && len(budget.Chargers) > 0 {
+				total = total.CloneVT()
+				total.Chargers, total.OmittedChargerCount = budget.Chargers, budget.OmittedChargerCount
+			}
+		}
+		excesses = append(excesses, total)
+	}
+	return excesses
 }
 
 // isReportPending reports whether gap is only the time since a healthy depot's last report.

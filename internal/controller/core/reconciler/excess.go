@@ -173,14 +173,14 @@ func (r *Reconciler) continueExcess(excess *wire.CapExcess, storeTime int64) *wi
 		return nil
 	}
 	duration := time.Duration(storeTime-excess.Start) * time.Microsecond
-	hasChanged := watched.rule.Version != excess.Version || measured.excessAmps != excess.ExcessAmps
+	hasNewVersion := watched.rule.Version != excess.Version
 	switch {
-	case hasChanged && duration >= caphistory.MinLastingExcess:
+	case hasNewVersion && duration >= caphistory.MinLastingExcess, measured.excessAmps != excess.ExcessAmps && caphistory.IsSplitDue(excess, storeTime):
 		r.history.endExcess(excess, storeTime)
 		excess = r.newExcess(watched.rule, measured, storeTime)
 		excess.IsContinuation = true
 		r.blameChargers(excess, &watched, measured)
-	case watched.rule.Version != excess.Version || measured.excessAmps > excess.ExcessAmps:
+	case hasNewVersion || measured.excessAmps > excess.ExcessAmps:
 		excess = excess.CloneVT()
 		if excess.Version = watched.rule.Version; measured.excessAmps > excess.ExcessAmps {
 			peak := r.newExcess(watched.rule, measured, storeTime)

@@ -71,6 +71,7 @@ func (s *State) endCapPeriod(open *wire.OpenCapPeriod, edit *ruleEdit) {
 	// The bucket holds two bursts, so that a pause in a stream does not end its run.
 	open.DrainedAt = min(max(open.DrainedAt, now)+interval, now+2*maxChangeBurst*interval)
 	open.Current.End = now
+	s.endTotalExcess(open)
 	isFrequent := open.DrainedAt > now+maxChangeBurst*interval
 	if isFrequent && edit.isUpdate && !isLasting(open.Current) {
 		open.Run = mergePeriods(open.Run, open.Current)
@@ -137,8 +138,19 @@ func completePeriods(open *wire.OpenCapPeriod, current resolvedRule) []*wire.Cap
 
 // recordExcess gives an ended excess a record, or only counts a brief one of a rule that has a run.
 func (s *State) recordExcess(depotID string, excess *wire.CapExcess) {
-	record := &wire.CapRecord{DepotId: depotID, Excess: excess, Class: lastingExcess, IsSafety: excess.IsSafety}
+	// A budget's excess only names the chargers behind that of its total.
+	if _, isBudget := wire.ParseBudgetID(excess.RuleId); isBudget && len(excess.Chargers) == 0 {
+		return
+	}
 	open := s.capHistory.loadOpenPeriod(excess.RuleId)
+	if s.addExcess(open, depotID, excess) {
+		s.capHistory.saveOpenPeriod(open)
+	}
+}
+
+// addExcess accepts a nil open, and reports whether it has changed it.
+func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire.CapExcess) (hasChanged bool) {
+	record := &wire.CapRecord{DepotId: depotID, Excess: excess, Class: lastingExcess, IsSafety: excess.IsSafety}
 	hasRun := open.GetRun() != nil && excess.Version >= open.Run.FirstVersion
 	isInRun := hasRun && excess.Version <= open.Run.LastVersion
 	durationMicros := excess.End - excess.Start
@@ -150,12 +162,12 @@ func (s *State) recordExcess(depotID string, excess *wire.CapExcess) {
 			period = open.Run
 		}
 		addBriefExcesses(period, 1, durationMicros, excess.ExcessAmps)
-		s.capHistory.saveOpenPeriod(open)
-		return
+		return true
 	case isBrief:
 		record.Class = briefExcess
 	case isInRun:
 		record.Class = runExcess
 	}
 	s.appendCapRecord(record)
+	return false
 }

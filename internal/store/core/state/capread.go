@@ -16,11 +16,13 @@ const maxCapResultBytes = 16 << 20
 // capQuery collects the records that answer a wire.CapHistoryFilter.
 type capQuery struct {
 	state  *State
+	caller *wire.Token
 	filter *wire.CapHistoryFilter
 	// spans has the depots that the filter selects and the caller may access.
 	spans map[string][]*wire.DepotSpan
-	// depotIDs and tiers are those of the periods in the answer.
-	depotIDs, tiers map[string]bool
+	// These describe the periods in the answer.
+	depotIDs, ruleIDs, tiers map[string]bool
+	hasWideRule              bool
 	// hasAnyPeriod includes the periods outside the filter's interval.
 	hasAnyPeriod bool
 	records      []*wire.CapRecord
@@ -28,8 +30,11 @@ type capQuery struct {
 }
 
 func (s *State) readCapHistory(caller *wire.Token, filter *wire.CapHistoryFilter) *wire.ReadResult {
-	q := &capQuery{state: s, filter: filter, spans: map[string][]*wire.DepotSpan{}, depotIDs: map[string]bool{}, tiers: map[string]bool{}}
-	q.selectDepots(caller)
+	q := &capQuery{
+		state: s, caller: caller, filter: filter, spans: map[string][]*wire.DepotSpan{},
+		depotIDs: map[string]bool{}, ruleIDs: map[string]bool{}, tiers: map[string]bool{},
+	}
+	q.selectDepots()
 	if filter.DepotId != "" && len(q.spans) == 0 {
 		if refusal := s.checkDepotAccess(caller, filter.DepotId); refusal != nil {
 			return &wire.ReadResult{Refusal: refusal}
@@ -85,9 +90,9 @@ func (q *capQuery) scanLogs(classes []wire.CapRecordClass, texts ...string) iter
 }
 
 // selectDepots judges a removed depot by its id alone, since it has no labels any more.
-func (q *capQuery) selectDepots(caller *wire.Token) {
+func (q *capQuery) selectDepots() {
 	addSpan := func(depotID string, span *wire.DepotSpan) {
-		if (q.filter.DepotId == "" || q.filter.DepotId == depotID) && q.state.canAccessDepot(caller, depotID) {
+		if (q.filter.DepotId == "" || q.filter.DepotId == depotID) && q.state.canAccessDepot(q.caller, depotID) {
 			q.spans[depotID] = append(q.spans[depotID], span)
 		}
 	}
@@ -110,8 +115,12 @@ func (q *capQuery) addPeriods() {
 		if s.isQueryCanceled() || q.filter.RuleId != "" && string(id) != q.filter.RuleId {
 			return
 		}
-		for _, period := range completePeriods(decodeMessage(data, &wire.OpenCapPeriod{}), s.resolveRule(s.rules.getRule(string(id)))) {
+		open := decodeMessage(data, &wire.OpenCapPeriod{})
+		for _, period := range completePeriods(open, s.resolveRule(s.rules.getRule(open.RuleId))) {
 			q.addPeriod(period)
+		}
+		if open.TotalExcess != nil {
+			q.addExcess("", open.TotalExcess)
 		}
 	}
 }
@@ -136,21 +145,33 @@ func (q *capQuery) addPeriod(period *wire.CapPeriod) {
 		}
 	}
 	if isSelected {
+		q.ruleIDs[period.Rule.Id], q.hasWideRule = true, q.hasWideRule || period.Rule.IsWide()
 		q.addRecord(&wire.CapRecord{Period: period})
 	}
 }
 
+// addExcess takes an empty depotID for the excess of a total, and may modify that.
+func (q *capQuery) addExcess(depotID string, excess *wire.CapExcess) {
+	ruleID, _ := wire.ParseBudgetID(excess.RuleId)
+	// An excess counts from its rule's activation, which is shortly before its start.
+	start := excess.Start - caphistory.MaxConfirmationInterval.Microseconds()
+	if !q.ruleIDs[ruleID] || !q.overlaps(start, excess.End) || depotID != "" && !q.depotIDs[depotID] {
+		return
+	}
+	if total := excess.Total; total != nil {
+		total.Depots = slices.DeleteFunc(total.Depots, func(depot *wire.ExcessDepot) bool { return !q.state.canAccessDepot(q.caller, depot.Id) })
+	}
+	q.addRecord(&wire.CapRecord{DepotId: depotID, Excess: excess})
+}
+
 // addDepotRecords adds the spans, excesses and gaps of the periods' depots.
 func (q *capQuery) addDepotRecords() {
-	addExcess := func(depotID string, excess *wire.CapExcess) {
-		// An excess counts from its rule's activation, which is shortly before its start.
-		start := excess.Start - caphistory.MaxConfirmationInterval.Microseconds()
-		if q.depotIDs[depotID] && q.overlaps(start, excess.End) && (q.filter.RuleId == "" || q.filter.RuleId == excess.RuleId) {
-			q.addRecord(&wire.CapRecord{DepotId: depotID, Excess: excess})
-		}
+	depotText := q.filter.DepotId
+	if q.hasWideRule {
+		depotText = "" // The excess of a total names no depot.
 	}
-	for record := range q.scanLogs([]wire.CapRecordClass{briefExcess, lastingExcess, runExcess}, q.filter.RuleId, q.filter.DepotId) {
-		addExcess(record.DepotId, record.Excess)
+	for record := range q.scanLogs([]wire.CapRecordClass{briefExcess, lastingExcess, runExcess}, q.filter.RuleId, depotText) {
+		q.addExcess(record.DepotId, record.Excess)
 	}
 	for record := range q.scanLogs([]wire.CapRecordClass{gapClass}, q.filter.DepotId) {
 		if q.depotIDs[record.DepotId] && q.overlaps(record.Gap.Start, record.Gap.End) {
@@ -166,7 +187,7 @@ func (q *capQuery) addDepotRecords() {
 			continue
 		}
 		for _, excess := range stored.Report.OpenExcesses {
-			addExcess(id, excess)
+			q.addExcess(id, excess)
 		}
 		gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_UNREPORTED, Start: stored.Report.ObservedUntil}
 		if depot := q.state.depots[id]; depot.owner == nil || depot.epoch != stored.Epoch {

@@ -91,6 +91,7 @@ func (s *State) updateTotals(entryMicros int64) {
 	}
 	s.totals.dividedMicros, s.totals.dueMicros = entryMicros, never
 	s.divideTotals()
+	s.recordTotalExcesses()
 	if len(s.totals.list) == 0 {
 		s.totals = totalTable{}
 	}
