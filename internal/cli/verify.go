@@ -47,6 +47,7 @@ benchmark figures. Exits with 1 if a promise is violated or the history is inval
 	flags.BoolVar(&options.LatencyPerDepot, "latency-per-depot", false, "measure convergence for each depot of a change (flip)")
 	flags.DurationVar(&options.FaultWindow, "fault-window", 0, "measure convergence only for changes this soon after a fault (failover)")
 	flags.StringVar(&options.PlugDepotID, "plug-depot", "", "measure plug-to-limit only in this depot (hub)")
+	flags.BoolVar(&options.ListCapExcesses, "cap-excesses", false, "with --json, list when the chargers exceeded safety and utility caps")
 	flags.BoolVar(&options.MeasureRecovery, "measure-recovery", false, "measure the recovery from the first fault (storm)")
 	return command
 }

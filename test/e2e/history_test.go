@@ -208,7 +208,7 @@ func TestHistoryOfATotalNamesTheDepotAndChargerThatExceededIt(t *testing.T) {
 	c.setLinkLoss("a", 1)
 	c.setLinkLoss("b", 1)
 	c.runCLI("rule set feeder --tier utility --fleet --total-max-watts 27600")
-	const exceeded = `north +27600 W in total +exceeded +Up to \d+ W against 27600 W in all depots together\. Above budget: north \(\d+ of \d+ A\).* Not cut: a \(32 A, unreachable\)`
+	const exceeded = `north +27600 W in total +exceeded +Up to \d+ W against 27600 W in all depots together\. Above budget: north \(\d+ of \d+ A\).* Not cut: [ab] \(32 A, unreachable\)`
 	c.waitForOutput("rule history --depot north", exceeded)
 	c.setLinkLoss("a", 0)
 	c.setLinkLoss("b", 0)

@@ -58,6 +58,7 @@ type oracle struct {
 	restoreRevision uint64
 	// keepsEnforcement is set while no owner has a reason to take an enforced cap for pending.
 	keepsEnforcement bool
+	excesses         excessLog
 	violation        *Violation
 }
 
@@ -161,6 +162,7 @@ func (o *oracle) checkSafety() {
 		} else {
 			exposureAmps = slices.Max(sums[c.depotIndex][c.circuitIndex][:])
 		}
+		o.observeExcess(c, exposureAmps)
 		if exposureAmps > c.enforcedAmps {
 			o.reportViolation(PropertyCaps, "exposure of %d A exceeds %d A, the enforced value of %s:%s",
 				exposureAmps, c.enforcedAmps, c.name, o.formatExposures())

@@ -34,6 +34,8 @@ type Statistics struct {
 	EventCount       int
 	GrantCount       int
 	EnforcedCapCount int
+	// RecordedExcessCount counts the samples of excesses that the cap history has.
+	RecordedExcessCount int
 	// SecuredCapCount counts the starts of scheduled caps that had been reported as secured.
 	SecuredCapCount int
 	// These two are likewise for totals.
@@ -117,6 +119,7 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	w.endFaults()
 	w.checkConvergence(w.getConvergenceTimeout(), drawOne(w.scheduler, settlingDuration, settlingDuration, settlingDuration, steadyDuration))
+	w.oracle.checkHistory()
 	return statistics, violation
 }
 

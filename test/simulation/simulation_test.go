@@ -45,6 +45,7 @@ func (s *summary) add(statistics Statistics, violation *Violation) {
 	s.EventCount += statistics.EventCount
 	s.GrantCount += statistics.GrantCount
 	s.EnforcedCapCount += statistics.EnforcedCapCount
+	s.RecordedExcessCount += statistics.RecordedExcessCount
 	s.SecuredCapCount += statistics.SecuredCapCount
 	s.EnforcedTotalCount += statistics.EnforcedTotalCount
 	s.SecuredTotalCount += statistics.SecuredTotalCount
@@ -132,6 +133,7 @@ func TestSchedulesExerciseEveryAction(t *testing.T) {
 	require.Positive(t, result.GrantCount)
 	require.Positive(t, result.SecuredCapCount)
 	require.Positive(t, result.EnforcedCapCount)
+	require.Positive(t, result.RecordedExcessCount)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -58,6 +58,7 @@ type run struct {
 	sender       *load.Sender
 	faults       []*FaultRecord
 	expectations expectationLog
+	capHistory   map[string]verify.CapHistory
 
 	// toleratedExit is a node that may exit by itself during the current fault.
 	toleratedExit atomic.Pointer[node]
@@ -138,7 +139,10 @@ func (r *run) runOnCluster(ctx context.Context, config localcluster.Config) (err
 	}
 	return bench.WithGenerator(ctx, r.config, bench.GetTarget(r.cluster), func(generator *load.Generator) error {
 		r.generator = generator
-		return r.runLoadAndFaults(ctx)
+		if err := r.runLoadAndFaults(ctx); err != nil {
+			return err
+		}
+		return r.exportCapHistory(ctx)
 	})
 }
 
@@ -201,7 +205,7 @@ func (r *run) evaluateHistory() (*Result, error) {
 	if err := checkChargerHistory(r.config.HistoryDirectory, r.getIdleDepots(), r.faults, &r.expectations); err != nil {
 		return nil, err
 	}
-	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{ListOutages: true, RecoveryTime: settleTime})
+	report, err := verify.Check(r.config.HistoryDirectory, verify.Options{ListOutages: true, RecoveryTime: settleTime, CapHistory: r.capHistory})
 	if err != nil {
 		return nil, err
 	}
@@ -209,6 +213,7 @@ func (r *run) evaluateHistory() (*Result, error) {
 		return nil, fmt.Errorf("%d events were not verified, because a process still has its event file open", report.SkippedEventCount)
 	}
 	checkSingleFailures(r.faults, report.Outages, r.hasOCPP, &r.expectations)
+	r.expectations.addCapAccount(report.CapAccount)
 	report.ViolationCount += len(r.expectations.failures)
 	return &Result{
 		Seed: r.config.Workload.Seed, Report: *report, Load: r.generator.GetStatistics(),

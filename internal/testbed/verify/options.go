@@ -41,6 +41,10 @@ type Options struct {
 	// RecoveryTime is how long after a fault_end marker the network still counts
 	// as unhealthy for P4. 0 means DefaultRecoveryTime.
 	RecoveryTime time.Duration
+	// ListCapExcesses fills Report.CapAccount.
+	ListCapExcesses bool
+	// CapHistory does so too, and compares the account with this export, by depot id (chaos).
+	CapHistory map[string]CapHistory
 	// Shard limits all checks but P2 to some of the depots.
 	Shard Shard
 	// IsRunning says that the files were copied from a cluster that was still

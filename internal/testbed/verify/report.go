@@ -38,6 +38,8 @@ type Report struct {
 	ClockErrorMs float64 `json:"clock_error_ms"`
 
 	Series []SeriesBucket `json:"series,omitempty"`
+
+	CapAccount *CapAccount `json:"cap_account,omitempty"`
 }
 
 // Counts says how often a condition was evaluated and how often it was false.

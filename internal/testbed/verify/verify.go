@@ -65,6 +65,7 @@ func (v *verification) checkPromises() *Report {
 	figures.computeFigures(v.log, &results)
 	report.Warnings = v.listWarnings(checkers, unreadCount)
 	results.fillReport(report)
+	report.CapAccount = v.mergeCapAccounts(checkers)
 	report.Warnings = append(report.Warnings, v.listCutoffWarnings(report)...)
 	return report
 }
@@ -151,6 +152,8 @@ type depotChecker struct {
 	// silentCount counts the chargers without a state, and reversedCount the
 	// grants that were applied before they were sent.
 	silentCount, reversedCount int
+
+	capAccount CapAccount
 }
 
 func (c *depotChecker) checkDepot() {
@@ -171,6 +174,7 @@ func (c *depotChecker) checkDepot() {
 		}
 	}
 	slices.SortStableFunc(exposures, func(a, b exposureChange) int { return cmp.Compare(a.time, b.time) })
+	c.accountForCaps(exposures)
 	steps := c.listSteps(c.savedRules)
 	c.checkCaps(exposures, steps)
 	if c.isUnderTotal() {

@@ -1,0 +1,173 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+)
+
+// minListedExcess leaves the time that P4 allows for a cut out of CapAccount.Excesses.
+const minListedExcess = convergenceLimit
+
+// CapAccount is the verifier's account of the safety and utility caps, from the chargers'
+// side. It leaves out totals and circuits with a base load.
+type CapAccount struct {
+	// Excesses has those of at least a second.
+	Excesses []CapExcess `json:"excesses"`
+	// Checks and Disagreements compare the whole account with Options.CapHistory.
+	Checks        map[string]Counts `json:"checks,omitempty"`
+	Disagreements []string          `json:"disagreements,omitempty"`
+}
+
+// CapExcess is an interval in which the true exposure was above a version's cap.
+type CapExcess struct {
+	Rule    string    `json:"rule"`
+	Version uint64    `json:"version"`
+	Depot   string    `json:"depot"`
+	Start   time.Time `json:"start"`
+	End     time.Time `json:"end"`
+	// Amps is the highest excess on any one circuit or charger.
+	Amps int32 `json:"amps"`
+}
+
+// sumChange says that the most loaded phase of a node has amps from time on.
+type sumChange struct {
+	time int64
+	amps int32
+}
+
+// capWindow is a time in which a version was certainly saved and active in a depot.
+type capWindow struct {
+	interval
+	operation *operation
+	// excesses has one element for each node and each sum that exceeded a cap.
+	excesses []excessPiece
+}
+
+type excessPiece struct {
+	interval
+	amps int32
+}
+
+// accountForCaps fills c.capAccount if the options ask for it.
+func (c *depotChecker) accountForCaps(exposures []exposureChange) {
+	if !c.options.ListCapExcesses && c.options.CapHistory == nil {
+		return
+	}
+	sumsByNode := c.listSumChanges(exposures)
+	var windows []capWindow
+	for _, o := range c.savedRules.operations {
+		if o.rule.appliesTo(c.depot) && o.rule.tier != "operator" {
+			windows = c.appendCapWindows(windows, o)
+		}
+	}
+	for index := range windows {
+		window := &windows[index]
+		for _, limit := range window.operation.rule.listCaps(c.depot) {
+			if c.depot.nodes[limit.node].maxBaseLoadAmps == 0 {
+				window.addExcesses(sumsByNode[limit.node], limit.amps)
+			}
+		}
+		c.capAccount.Excesses = window.appendLastingExcesses(c.capAccount.Excesses, c.depot.id)
+	}
+	if c.options.CapHistory != nil {
+		c.compareCapHistory(windows)
+	}
+}
+
+func (c *depotChecker) listSumChanges(exposures []exposureChange) [][]sumChange {
+	byNode := make([][]sumChange, len(c.depot.nodes))
+	sums, current := make(phaseSums, len(c.depot.nodes)), make([]int32, len(c.depot.chargers))
+	for _, change := range exposures {
+		changed := c.depot.chargers[change.charger]
+		sums.add(changed, change.amps-current[change.charger])
+		current[change.charger] = change.amps
+		for _, node := range changed.path {
+			byNode[node] = append(byNode[node], sumChange{change.time, sums.getHighest(node)})
+		}
+	}
+	return byNode
+}
+
+func (c *depotChecker) appendCapWindows(windows []capWindow, o *operation) []capWindow {
+	saved := interval{max(o.write.saveWindow.end, c.run.span.start), c.run.span.end}
+	if next := o.position + 1; next < len(o.history.saved) {
+		saved.end = min(saved.end, o.history.saved[next].write.saveWindow.start)
+	}
+	for _, unknown := range o.history.unknown {
+		if unknown.mayReplace(o, never) {
+			saved.end = min(saved.end, unknown.write.sent)
+		}
+	}
+	for saved.start < saved.end {
+		end := min(o.rule.schedule.findTransition(c.depot, saved), saved.end)
+		if o.rule.schedule.isActive(c.depot, saved.start) {
+			windows = append(windows, capWindow{interval: interval{saved.start, end}, operation: o})
+		}
+		saved.start = end
+	}
+	return windows
+}
+
+func (w *capWindow) addExcesses(sums []sumChange, capAmps int32) {
+	first := max(sort.Search(len(sums), func(i int) bool { return sums[i].time > w.start })-1, 0)
+	for index := first; index < len(sums) && sums[index].time < w.end; index++ {
+		piece := excessPiece{interval{max(sums[index].time, w.start), w.end}, sums[index].amps - capAmps}
+		if index+1 < len(sums) {
+			piece.end = min(piece.end, sums[index+1].time)
+		}
+		if piece.amps > 0 && piece.start < piece.end {
+			w.excesses = append(w.excesses, piece)
+		}
+	}
+}
+
+// joinExcesses returns the times at which any of the version's caps was exceeded.
+func (w *capWindow) joinExcesses() intervalSet {
+	var intervals []interval
+	for _, piece := range w.excesses {
+		intervals = append(intervals, piece.interval)
+	}
+	return newIntervalSet(intervals)
+}
+
+// getHighestExcess returns 0 if no cap was exceeded within the interval.
+func (w *capWindow) getHighestExcess(within interval) (amps int32) {
+	for _, piece := range w.excesses {
+		if piece.getOverlap(within) > 0 {
+			amps = max(amps, piece.amps)
+		}
+	}
+	return amps
+}
+
+func (w *capWindow) appendLastingExcesses(excesses []CapExcess, depotID string) []CapExcess {
+	for _, joined := range w.joinExcesses() {
+		if joined.end-joined.start >= minListedExcess {
+			excesses = append(excesses, CapExcess{
+				Rule: w.operation.ruleID, Version: w.operation.write.version, Depot: depotID,
+				Start: time.Unix(0, joined.start).UTC(), End: time.Unix(0, joined.end).UTC(), Amps: w.getHighestExcess(joined),
+			})
+		}
+	}
+	return excesses
+}
+
+// mergeCapAccounts returns nil unless the options ask for the account.
+func (v *verification) mergeCapAccounts(checkers []*depotChecker) *CapAccount {
+	if !v.options.ListCapExcesses && v.options.CapHistory == nil {
+		return nil
+	}
+	merged := &CapAccount{Excesses: []CapExcess{}, Checks: map[string]Counts{}}
+	for _, checker := range checkers {
+		merged.Excesses = append(merged.Excesses, checker.capAccount.Excesses...)
+		merged.Disagreements = append(merged.Disagreements, checker.capAccount.Disagreements...)
+		for name, counts := range checker.capAccount.Checks {
+			counts.add(merged.Checks[name])
+			merged.Checks[name] = counts
+		}
+	}
+	slices.SortStableFunc(merged.Excesses, func(a, b CapExcess) int { return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.Rule, b.Rule)) })
+	return merged
+}

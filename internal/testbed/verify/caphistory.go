@@ -1,0 +1,126 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+)
+
+// The comparisons of an exported history with the verifier's account.
+const (
+	// An active rule has intervals.
+	checkHistoryCoverage = "history_covers_rules"
+	// An excess is on record, and not as smaller than it was, unless the record has a gap.
+	checkHistoryExcesses = "history_shows_excesses"
+	// A lasting excess or gap on record has a cause.
+	checkHistoryCauses = "history_invents_nothing"
+)
+
+const (
+	// maxRuleDelay is how late an owner may learn of a rule without a gap on record.
+	maxRuleDelay = int64(time.Second)
+	// maxStampError allows for the time between the store's stamp and the event.
+	maxStampError = int64(50 * time.Millisecond)
+	// maxReportAge is the time at the end of an export that no owner need have reported yet.
+	maxReportAge = int64(5 * time.Second)
+)
+
+// CapHistory is the answer of GET /v1/depots/{id}/history.
+type CapHistory struct {
+	Until     time.Time          `json:"until"`
+	Intervals []RecordedInterval `json:"intervals"`
+}
+
+// RecordedInterval has the fields of an interval that the verifier reads.
+type RecordedInterval struct {
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	State  string    `json:"state"`
+	Rule   string    `json:"rule"`
+	Excess struct {
+		Amps  int32 `json:"amps"`
+		Total any   `json:"total"`
+	} `json:"excess"`
+}
+
+func (r *RecordedInterval) getInterval() interval {
+	return interval{r.Start.UnixNano(), r.End.UnixNano()}
+}
+
+func (c *depotChecker) countComparison(name string, agrees bool, format string, arguments ...any) {
+	account := &c.capAccount
+	counts := account.Checks[name]
+	counts.CheckedCount++
+	if !agrees {
+		if counts.ViolationCount++; counts.ViolationCount <= maxListedViolations {
+			account.Disagreements = append(account.Disagreements, fmt.Sprintf("%s: depot %s: %s", name, c.depot.id, fmt.Sprintf(format, arguments...)))
+		}
+	}
+	account.Checks[name] = counts
+}
+
+func (c *depotChecker) compareCapHistory(windows []capWindow) {
+	exported := c.options.CapHistory[c.depot.id]
+	c.capAccount.Checks = map[string]Counts{}
+	// The intervals of a rule are in order. Those without a rule say that records are missing.
+	byRule, excessesByRule := map[string][]RecordedInterval{}, map[string][]interval{}
+	for _, recorded := range exported.Intervals {
+		byRule[recorded.Rule] = append(byRule[recorded.Rule], recorded)
+	}
+	var missing []interval
+	for _, recorded := range byRule[""] {
+		missing = append(missing, recorded.getInterval())
+	}
+	missingSet := newIntervalSet(missing)
+	for index := range windows {
+		window, ruleID := &windows[index], windows[index].operation.ruleID
+		excessesByRule[ruleID] = append(excessesByRule[ruleID], window.joinExcesses()...)
+		checked := interval{window.start + maxRuleDelay, window.end - maxStampError}
+		if !exported.Until.IsZero() {
+			checked.end = min(checked.end, exported.Until.UnixNano()-maxReportAge)
+		}
+		if checked.start < checked.end && !missingSet.overlaps(window.interval) {
+			c.compareWindow(window, checked, byRule[ruleID])
+		}
+	}
+	for _, recorded := range exported.Intervals {
+		c.checkRecordedCause(&recorded, excessesByRule[recorded.Rule])
+	}
+}
+
+func (c *depotChecker) compareWindow(window *capWindow, checked interval, intervals []RecordedInterval) {
+	o, tolerance := window.operation, maxStampError+c.clocks.errorBound
+	var coveredTime int64
+	first := sort.Search(len(intervals), func(i int) bool { return intervals[i].getInterval().end > checked.start })
+	for _, recorded := range intervals[first:] {
+		span := recorded.getInterval()
+		if span.start >= checked.end {
+			break
+		}
+		coveredTime += span.getOverlap(checked)
+		amps := window.getHighestExcess(interval{max(span.start+tolerance, checked.start), min(span.end-tolerance, checked.end)})
+		if amps > 0 && recorded.State != "gap" && recorded.Excess.Total == nil {
+			c.countComparison(checkHistoryExcesses, recorded.Excess.Amps >= amps, "rule %s version %d was exceeded by %d A, but the history has %s by %d A from %s to %s",
+				o.ruleID, o.write.version, amps, recorded.State, recorded.Excess.Amps, formatTime(span.start), formatTime(span.end))
+		}
+	}
+	c.countComparison(checkHistoryCoverage, coveredTime >= checked.end-checked.start-tolerance, "rule %s version %d was active from %s to %s, but the history covers only %v of that",
+		o.ruleID, o.write.version, formatTime(checked.start), formatTime(checked.end), time.Duration(coveredTime))
+}
+
+// checkRecordedCause allows for what an owner cannot know: after a fault it counts a
+// silent charger for a lease, whatever that charger really has.
+func (c *depotChecker) checkRecordedCause(recorded *RecordedInterval, excesses []interval) {
+	span := recorded.getInterval()
+	followsFault := c.run.unhealthy.overlaps(interval{span.start - ownerLeaseDuration, span.end})
+	switch duration := span.end - span.start; {
+	case recorded.State == "exceeded" && duration >= minListedExcess && recorded.Excess.Total == nil:
+		isReal := slices.ContainsFunc(excesses, func(excess interval) bool { return excess.getOverlap(span) > 0 })
+		c.countComparison(checkHistoryCauses, isReal || followsFault, "the history has rule %s as exceeded from %s to %s, without an excess or a fault",
+			recorded.Rule, formatTime(span.start), formatTime(span.end))
+	case recorded.State == "gap" && duration >= maxReportAge && recorded.Rule != "":
+		c.countComparison(checkHistoryCauses, c.run.unhealthy.overlaps(span), "the history of rule %s has a gap from %s to %s, without a fault",
+			recorded.Rule, formatTime(span.start), formatTime(span.end))
+	}
+}
