@@ -53,7 +53,11 @@ func (o *oracle) observeExcess(c *capacity, exposureAmps int32) {
 			depotID = c.slot.depotID
 		}
 		log.nextSampleAt[c] = o.now + excessSamplePeriod
-		log.samples = append(log.samples, excessSample{c.rule, depotID, o.store.readWallClock(), exposureAmps - c.savedAmps})
+		// A removed depot has no rules, though its wires remain.
+		read := &wire.Read{TokenId: o.store.tokenID, Query: &wire.Read_Topology{Topology: &wire.TopologyFilter{DepotIds: []string{depotID}}}}
+		if o.store.state.Read(read).Decode().Refusal == nil {
+			log.samples = append(log.samples, excessSample{c.rule, depotID, o.store.readWallClock(), exposureAmps - c.savedAmps})
+		}
 	}
 }
 
@@ -67,6 +71,10 @@ func (o *oracle) checkHistory() {
 	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.Records, filter.Until)
 	if err != nil {
 		panic(err)
+	}
+	for _, interval := range intervals {
+		o.logf(label("history"), "%v to %v: %s in %s, excess {%v}, gap {%v}",
+			o.store.getTime(interval.Start), o.store.getTime(interval.End), interval.Period.GetRule().GetId(), interval.DepotID, interval.Excess, interval.Gap)
 	}
 	for _, sample := range o.excesses.samples {
 		if filter.Until-sample.unixMicros > maxReportAge.Microseconds() {
