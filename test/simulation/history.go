@@ -87,6 +87,10 @@ func (o *oracle) checkExcessSample(sample excessSample, intervals []caphistory.I
 	state := "nothing"
 	for _, interval := range intervals {
 		isOfSample := interval.Period == nil || interval.Period.Rule.Id == sample.rule.Id && interval.DepotID == sample.depotID
+		if interval.Excess != nil {
+			// An owner whose clock stands still dates the end by its latest confirmation.
+			interval.End += caphistory.MaxConfirmationInterval.Microseconds()
+		}
 		switch {
 		case !isOfSample || sample.unixMicros < interval.Start || sample.unixMicros >= interval.End:
 		case interval.Gap != nil:

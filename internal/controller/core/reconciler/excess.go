@@ -106,7 +106,13 @@ func (r *Reconciler) updateExcesses(now unit.Instant) (isComplete bool) {
 	}
 	h.open = slices.DeleteFunc(h.open, func(excess *wire.CapExcess) bool { return excess == nil })
 	if h.isNewObservation {
+		// Without confirmations the owner can only overestimate the store's clock, which
+		// would leave a time between the gap and the excess that looks enforced.
 		storeTime = int64(h.observedFrom)
+		for position, excess := range h.open {
+			h.open[position] = excess.CloneVT()
+			h.open[position].Start = min(excess.Start, storeTime)
+		}
 	}
 	isComplete = !r.authority.HasPendingCap() || r.searchExcesses(now, storeTime)
 	if droppedCount := len(h.ended) - maxEndedExcessCount; droppedCount > 0 {
