@@ -2,12 +2,39 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
+	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
 	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
+
+// scheduleCapDuringOutage makes a cap start exceeded, which the history must show. It may fail the owner meanwhile.
+func (i *injection) scheduleCapDuringOutage(ctx context.Context) error {
+	const leadTime, exceededTime = 2 * time.Second, 6 * time.Second
+	depot := drawElement(i.getBusyDepots(), i.random)
+	var ids []string
+	i.record.faultyChargers = make(map[string]bool)
+	for _, charger := range depot.Chargers {
+		ids, i.record.faultyChargers[charger.ID] = append(ids, charger.ID), true
+	}
+	repair, err := i.patchChargers(ctx, ids, func() sim.ChargerPatch { return sim.ChargerPatch{UplinkLoss: new(1.0), DownlinkLoss: new(1.0)} })
+	if err != nil {
+		return err
+	}
+	err = errors.Join(i.putCap(ctx, depot, new(time.Now().Add(leadTime))), wait.Sleep(ctx, leadTime+exceededTime/2))
+	if err == nil && i.drawBool() {
+		err = i.forceTakeover(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return undoAfter(ctx, exceededTime/2, func() error { return errors.Join(repair(), i.deleteCap(ctx)) })
+}
 
 // exportCapHistory reads the record of every depot, once the faults have ended.
 func (r *run) exportCapHistory(ctx context.Context) error {

@@ -75,6 +75,7 @@ var catalog = []faultKind{
 	{name: "dark-depot", summary: "cut off a depot that shares a feeder", weight: 3, inject: (*injection).darkenFeederDepot},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},
 	{name: "slow-chargers", summary: "cap a depot whose chargers take seconds to answer", weight: 1, inject: (*injection).slowChargersDown},
+	{name: "missed-cap", summary: "schedule a cap for chargers that are cut off already", weight: 2, inject: (*injection).scheduleCapDuringOutage},
 	{name: "scheduled-cap", summary: "cut chargers off across the start of a scheduled cap", weight: 2, prepare: (*injection).scheduleCap, inject: (*injection).cutOffAcrossStart},
 	{name: "edits", summary: "edit depots 40 times a second for longer than a lease", weight: 1, inject: (*injection).editDepots, keepsLimits: true, isSingleFailure: true},
 }

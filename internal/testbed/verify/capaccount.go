@@ -11,7 +11,7 @@ import (
 const minListedExcess = convergenceLimit
 
 // CapAccount is the verifier's account of the safety and utility caps, from the chargers'
-// side. It leaves out totals and circuits with a base load.
+// side. It leaves out circuits with a base load.
 type CapAccount struct {
 	// Excesses has those of at least a second.
 	Excesses []CapExcess `json:"excesses"`
@@ -27,14 +27,8 @@ type CapExcess struct {
 	Depot   string    `json:"depot"`
 	Start   time.Time `json:"start"`
 	End     time.Time `json:"end"`
-	// Amps is the highest excess on any one circuit or charger.
+	// Amps is the highest excess on any one circuit or charger. That of total_max_watts is in watts.
 	Amps int32 `json:"amps"`
-}
-
-// sumChange says that the most loaded phase of a node has amps from time on.
-type sumChange struct {
-	time int64
-	amps int32
 }
 
 // capWindow is a time in which a version was certainly saved and active in a depot.
@@ -50,9 +44,9 @@ type excessPiece struct {
 	amps int32
 }
 
-// accountForCaps fills c.capAccount if the options ask for it.
+// accountForCaps fills c.capWindows if the options ask for it.
 func (c *depotChecker) accountForCaps(exposures []exposureChange) {
-	if !c.options.ListCapExcesses && c.options.CapHistory == nil {
+	if !c.options.needsCapAccount() {
 		return
 	}
 	sumsByNode := c.listSumChanges(exposures)
@@ -69,22 +63,40 @@ func (c *depotChecker) accountForCaps(exposures []exposureChange) {
 				window.addExcesses(sumsByNode[limit.node], limit.amps)
 			}
 		}
-		c.capAccount.Excesses = window.appendLastingExcesses(c.capAccount.Excesses, c.depot.id)
 	}
-	if c.options.CapHistory != nil {
-		c.compareCapHistory(windows)
+	c.capWindows = windows
+}
+
+func (o *Options) needsCapAccount() bool {
+	return o.ListCapExcesses || o.CapHistory != nil
+}
+
+// addTotalExcesses gives the excesses of each total to its windows in every depot. It
+// skips a daily one, which is not active in all time zones at once.
+func addTotalExcesses(checkers []*depotChecker, o *operation) {
+	limits := o.rule.listTotalLimits()
+	if len(limits) != 1 || o.rule.schedule != nil && o.rule.schedule.dailyStart != "" {
+		return
+	}
+	sums := sumSeries(checkers, o.rule, limits[0], func(l *feederLoad) series { return l.exposure })
+	for _, c := range checkers {
+		for index := range c.capWindows {
+			if c.capWindows[index].operation == o {
+				c.capWindows[index].addExcesses(sums, limits[0].value)
+			}
+		}
 	}
 }
 
-func (c *depotChecker) listSumChanges(exposures []exposureChange) [][]sumChange {
-	byNode := make([][]sumChange, len(c.depot.nodes))
+func (c *depotChecker) listSumChanges(exposures []exposureChange) []series {
+	byNode := make([]series, len(c.depot.nodes))
 	sums, current := make(phaseSums, len(c.depot.nodes)), make([]int32, len(c.depot.chargers))
 	for _, change := range exposures {
 		changed := c.depot.chargers[change.charger]
 		sums.add(changed, change.amps-current[change.charger])
 		current[change.charger] = change.amps
 		for _, node := range changed.path {
-			byNode[node] = append(byNode[node], sumChange{change.time, sums.getHighest(node)})
+			byNode[node] = append(byNode[node], point{change.time, sums.getHighest(node)})
 		}
 	}
 	return byNode
@@ -110,10 +122,10 @@ func (c *depotChecker) appendCapWindows(windows []capWindow, o *operation) []cap
 	return windows
 }
 
-func (w *capWindow) addExcesses(sums []sumChange, capAmps int32) {
+func (w *capWindow) addExcesses(sums series, capAmps int32) {
 	first := max(sort.Search(len(sums), func(i int) bool { return sums[i].time > w.start })-1, 0)
 	for index := first; index < len(sums) && sums[index].time < w.end; index++ {
-		piece := excessPiece{interval{max(sums[index].time, w.start), w.end}, sums[index].amps - capAmps}
+		piece := excessPiece{interval{max(sums[index].time, w.start), w.end}, sums[index].value - capAmps}
 		if index+1 < len(sums) {
 			piece.end = min(piece.end, sums[index+1].time)
 		}
@@ -156,12 +168,20 @@ func (w *capWindow) appendLastingExcesses(excesses []CapExcess, depotID string) 
 
 // mergeCapAccounts returns nil unless the options ask for the account.
 func (v *verification) mergeCapAccounts(checkers []*depotChecker) *CapAccount {
-	if !v.options.ListCapExcesses && v.options.CapHistory == nil {
+	if !v.options.needsCapAccount() {
 		return nil
+	}
+	for _, o := range v.totalOperations {
+		addTotalExcesses(checkers, o)
 	}
 	merged := &CapAccount{Excesses: []CapExcess{}, Checks: map[string]Counts{}}
 	for _, checker := range checkers {
-		merged.Excesses = append(merged.Excesses, checker.capAccount.Excesses...)
+		for _, window := range checker.capWindows {
+			merged.Excesses = window.appendLastingExcesses(merged.Excesses, checker.depot.id)
+		}
+		if v.options.CapHistory != nil {
+			checker.compareCapHistory(checker.capWindows)
+		}
 		merged.Disagreements = append(merged.Disagreements, checker.capAccount.Disagreements...)
 		for name, counts := range checker.capAccount.Checks {
 			counts.add(merged.Checks[name])

@@ -11,7 +11,7 @@ import (
 const (
 	// An active rule has intervals.
 	checkHistoryCoverage = "history_covers_rules"
-	// An excess is on record, and not as smaller than it was, unless the record has a gap.
+	// No interval but a gap had a larger excess than it says.
 	checkHistoryExcesses = "history_shows_excesses"
 	// A lasting excess or gap on record has a cause.
 	checkHistoryCauses = "history_invents_nothing"
@@ -40,7 +40,9 @@ type RecordedInterval struct {
 	Rule   string    `json:"rule"`
 	Excess struct {
 		Amps  int32 `json:"amps"`
-		Total any   `json:"total"`
+		Total *struct {
+			Excess int32 `json:"excess"`
+		} `json:"total"`
 	} `json:"excess"`
 }
 
@@ -100,9 +102,13 @@ func (c *depotChecker) compareWindow(window *capWindow, checked interval, interv
 		}
 		coveredTime += span.getOverlap(checked)
 		amps := window.getHighestExcess(interval{max(span.start+tolerance, checked.start), min(span.end-tolerance, checked.end)})
-		if amps > 0 && recorded.State != "gap" && recorded.Excess.Total == nil {
-			c.countComparison(checkHistoryExcesses, recorded.Excess.Amps >= amps, "rule %s version %d was exceeded by %d A, but the history has %s by %d A from %s to %s",
-				o.ruleID, o.write.version, amps, recorded.State, recorded.Excess.Amps, formatTime(span.start), formatTime(span.end))
+		recordedAmps := recorded.Excess.Amps
+		if recorded.Excess.Total != nil {
+			recordedAmps = recorded.Excess.Total.Excess
+		}
+		if recorded.State != "gap" {
+			c.countComparison(checkHistoryExcesses, recordedAmps >= amps, "rule %s version %d was exceeded by %d, but the history has %s by %d from %s to %s",
+				o.ruleID, o.write.version, amps, recorded.State, recordedAmps, formatTime(span.start), formatTime(span.end))
 		}
 	}
 	c.countComparison(checkHistoryCoverage, coveredTime >= checked.end-checked.start-tolerance, "rule %s version %d was active from %s to %s, but the history covers only %v of that",

@@ -153,6 +153,7 @@ type depotChecker struct {
 	// grants that were applied before they were sent.
 	silentCount, reversedCount int
 
+	capWindows []capWindow
 	capAccount CapAccount
 }
 

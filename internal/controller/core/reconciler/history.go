@@ -25,6 +25,9 @@ type capHistory struct {
 	gapCause                    wire.CapGap_Cause
 	// isNewObservation and isHeartbeatDue are set until the next Step.
 	isNewObservation, isHeartbeatDue bool
+	// isInterrupted is set from when a confirmation is overdue until the next. A stalled
+	// stream delivers them late with consecutive times, and the rules with them.
+	isInterrupted bool
 
 	// open is in rule id order. Its values are replaced, never modified, since writes share them.
 	open []*wire.CapExcess
@@ -49,9 +52,10 @@ func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bo
 	}
 	if h.observedUntil == 0 {
 		h.restartObservation(storeTime, wire.CapGap_CAUSE_NO_OWNER)
-	} else if storeTime.Sub(h.observedUntil).Abs() > caphistory.MaxConfirmationInterval {
+	} else if h.isInterrupted || storeTime.Sub(h.observedUntil).Abs() > caphistory.MaxConfirmationInterval {
 		h.restartObservation(storeTime, wire.CapGap_CAUSE_NO_STORE)
 	}
+	h.isInterrupted = false
 	period := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
 	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/period > h.observedUntil/period
 	h.observedUntil = max(h.observedUntil, storeTime)
@@ -67,6 +71,10 @@ func (r *Reconciler) updateHistory(now unit.Instant) {
 	h := &r.history
 	if h.observedUntil == 0 {
 		return
+	}
+	h.isInterrupted = now.Sub(r.authority.GetClock().ConfirmedAt) > caphistory.MaxConfirmationInterval
+	if h.isNewObservation {
+		h.observedFrom = h.observedUntil // No Step has followed the confirmations before.
 	}
 	if !r.updateExcesses(now) {
 		h.restartObservation(h.observedUntil, wire.CapGap_CAUSE_DISPLACED)
