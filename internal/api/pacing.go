@@ -33,8 +33,9 @@ const (
 	// then one for each pacingTimeout.
 	maxWriteWork   = 100_000
 	writeWorkBurst = 2 * maxWriteWork
-	// chargerWork is what an edit costs for each charger or circuit of its depot.
-	chargerWork = 4
+	// chargerWork is what an edit costs for each charger or circuit of its depot. An edit also
+	// resends the rules of the depot, so the largest counts as much as the largest batch.
+	chargerWork = 10
 	// A write with a fleet or label rule makes each controller rebuild that scope's rules
 	// and visit every depot, which may take milliseconds however small the write is.
 	wideWritesPerSecond = 25
