@@ -101,7 +101,7 @@ A model that wrote neither the product nor the audit compared the documents with
 | No altered record tested the 5 s refusal. | One does, and each new check has one. |
 | The chargers lacked `TCP_USER_TIMEOUT`. | They set it. |
 
-Besides what [docs/promises.md](../docs/promises.md#audit) lists, the audit still does not check resend intervals, the
+Besides what [docs/promises.md](../test/audit/doc.go) lists, the audit still does not check resend intervals, the
 delay of a 429, the audit entries of topologies, token revocation, or that a takeover changes no limit.
 
 Each seed ran once, and **no promise was violated.** The 21 machines were those of

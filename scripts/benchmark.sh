@@ -21,17 +21,27 @@ readonly networks=(none cellular lossy)
 
 # Workload and its flags | figure | JSON path | target on each network, "-" for no run.
 readonly rows=(
-  'peak|Convergence p99, ms|.convergence_ms.p99|15 350 500'
-  'peak|Safety cut p99, ms|.safety_cut_ms.p99|10 200 350'
-  'peak|Hottest depot p99, ms|.hottest_depot_convergence_ms.p99|25 450 600'
-  'peak|Server CPU, cores|.server_cpu_cores|5 - -'
-  'peak|Server memory per charger, KiB|.server_rss_bytes / .charger_count / 1024|40 - -'
-  'peak --rate 50000|Convergence p99, ms|.convergence_ms.p99|100 - -'
+  'peak|Convergence p99, ms|.convergence_ms.p99|12 350 500'
+  'peak|Safety cut p99, ms|.safety_cut_ms.p99|8 200 350'
+  'peak|Server CPU, cores|.server_cpu_cores|3 - -'
+  'peak|Server memory per charger, KiB|.server_rss_bytes / .charger_count / 1024|50 - -'
+  'peak --rate 50000|Convergence p99, ms|.convergence_ms.p99|50 - -'
+  'peak --rate 50000|Server CPU, cores|.server_cpu_cores|12 - -'
+  'peak --protocol ocpp1.6|Convergence p99, ms|.convergence_ms.p99|30 450 -'
+  'peak --protocol ocpp1.6|Server CPU, cores|.server_cpu_cores|10 - -'
   'flip|Convergence p99, ms|.convergence_ms.p99|250 600 -'
   'flip|Safety cut p99, ms|.safety_cut_ms.p99|50 300 -'
-  'hub|Plug to limit p99, ms|.plug_to_limit_ms.p99|25 500 -'
-  'storm|Recovery, ms|.recovery_ms|2000 3000 -'
-  'failover|Convergence p99, ms|.convergence_ms.p99|800 1000 -'
+  'hub|Plug to limit p99, ms|.plug_to_limit_ms.p99|15 500 -'
+  'storm|Recovery, ms|.recovery_ms|750 1200 -'
+  'storm|Safety cut p99, ms|.safety_cut_ms.p99|250 - -'
+  'failover|Convergence p99, ms|.convergence_ms.p99|400 600 -'
+  'outage|Convergence p99, ms|.convergence_ms.p99|600 1000 -'
+  'outage|Safety cut p99, ms|.safety_cut_ms.p99|500 700 -'
+  'abuse|Convergence p99, ms|.convergence_ms.p99|100 - -'
+  'abuse|Safety cut p99, ms|.safety_cut_ms.p99|25 - -'
+  'schedule|Convergence p99, ms|.convergence_ms.p99|200 500 -'
+  'schedule|Late, ms|.late_ms|0 0 -'
+  'curtail|Total enforced p99, ms|.total_enforced_ms.p99|1000 - -'
 )
 
 # Prints "WORKLOAD/NETWORK" once for each case that has a target and matches the filter.

@@ -30,7 +30,7 @@ func newMetrics(c *Controller) *metrics {
 		supersededDeliveries: newCounter("superseded_deliveries_total", "Grants and fences replaced by a newer one before they were sent."),
 		statuses:             newCounter("statuses_total", "Status messages received."),
 		writes:               newCounter("depot_writes_total", "Writes of targets and ceilings sent to the store."),
-		epochs:               newCounter("epochs_total", "Epochs started, by takeover or by a change of topology."),
+		epochs:               newCounter("epochs_total", "Epochs started, one for each depot that was created or taken over."),
 		leaseExpiries:        newCounter("lease_expiries_total", "Chargers whose exposure fell to their fallback because a lease ended."),
 		refusals:             newCounter("refused_devices_total", "Connections refused because another device is bound to the charger id."),
 	}

@@ -1,7 +1,3 @@
-// Command audit checks ampgrant's promises from outside. It has its own chargers and REST
-// clients, records what they send and receive, and checks the record. It is written from the
-// documentation, and imports only the generated charger messages from the product.
-// docs/promises.md has the commands.
 package main
 
 import (

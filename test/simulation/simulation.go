@@ -1,8 +1,3 @@
-// Package simulation runs the store's state machine, reconcilers, gateway routers
-// and the reference charger on a seeded clock and network, under faults. An oracle
-// checks safety after every event, and convergence once the faults have ended.
-//
-// A schedule is a function of its seed alone. docs/simulator.md has the commands.
 package simulation
 
 import (

@@ -1,6 +1,3 @@
-// Package chaos injects faults into a local cluster under load, and checks the
-// recorded history against the promises and against what each fault may cost.
-// docs/chaos.md lists the faults.
 package chaos
 
 import (

@@ -1,7 +1,3 @@
-// Package history writes and reads the event files of a history directory.
-//
-// A history directory holds topology.json and any number of event files, which
-// may lie in subdirectories. docs/history.md describes the format.
 package history
 
 import "hash/crc32"

@@ -1,10 +1,3 @@
-// Package sim runs thousands of simulated chargers in one process. Each has its
-// own TLS connection, clock, device key and persistent state, and runs the logic
-// of package charger. An HTTP API plugs in vehicles and injects faults.
-//
-// A few event loops read all connections. A charger costs one runtime timer and
-// one goroutine, which sleeps while it is connected. The goroutine that causes a
-// Status also writes it.
 package sim
 
 import (

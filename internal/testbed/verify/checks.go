@@ -9,7 +9,7 @@ import (
 // maxListedViolations bounds Report.Violations for each check.
 const maxListedViolations = 10
 
-// check is one condition of a promise. docs/history.md defines each.
+// check is one condition of a promise. The package comment defines each.
 type check int
 
 const (

@@ -1,13 +1,3 @@
-// Package verify checks a recorded history against the promises P1 to P5 and P8, and
-// computes the benchmark figures. docs/history.md defines each check.
-//
-// It shares no code with the controller. Its topology, rules and allocation are
-// a second implementation, so that one mistake cannot pass in both.
-//
-// Check loads the events (load.go, cutoff.go), puts them on one clock (clocks.go),
-// orders the writes by version (rulelog.go) and checks P2 (durability.go). Then, for
-// each depot in parallel, it checks P3 and P5 (charger.go), P1 (exposure.go,
-// caps.go), P4 (convergence.go, slow.go) and P8 (stops.go).
 package verify
 
 import (

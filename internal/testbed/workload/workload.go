@@ -1,6 +1,3 @@
-// Package workload generates the fleets and event streams that benchmarks and
-// fault tests run, and writes and reads them as traces. docs/workloads.md
-// defines the workloads and the trace format.
 package workload
 
 import (

@@ -1,13 +1,3 @@
-// Package state is the store's replicated state machine: topology, rules,
-// schedules, depot owners, charger records, tokens and the audit trail.
-//
-// The state is a function of the applied entries alone. It does not depend on
-// map order, a clock or the host's time zone database, because each entry carries
-// the leader's time and UTC offsets.
-//
-// A State is not safe for concurrent use, except that the methods which are
-// documented as read-only may run concurrently with each other. The messages
-// that it returns share memory with it and must not be modified.
 package state
 
 import (

@@ -1,19 +1,3 @@
-// Package consensus makes every decision of a store replica, with no I/O and no
-// clock of its own: Raft (go.etcd.io/raft/v3), elections, membership, and
-// recovery from a disk that may be old.
-//
-// The caller feeds a Node with ticks, messages and proposals, and after each
-// call collects its four outputs:
-//
-//   - TakeMessages: send these to peers. They may be lost, duplicated or
-//     reordered, but not delivered to a process that started after the sender's
-//     process ended.
-//   - TakeWrite: make this durable, then call FinishWrite and ReleaseBatch.
-//   - TakeTasks: give these to the state machine in order, calling FinishTask
-//     after each.
-//   - TakeReadResults: answer these reads.
-//
-// A Node is not safe for concurrent use.
 package consensus
 
 import (

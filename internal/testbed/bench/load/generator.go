@@ -1,5 +1,3 @@
-// Package load sends a workload's events to a cluster, open loop, and records
-// each rule request in a history.
 package load
 
 import (

@@ -1,0 +1,53 @@
+// Package simulation runs the store's state machine, reconcilers, gateway routers
+// and the reference charger on a seeded clock and network, under faults. An oracle
+// checks safety after every event, and convergence once the faults have ended.
+//
+// A schedule is a function of its seed alone. docs/simulator.md has the commands.
+//
+// # Faults
+//
+//   - Chargers: Loss, duplication, reordering and delays of up to 70 s in each direction; reboots;
+//     disconnects; apply delays of up to 11 s; slow links; settle times; firmware without steps; clock
+//     drift of ±1%; a second device under one id.
+//   - Gateways: Restarts, pauses, superseded frames.
+//   - Controllers: Restarts, drains, pauses, frozen clocks, drift of ±1%, deposed owners that keep
+//     running with some of the chargers.
+//   - Streams: Stalls and partitions, also one way.
+//   - Store: Leader changes through a snapshot, loss of the majority, depot writes that are lost,
+//     duplicated or committed late, restores, clock jumps.
+//   - Configuration: Caps, also scheduled and daily ones, priorities, floors, ratings and fallbacks;
+//     adding, removing, moving, rephasing, retiring and isolating chargers; moving, renaming, swapping,
+//     inserting and merging circuits; renaming and deleting depots. The oracle judges by the wires, not
+//     by their ids.
+//
+// # Checks
+//
+// A device's exposure is the highest of what its vehicle may draw, its stored fallback, and every grant
+// that was sent and that it could still apply, lost ones included.
+//
+//   - P1 (every event): On each circuit and phase, exposure is within the rating. A lowered rating or
+//     cap counts from when any owner, even a deposed one, reports it as enforced, and a secured cap
+//     from its start. Nothing rises after a restore.
+//   - P3 (every event): A device's rule version never decreases, across reboots too.
+//   - P5 (every event): 30 s after its last delivered Status or the store's last confirmation, a device
+//     is at its fallback. No reboot raises a limit.
+//   - ceilings (every event): The store counts each device where it is wired, at no less than its
+//     exposure.
+//   - admission (every reconciler step): The current owner never raises its root circuit's sum above
+//     the applied cap.
+//   - P4 (25 s after the last fault): All drains have ended, all caps are enforced or secured, and
+//     every charger holds its reference target and fallback. Slow chargers get six answers more.
+//   - P8 (stories): No takeover, restart or lagging neighbour stops a vehicle that has room.
+//
+// -mutations removes one clause of a safety rule at a time, and each must cause a violation.
+//
+// # Not simulated
+//
+//   - Raft is reduced to its effects on a linearizable log. Sockets, goroutines and the code around the
+//     core in internal/controller, internal/gateway and internal/store are modelled from their
+//     contracts; ampgrant chaos runs the real ones.
+//   - Time zones, label scopes, percentages and batches of rules, which the state machine's tests
+//     cover.
+//   - A restore from a backup that predates a change of the topology or the binding of a device. The
+//     store cannot count a charger or a current that it has never heard of.
+package simulation
