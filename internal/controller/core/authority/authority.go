@@ -75,7 +75,9 @@ type chargerState struct {
 type Epoch struct {
 	// Update has an assignment.
 	Update *wire.DepotUpdate
-	Layout *layout.Layout
+	// Revision is at least that of Update, which a wide rule does not raise.
+	Revision unit.Revision
+	Layout   *layout.Layout
 	// Policy has the update's active rules. The caller keeps it current, and
 	// calls HandleRuleChange after each change.
 	Policy *policy.Policy
@@ -88,7 +90,7 @@ type Epoch struct {
 func New(config Config, now unit.Instant, start Epoch) *Authority {
 	a := newAuthority(config, now, start)
 	a.clock, a.writer.lastNumber = Clock{ConfirmedAt: unit.DistantPast}, start.Update.CommittedWriteNumber
-	a.inheritEnforcement(now, start.Update)
+	a.inheritEnforcement(now, start)
 	return a
 }
 

@@ -33,7 +33,7 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 	}
 	next.caps = next.newCapTracker(a.getEnforcedRevision())
 	next.copyBounds(a, previousIndexes)
-	next.HandleRuleChange(now, unit.Revision(edit.Update.Revision), true)
+	next.HandleRuleChange(now, edit.Revision, true)
 	next.copyPendingTimes(a)
 	return next, previousIndexes
 }

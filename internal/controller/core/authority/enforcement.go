@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -55,8 +54,8 @@ func (a *Authority) getSum(position int) unit.Amps {
 }
 
 // inheritEnforcement takes the caps that a predecessor has recorded as enforced for bounds.
-func (a *Authority) inheritEnforcement(now unit.Instant, update *wire.DepotUpdate) {
-	assignment := update.Assignment
+func (a *Authority) inheritEnforcement(now unit.Instant, start Epoch) {
+	assignment := start.Update.Assignment
 	a.caps = a.newCapTracker(unit.Revision(assignment.EnforcedRevision))
 	if assignment.EnforcedRevision >= max(assignment.EditRevision, 1) && !a.isUnconfirmed {
 		var laterRuleIDs []string
@@ -77,7 +76,7 @@ func (a *Authority) inheritEnforcement(now unit.Instant, update *wire.DepotUpdat
 			a.caps.bounds[position] = getCap(enforced, position)
 		}
 	}
-	a.HandleRuleChange(now, unit.Revision(update.Revision), true)
+	a.HandleRuleChange(now, start.Revision, true)
 }
 
 // HandleRuleChange records that the policy has the rules of revision.

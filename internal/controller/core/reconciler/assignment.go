@@ -51,12 +51,7 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.policy.SetBaseLoad(sumBaseLoad(depot, &r.meters.readings))
 	r.watchRules(update.PutRules, nil)
 	r.history.shortfalls.setTimeZone(assignment.Depot.TimeZone)
-	// A wide rule changes without the depot's revision.
-	update = &wire.DepotUpdate{
-		DepotId: update.DepotId, Epoch: update.Epoch, Revision: uint64(r.shared.Revision), Assignment: assignment, CommittedWriteNumber: update.CommittedWriteNumber,
-		Readings: update.Readings,
-	}
-	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
+	epoch := authority.Epoch{Update: update, Revision: r.shared.Revision, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
 	if previous.authority == nil || r.failure != nil {
 		r.authority, r.failure, r.scanAt = authority.New(r.config.Authority, now, epoch), nil, min(r.scanAt, now.Add(scanPeriod))

@@ -16,7 +16,7 @@ type depotLayout struct {
 	// circuitPaths maps each circuit of config to itself and its ancestors.
 	circuitPaths map[string][]string
 	// slots lists the chargers that count in the depot: the active ones in the
-	// order of config, then the draining ones. It is constant within an epoch.
+	// order of config, then the draining ones. Only an edit changes it.
 	slots []slot
 	// foreignAdditions become slots at the next rebuild.
 	foreignAdditions []foreignAddition
