@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -68,6 +69,7 @@ type Controller struct {
 	history     *history.Writer
 	metrics     *metrics
 	pathMetrics pathMetrics
+	refusalLog  rate.Sometimes
 	session     *session
 	// wakeTimers announces deadlines that have passed.
 	wakeTimers   chan struct{}
@@ -121,6 +123,7 @@ func newController(config Config, store sessionOpener) *Controller {
 	c.config.Reconciler.CountDepots = c.countDepots
 	config.Node.SetHealthCheck(c.checkHealth)
 	c.wakeTimers, c.queries = make(chan struct{}, 1), newQueryLimiters()
+	c.refusalLog.First, c.refusalLog.Interval = 100, time.Second
 	c.session = newSession(c, store)
 	c.metrics, c.pathMetrics = newMetrics(c), newPathMetrics(c)
 	config.Node.SetReadinessCheck(c.checkReadiness)

@@ -155,7 +155,9 @@ func (r *relay) attach(request *wire.Attachment) {
 		charger, err := depot.Attach(request.ChargerId, request.DeviceId)
 		if err != nil {
 			r.controller.metrics.refusals.Inc()
-			r.controller.config.Node.Logger.Warn("charger refused", "charger", request.ChargerId, "error", err)
+			r.controller.refusalLog.Do(func() {
+				r.controller.config.Node.Logger.Warn("charger refused", "charger", request.ChargerId, "error", err)
+			})
 			r.outbox.putFrame(request.ConnectionId, wire.Lane_LANE_ROUTINE,
 				&chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
 			r.outbox.flushFrames()

@@ -88,3 +88,11 @@ func TestDisconnectDuringTakeoverCausesNoCut(t *testing.T) {
 		require.Equal(t, []int32{20}, f.devices["b"].limits)
 	}
 }
+
+func TestNewOwnerDoesNotReportAnUnknownFallbackAsZero(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	f.devices["a"].dropsDownlink, f.devices["a"].dropsUplink = true, true
+	f.takeOver()
+	f.run(time.Second)
+	require.EqualValues(t, 6, f.getReport("a").FallbackAmps)
+}

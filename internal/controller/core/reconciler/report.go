@@ -65,7 +65,7 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.PausedCount, isPlugged && r.targets[index] == 0)
 		countIf(&summary.WaitingCount, r.isBelowTarget(index))
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
-		countIf(&summary.NoFallbackCount, progress.Reported.FallbackAmps == 0)
+		countIf(&summary.NoFallbackCount, r.getFallbackInForce(index) == 0)
 		countIf(&summary.OverCapCount, chargerBounds[index] > r.policy.Chargers[index].CapAmps)
 	}
 	return summary

@@ -102,7 +102,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 			worstCaseAmps:        r.getWorstCaseShare(index),
 			isFast:               r.isFast(index),
 			limitAmps:            r.getLimitInForce(index),
-			fallbackAmps:         progress.Reported.FallbackAmps,
+			fallbackAmps:         r.getFallbackInForce(index),
 			fallbackExposureAmps: a.GetFallbackExposure(index),
 			standingAmps:         a.GetStandingLimit(index),
 			ruleVersion:          progress.RuleVersion,
@@ -131,6 +131,14 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 // getLimitInForce returns the reported limit, less what has ended since.
 func (r *Reconciler) getLimitInForce(index int) unit.Amps {
 	return min(r.chargers[index].progress.Reported.LimitAmps, r.authority.GetExposureAfterSteps(index))
+}
+
+// getFallbackInForce takes the stored ceiling for a charger that has not answered this owner.
+func (r *Reconciler) getFallbackInForce(index int) unit.Amps {
+	if !r.authority.IsFenced(index) {
+		return r.authority.GetFallbackExposure(index)
+	}
+	return r.chargers[index].progress.Reported.FallbackAmps
 }
 
 func (s *Snapshot) getCircuitAmps(counters layout.Counters, circuit int) unit.Amps {
