@@ -103,3 +103,27 @@ func TestScheduledTotalHoldsFromItsStartWithoutServers(t *testing.T) {
 	c.startNodes(c.GetNodes(localcluster.RoleController))
 	c.waitForLimits(limits{"e1": 12, "w1": 12})
 }
+
+func TestDashboardSavesATotal(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newFeederDepot("east", "e1"), newFeederDepot("west", "w1"))
+	c.plug("e1", "w1")
+	c.waitForLimits(limits{"e1": 32, "w1": 32})
+	b.openDashboard(c, c.APIURL+"/#/depots/east")
+
+	b.click("#add-rule")
+	b.setValue("effect", "total_max_watts")
+	b.setValue("scope", "depot")
+	b.typeText("value", "27600\r")
+	b.waitForFieldError("effect", "several depots")
+	b.setValue("scope", "fleet")
+	b.typeText("id", "feeder\r")
+	b.waitForText("#review", "W for the depots together")
+	b.waitForText("#review", "2 vehicles would charge slower.")
+	b.click("#confirm")
+	b.waitForText(getRowSelector("rules", "feeder"), "feeder enforced")
+	b.waitForText("#circuits", "feeder (this depot's part of a total)")
+	c.waitForLimits(limits{"e1": 20, "w1": 20})
+	assert.Contains(t, c.runCLI("rule audit"), "total_max_watts=27600")
+}

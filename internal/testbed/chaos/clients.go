@@ -47,6 +47,9 @@ func (r *run) enforceCuts(ctx, loadContext context.Context, random *rand.Rand, c
 			Scope:   rules.Scope{Depot: depot.ID},
 			MaxAmps: new(random.Int32N(6 * int32(len(depot.Chargers)))),
 		}}
+		if clientIndex%2 == 1 {
+			put.MaxAmps, put.MaxWatts = nil, new(*put.MaxAmps*rules.GetWattsPerAmp(depot.GetVoltage()))
+		}
 		_ = r.generator.WriteRule(ctx, workload.Event{Put: put}, "?wait=enforced&timeout=2s")
 		_ = wait.Sleep(loadContext, time.Duration(random.Int64N(int64(maxEnforcedDuration))))
 		_ = r.generator.WriteRule(ctx, workload.Event{Delete: &workload.RuleDelete{ID: id, Tier: put.Tier}}, "")

@@ -52,6 +52,8 @@ func TestTopologyChangeLoosensNoRuleUnlessConfirmed(t *testing.T) {
 		"higher max_amps":           {newPercentage(charger), editNorth(func(depot *wire.Depot) { depot.Chargers[0].MaxAmps = 63 }), "max_amps"},
 		"other time zone":           {daily, editNorth(func(depot *wire.Depot) { depot.TimeZone = "Asia/Kolkata" }), "time_zone"},
 		"lower voltage":             {inWatts, editNorth(func(depot *wire.Depot) { depot.Voltage = 120 }), "voltage"},
+		"total at a lower voltage":  {&wire.Rule{Scope: fleetScope, TotalMaxWatts: new(int32(50_000))}, editNorth(func(depot *wire.Depot) { depot.Voltage = 120 }), "voltage"},
+		"split under a total":       {&wire.Rule{Scope: fleetScope, TotalMaxAmps: new(int32(50))}, parseChange("n r/x:a,b; m r:c"), ""},
 		"higher voltage":            {inWatts, editNorth(func(depot *wire.Depot) { depot.Voltage = 240 }), ""},
 		"voltage under amperes":     {newCap(depot), editNorth(func(depot *wire.Depot) { depot.Voltage = 120 }), ""},
 		"same time zone":            {daily, editNorth(func(depot *wire.Depot) { depot.TimeZone = "UTC" }), ""},

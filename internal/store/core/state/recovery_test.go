@@ -59,6 +59,14 @@ func TestRestoredTokensCanOnlyTightenSafetyRules(t *testing.T) {
 	h.requireRefused(newRuleWrite("operator", "other", newRule("safety", fleetScope)), wire.Refusal_CODE_FORBIDDEN, "tier")
 
 	h.requireSaved(editCap(func(rule *wire.Rule) { rule.MaxAmps = new(int32(99)) }))
+	setWatts := func(eachWatts, totalWatts int32) *wire.Write {
+		return editCap(func(rule *wire.Rule) {
+			rule.MaxAmps, rule.MaxWatts, rule.TotalMaxWatts = new(int32(99)), &eachWatts, &totalWatts
+		})
+	}
+	h.requireSaved(setWatts(5000, 9000))
+	h.requireRefused(setWatts(5001, 9000), wire.Refusal_CODE_FORBIDDEN, "token")
+	h.requireRefused(setWatts(5000, 9001), wire.Refusal_CODE_FORBIDDEN, "token")
 	h.requireSaved(newRuleWrite("safety", "other", newRule("safety", fleetScope)))
 	assert.Equal(t, []string{"cap", "other"}, h.readRuleIDs("viewer", nil))
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/division"
@@ -71,21 +72,37 @@ func getSilentAmps(r *record, slot slotLoad) int32 {
 	return getCeilingAmps(r, slot)
 }
 
+// depotEstimate has the sums over a depot's records, each computed once for all its budgets.
+type depotEstimate struct {
+	*depot
+	getCeilingAmps, getSilentAmps func() int32
+	getDemand                     func() *wire.DepotDemand
+}
+
+func newDepotEstimate(d *depot) *depotEstimate {
+	return &depotEstimate{
+		depot:          d,
+		getCeilingAmps: sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
+		getSilentAmps:  sync.OnceValue(func() int32 { return d.sumRecords(getSilentAmps) }),
+		getDemand:      sync.OnceValue(d.estimateDemand),
+	}
+}
+
 // estimateBudget counts a depot at its stored ceilings (S7) while its owner cannot report:
 // before it has applied the budget, and after the depot was removed.
-func (d *depot) estimateBudget(budget *wire.Budget) {
+func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 	switch {
 	case d.summary == nil:
 		// All its chargers drain, so no ceiling rises.
-		heldAmps := d.sumRecords(getCeilingAmps)
+		heldAmps := d.getCeilingAmps()
 		if budget.IsReported() && !budget.IsScheduled {
 			heldAmps = min(heldAmps, budget.HeldAmps)
 		}
 		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
 		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
 	case budget.ReportedVersion == 0:
-		budget.HeldAmps = max(budget.HeldAmps, d.loads.baseLoadAmps+d.sumRecords(getCeilingAmps))
-		budget.FixedAmps = d.loads.baseLoadAmps + d.sumRecords(getSilentAmps)
+		budget.HeldAmps = max(budget.HeldAmps, d.loads.baseLoadAmps+d.getCeilingAmps())
+		budget.FixedAmps = d.loads.baseLoadAmps + d.getSilentAmps()
 	}
 }
 
@@ -114,7 +131,7 @@ func (d *depot) estimateDemand() *wire.DepotDemand {
 
 // newClaim returns a claim without weights. Unless followsDemand, it asks for the fallbacks
 // only, because no lease reaches the start and nobody knows the vehicles of that time.
-func (d *depot) newClaim(budget *wire.Budget, followsDemand bool) *division.Claim {
+func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *division.Claim {
 	// A new owner counts a silent charger at its ceiling, which may be more than the depot holds.
 	fixedAmps := min(budget.FixedAmps, budget.HeldAmps)
 	claim := &division.Claim{PreviousAmps: budget.Amps}
@@ -124,7 +141,7 @@ func (d *depot) newClaim(budget *wire.Budget, followsDemand bool) *division.Clai
 	}
 	demand := d.demand
 	if demand == nil {
-		demand = d.estimateDemand()
+		demand = d.getDemand()
 	}
 	if !followsDemand {
 		claim.StageAmps[division.StageStandby] = fixedAmps + demand.FallbackAmps

@@ -42,16 +42,20 @@ type budgetEntry struct {
 func (s *State) planBudgets(totals []*total) *budgetPlan {
 	plan := &budgetPlan{nextMicros: never}
 	var claims []*division.Claim
-	activeClaims := map[string]*division.Claim{}
+	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range totals {
 		firstLimit, schedule := len(plan.limits), total.rule.GetSchedule()
 		plan.limits = appendLimits(plan.limits, total.rule)
 		for _, budget := range total.budgets {
-			depot := s.depots[budget.DepotId]
+			depot := estimates[budget.DepotId]
+			if depot == nil {
+				depot = newDepotEstimate(s.depots[budget.DepotId])
+				estimates[depot.id] = depot
+			}
 			depot.estimateBudget(budget)
 			claim := activeClaims[depot.id]
 			if budget.IsScheduled {
-				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot))
+				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot.depot))
 				claim = depot.newClaim(budget, plan.checkNearStart(s.clock.unixMicros, startMicros))
 			} else if claim == nil {
 				claim = depot.newClaim(budget, true)

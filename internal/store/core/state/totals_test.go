@@ -138,3 +138,30 @@ func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 	safety.Scope = &wire.Scope{Depot: "north"}
 	h.requireRefused(newRuleWrite("safety", "feeder", safety), wire.Refusal_CODE_INVALID, "total_max_amps")
 }
+
+// BenchmarkDivision lowers and raises one of totalCount totals that each cover 400 depots.
+// No owner has reported, so every division reads all records, which is the worst case.
+func BenchmarkDivision(b *testing.B) {
+	for _, totalCount := range []int{1, state.MaxTotalsPerDepot} {
+		b.Run(fmt.Sprint(totalCount), func(b *testing.B) {
+			h := newHarness(b)
+			var depots []*wire.Depot
+			for index := range 400 {
+				var chargerIDs []string
+				for charger := range 150 {
+					chargerIDs = append(chargerIDs, fmt.Sprintf("c%d-%d", index, charger))
+				}
+				depots = append(depots, newDepot(fmt.Sprint("d", index), chargerIDs...))
+			}
+			h.putDepots(depots...)
+			h.connectController("a", 1)
+			for index := range totalCount {
+				h.requireSaved(newRuleWrite("utility", []string{"feeder", fmt.Sprint("total", index)}[min(index, 1)], newTotal(400_000)))
+			}
+			h.controllers["a"].isConnected, h.zones = false, nil
+			for amps := int32(0); b.Loop(); amps = 1000 - amps {
+				h.requireSaved(newRuleWrite("utility", "feeder", newTotal(300_000+amps)))
+			}
+		})
+	}
+}
