@@ -174,7 +174,7 @@ func TestAControllerDrainsWhileNoGatewayReachesIt(t *testing.T) {
 			now += paths.CheckPeriod
 			c.session.setIsolated(monitor.check(now, hasAnswered, streamNumber))
 		}
-		return c.session.takeRequest(true).Drain
+		return takeHeartbeat(c.session).Drain
 	}
 	require.False(t, requestsDrainAfter(time.Minute, false, 0), "the store has not listed the controller")
 	require.False(t, requestsDrainAfter(firstContactTimeout/2, false, 1))
@@ -184,6 +184,17 @@ func TestAControllerDrainsWhileNoGatewayReachesIt(t *testing.T) {
 	require.True(t, requestsDrainAfter(time.Second, false, 2), "a new store leader changes nothing")
 	require.False(t, requestsDrainAfter(time.Second, true, 2))
 }
+
+func takeHeartbeat(s *session) *wire.SessionRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isHeartbeatDue = true
+	return s.takeRequestLocked()
+}
+
+type discardingStream struct{}
+
+func (discardingStream) Send(*wire.RelayDownlink) error { return nil }
 
 func TestEachMethodIsLimitedToItsRole(t *testing.T) {
 	t.Parallel()
@@ -199,7 +210,7 @@ func TestEachMethodIsLimitedToItsRole(t *testing.T) {
 func TestTheOutboxOfAStuckGatewayHoldsOneFramePerConnection(t *testing.T) {
 	t.Parallel()
 	c := newController(Config{Node: nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")}, nil)
-	box := newOutbox(c.metrics)
+	box := newOutbox(c.metrics, discardingStream{})
 	for sequence := range uint64(1000) {
 		box.putFrame(sequence%2, wire.Lane(sequence%2), &chargerpb.Downlink{Grant: &chargerpb.Grant{Sequence: sequence}})
 	}

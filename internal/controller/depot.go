@@ -20,9 +20,8 @@ const (
 	// parallelStepCount is the number of depots from which a batch is worth
 	// spreading over several goroutines.
 	parallelStepCount = 64
-	// backgroundStepCount is the number of depots whose steps take about 2 ms if
-	// all their targets change.
-	backgroundStepCount = 8
+	// maxInlineStepDuration bounds how long routine steps keep a safety rule unread.
+	maxInlineStepDuration = time.Millisecond
 )
 
 // depot is one epoch of one depot. A new epoch is a new depot value.
@@ -94,8 +93,13 @@ func (b *depotBatch) reset() {
 // stepDepotsSoon leaves a large batch to runTimers, so that the caller can
 // receive its next message, which may hold a safety rule.
 func (c *Controller) stepDepotsSoon(depots []*depot) {
-	if len(depots) < backgroundStepCount {
-		c.stepDepots(depots)
+	if len(depots) < parallelStepCount {
+		for deadline := c.readClock() + maxInlineStepDuration; len(depots) > 0 && c.readClock() < deadline; depots = depots[1:] {
+			c.stepDepot(depots[0])
+		}
+		c.flushOutput()
+	}
+	if len(depots) == 0 {
 		return
 	}
 	now := c.readClock()
@@ -116,7 +120,7 @@ func (c *Controller) stepDepots(depots []*depot) {
 	if len(depots) == 0 {
 		return
 	}
-	defer c.flushOutboxes()
+	defer c.flushOutput()
 	if len(depots) < parallelStepCount {
 		for _, d := range depots {
 			c.stepDepot(d)
@@ -136,11 +140,14 @@ func (c *Controller) stepDepots(depots []*depot) {
 	workers.Wait()
 }
 
-func (c *Controller) flushOutboxes() {
+// flushOutput sends what the steps have queued, from the calling goroutine. The store comes
+// last, since cuts are in force sooner that way and no cut waits for a write.
+func (c *Controller) flushOutput() {
+	defer c.session.flush()
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for relay := range c.relays {
-		relay.outbox.flushFrames()
+		relay.outbox.sender.Flush()
 	}
 }
 

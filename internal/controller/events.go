@@ -54,7 +54,7 @@ func (c *Controller) applyQueuedEvents(d *depot) {
 			d.useReconciler(event)
 		}
 		d.useReconciler(func(*reconciler.Reconciler) { c.stepDepotLocked(d) })
-		c.flushOutboxes()
+		c.flushOutput()
 	}
 }
 

@@ -31,7 +31,7 @@ func TestAStuckControllerFailsItsHealthCheckAndDrains(t *testing.T) {
 				requireStuckAfter := func(delay time.Duration, isExpected bool) {
 					time.Sleep(delay)
 					require.Equal(t, isExpected, localNode.CheckHealth() != nil)
-					require.Equal(t, isExpected, c.session.takeRequest(true).Drain)
+					require.Equal(t, isExpected, takeHeartbeat(c.session).Drain)
 				}
 				ctx, cancel := context.WithCancel(t.Context())
 				var checks sync.WaitGroup

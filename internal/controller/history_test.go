@@ -25,7 +25,7 @@ func TestOnlyAStatusThatReleasesHeadroomIsRecorded(t *testing.T) {
 	defer c.history.Close()
 	c.startEpoch(newAssignment("north", 6), nil)
 	releasing := &chargerpb.Status{BootId: 3, Clock: 200, Epoch: 6, LimitAmps: 10}
-	c.addRelay("gateway-1").applyBatch(&wire.RelayUplink{
+	c.addRelay("gateway-1", discardingStream{}).applyBatch(&wire.RelayUplink{
 		Attachments: []*wire.Attachment{{ConnectionId: 1, DepotId: "north", Epoch: 6, ChargerId: "north-1", DeviceId: []byte("bound")}},
 		Statuses: []*wire.RelayedStatus{
 			{ConnectionId: 1, Status: &chargerpb.Status{BootId: 3, Clock: 100, Epoch: 5, LimitAmps: 10}},

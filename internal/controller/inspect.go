@@ -140,7 +140,7 @@ func (c *Controller) takeSnapshot(id string, readLocked func(*depot)) (snapshot 
 				readLocked(d)
 			}
 		})
-		c.flushOutboxes()
+		c.flushOutput()
 	}
 	if snapshot == nil {
 		return nil, status.Errorf(codes.NotFound, "controller %q does not own depot %q", c.config.Node.Name, id)

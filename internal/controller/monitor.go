@@ -37,7 +37,7 @@ func (c *Controller) runMonitor(ctx context.Context) {
 		now, hasAnyAnswered := c.readClock(), false
 		for _, r := range relays {
 			if checkCount%(paths.PingPeriod/paths.CheckPeriod) == 0 {
-				r.outbox.requestPing()
+				r.outbox.sendPing()
 			}
 			// A relay that is busy with one message cannot read the next.
 			applyingSince := time.Duration(r.applyingSince.Load())
@@ -97,7 +97,7 @@ func (c *Controller) forEachCharger(r *relay, action func(*Controller, *chargerP
 			}
 		})
 	}
-	c.flushOutboxes()
+	c.flushOutput()
 }
 
 func (c *Controller) rerouteFrame(charger *chargerPaths) {

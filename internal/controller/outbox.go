@@ -1,14 +1,13 @@
 package controller
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/lanes"
-	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -24,8 +23,8 @@ const (
 // depot and the latest frame of each connection. A stalled gateway therefore costs
 // bounded memory and delays no other.
 type outbox struct {
-	metrics    *metrics
-	wakeSender chan struct{}
+	metrics *metrics
+	sender  *stream.Sender[wire.RelayDownlink]
 
 	mutex             sync.Mutex
 	claims            map[string]*wire.Claim
@@ -35,27 +34,34 @@ type outbox struct {
 	isPingDue         bool
 }
 
-func newOutbox(metrics *metrics) *outbox {
-	return &outbox{metrics: metrics, wakeSender: make(chan struct{}, 1), claims: map[string]*wire.Claim{}, soleConnectionIDs: map[uint64]struct{}{}}
+type downlinkStream interface {
+	Send(*wire.RelayDownlink) error
 }
 
+func newOutbox(metrics *metrics, transport downlinkStream) *outbox {
+	o := &outbox{metrics: metrics, claims: map[string]*wire.Claim{}, soleConnectionIDs: map[uint64]struct{}{}}
+	o.sender = stream.NewSender(transport, o.takeBatch)
+	return o
+}
+
+// putClaim sends at once, so that a gateway attaches chargers while further epochs start.
 func (o *outbox) putClaim(claim *wire.Claim) {
 	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	o.claims[claim.DepotId] = claim
-	wait.Notify(o.wakeSender)
+	o.mutex.Unlock()
+	o.sender.Flush()
 }
 
-// putFrame wakes the sender only for a safety cut or a large batch. The caller
-// calls flushFrames after its last frame.
+// putFrame sends only a large batch. The caller calls flushOutput after its last frame.
 func (o *outbox) putFrame(connectionID uint64, lane wire.Lane, frame *chargerpb.Downlink) {
 	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	if o.frames.Put(connectionID, lane, frame) {
 		o.metrics.supersededDeliveries.Inc()
 	}
-	if lane == wire.Lane_LANE_SAFETY || o.frames.Len() == earlyBatchSize {
-		wait.Notify(o.wakeSender)
+	isDue := o.frames.Len() == earlyBatchSize
+	o.mutex.Unlock()
+	if isDue {
+		o.sender.Flush()
 	}
 }
 
@@ -66,19 +72,11 @@ func (o *outbox) putSolePath(connectionID uint64) {
 	o.soleConnectionIDs[connectionID] = struct{}{}
 }
 
-func (o *outbox) requestPing() {
+func (o *outbox) sendPing() {
 	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	o.isPingDue = true
-	wait.Notify(o.wakeSender)
-}
-
-func (o *outbox) flushFrames() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.frames.Len() > 0 {
-		wait.Notify(o.wakeSender)
-	}
+	o.mutex.Unlock()
+	o.sender.Flush()
 }
 
 func (o *outbox) removeFrame(connectionID uint64) {
@@ -87,23 +85,13 @@ func (o *outbox) removeFrame(connectionID uint64) {
 	o.frames.Remove(connectionID)
 }
 
-// runSender calls send for each batch until that fails or ctx ends.
-func (o *outbox) runSender(ctx context.Context, send func(*wire.RelayDownlink) error) error {
-	for {
-		if err := send(o.takeBatch()); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-o.wakeSender:
-		}
-	}
-}
-
+// takeBatch returns nil if nothing is due.
 func (o *outbox) takeBatch() *wire.RelayDownlink {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.frames.Len() == 0 && len(o.claims) == 0 && !o.isPingDue {
+		return nil
+	}
 	deliveries := make([]wire.Delivery, min(o.frames.Len(), maxBatchSize))
 	batch := &wire.RelayDownlink{Deliveries: make([]*wire.Delivery, len(deliveries)), UnixMicros: time.Now().UnixMicro()}
 	for _, claim := range o.claims {
@@ -123,9 +111,6 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 		delivery.ConnectionId, delivery.Lane, delivery.Frame, _ = o.frames.Pop()
 		batch.Deliveries[index] = delivery
 		o.metrics.deliveries[delivery.Lane].Inc()
-	}
-	if o.frames.Len() > 0 {
-		wait.Notify(o.wakeSender)
 	}
 	return batch
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"context"
 	"maps"
 	"math/rand/v2"
 	"sync/atomic"
@@ -64,16 +63,9 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 	if err != nil {
 		return err
 	}
-	r := c.addRelay(gateway.Name)
+	r := c.addRelay(gateway.Name, stream)
 	defer r.close()
-
-	ctx, cancel := context.WithCancel(stream.Context())
-	senderDone := make(chan struct{})
-	go func() {
-		defer close(senderDone)
-		_ = r.outbox.runSender(ctx, stream.Send) // A failed Send also fails Recv, which reports it.
-	}()
-	defer func() { cancel(); <-senderDone }()
+	r.outbox.sendPing()
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -83,15 +75,15 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 	}
 }
 
-func (c *Controller) addRelay(gatewayName string) *relay {
+func (c *Controller) addRelay(gatewayName string, transport downlinkStream) *relay {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &relay{
-		controller: c, id: rand.Uint64(), gatewayName: gatewayName, outbox: newOutbox(c.metrics), attachments: map[uint64]attachment{},
+		controller: c, id: rand.Uint64(), gatewayName: gatewayName, outbox: newOutbox(c.metrics, transport), attachments: map[uint64]attachment{},
 		detector: paths.NewSilenceDetector(paths.GatewayTimeout, c.readClock()),
 	}
 	for _, d := range c.depots {
-		r.outbox.putClaim(d.claim)
+		r.outbox.claims[d.id] = d.claim
 	}
 	c.relays[r] = struct{}{}
 	return r
@@ -160,7 +152,7 @@ func (r *relay) attach(request *wire.Attachment) {
 			})
 			r.outbox.putFrame(request.ConnectionId, wire.Lane_LANE_ROUTINE,
 				&chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
-			r.outbox.flushFrames()
+			r.outbox.sender.Flush()
 			return
 		}
 		for len(d.paths) <= int(charger) {

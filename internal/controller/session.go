@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -20,8 +22,6 @@ import (
 const (
 	// confirmationPeriod is also the period of the controller's heartbeat.
 	confirmationPeriod = 50 * time.Millisecond
-	// requestInterval lets writes accumulate after a request. No cut waits for a write.
-	requestInterval = time.Millisecond
 	// streamTimeout is the time without a confirmation after which a stream is replaced.
 	streamTimeout = 3 * time.Second
 	reopenDelay   = 20 * time.Millisecond
@@ -38,9 +38,10 @@ type session struct {
 	controller  *Controller
 	store       sessionOpener
 	incarnation uint64
-	wakeSender  chan struct{}
 	// revision is that of the last applied update. Only the receiver writes it.
 	revision uint64
+	// sender is that of the latest stream. It is replaced under mutex.
+	sender atomic.Pointer[stream.Sender[wire.SessionRequest]]
 
 	mutex  sync.Mutex
 	writes map[string]*wire.DepotWrite // The latest unsent write of each depot.
@@ -49,6 +50,7 @@ type session struct {
 	confirmations          []confirmation
 	lastConfirmationNumber uint64
 	needsConfirmation      bool
+	isHeartbeatDue         bool
 	confirmedAt            time.Duration
 	isDraining             bool
 	isIsolated             bool
@@ -66,7 +68,6 @@ func newSession(controller *Controller, store sessionOpener) *session {
 		controller:  controller,
 		store:       store,
 		incarnation: rand.Uint64(),
-		wakeSender:  make(chan struct{}, 1),
 		writes:      map[string]*wire.DepotWrite{},
 		confirmedAt: -readinessTimeout,
 	}
@@ -93,49 +94,68 @@ func (s *session) runStream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	s.confirmations = nil
-	s.mutex.Unlock()
 	config := &s.controller.config
 	open := &wire.SessionOpen{
 		Name: config.Node.Name, Incarnation: s.incarnation, Address: config.AdvertisedAddress, Revision: s.revision,
 	}
 	watchdog := time.AfterFunc(streamTimeout, func() { cancel(errStreamStalled) })
 	defer watchdog.Stop()
-	group.Go(func() error { return s.sendRequests(ctx, stream, open) })
+	s.replaceSender(stream, open)
+	group.Go(func() error { return s.sendHeartbeats(ctx) })
 	group.Go(func() error { return s.receiveUpdates(stream, watchdog) })
 	_ = group.Wait() // The context's cause is the first error of either loop or of the watchdog.
 	return context.Cause(ctx)
 }
 
-func (s *session) sendRequests(ctx context.Context, stream storeclient.SessionStream, open *wire.SessionOpen) error {
+// replaceSender makes transport the only stream that gets requests. The first one carries open.
+func (s *session) replaceSender(transport storeclient.SessionStream, open *wire.SessionOpen) {
+	var sender *stream.Sender[wire.SessionRequest]
+	sender = stream.NewSender(transport, func() *wire.SessionRequest {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		// A write that an ended stream took now would never be answered or repeated.
+		if s.sender.Load() != sender {
+			return nil
+		}
+		request := s.takeRequestLocked()
+		if request != nil {
+			request.Open, open = open, nil
+		}
+		return request
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.confirmations, s.isHeartbeatDue = nil, true
+	s.sender.Store(sender)
+}
+
+// flush sends what is due. It never waits for the store.
+func (s *session) flush() {
+	if sender := s.sender.Load(); sender != nil {
+		sender.Flush()
+	}
+}
+
+func (s *session) sendHeartbeats(ctx context.Context) error {
 	ticker := time.NewTicker(confirmationPeriod)
 	defer ticker.Stop()
-	for isPeriodic := true; ; open = nil {
-		if request := s.takeRequest(isPeriodic); request != nil {
-			request.Open = open
-			if err := stream.Send(request); err != nil {
-				return err
-			}
-			time.Sleep(requestInterval)
-		}
+	for {
+		s.flush()
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
-			isPeriodic = true
-		case <-s.wakeSender:
-			isPeriodic = false
 		}
+		s.mutex.Lock()
+		s.isHeartbeatDue = true
+		s.mutex.Unlock()
 	}
 }
 
-// takeRequest returns what is due, or nil. An extra confirmation waits for the
+// takeRequestLocked returns what is due, or nil. An extra confirmation waits for the
 // one in flight, so a reconnect storm causes one round at a time.
-func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	confirms := isPeriodic || s.needsConfirmation && len(s.confirmations) == 0
+func (s *session) takeRequestLocked() *wire.SessionRequest {
+	confirms := s.isHeartbeatDue || s.needsConfirmation && len(s.confirmations) == 0
 	if !confirms && len(s.writes) == 0 {
 		return nil
 	}
@@ -147,7 +167,7 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 	clear(s.writes)
 	if confirms {
 		s.lastConfirmationNumber++
-		s.needsConfirmation, request.ConfirmationNumber = false, s.lastConfirmationNumber
+		s.isHeartbeatDue, s.needsConfirmation, request.ConfirmationNumber = false, false, s.lastConfirmationNumber
 		// S6: a confirmation counts from the moment it was started.
 		s.confirmations = append(s.confirmations, confirmation{s.lastConfirmationNumber, s.controller.readClock()})
 	}
@@ -156,12 +176,12 @@ func (s *session) takeRequest(isPeriodic bool) *wire.SessionRequest {
 
 // setIsolated hands the depots over while the controller reaches no gateway.
 func (s *session) setIsolated(isIsolated bool) {
+	defer s.flush()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isIsolated != isIsolated {
 		s.controller.config.Node.Logger.Warn("contact with gateways changed", "is_isolated", isIsolated)
 		s.isIsolated, s.needsConfirmation = isIsolated, true
-		wait.Notify(s.wakeSender)
 	}
 }
 
@@ -198,6 +218,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 			s.controller.applyConfirmation(unit.Instant(startedAt), unit.StoreTime(update.UnixMicros))
 		}
 		s.controller.health.updateStartedAt.Store(0)
+		s.flush()
 	}
 }
 
@@ -214,9 +235,6 @@ func (s *session) resolveConfirmation(number uint64) (startedAt time.Duration, i
 	s.confirmedAt = s.confirmations[position].startedAt
 	s.streamNumber = cmp.Or(s.streamNumber, number)
 	s.confirmations = slices.Delete(s.confirmations, 0, position+1)
-	if s.needsConfirmation {
-		wait.Notify(s.wakeSender)
-	}
 	return s.confirmedAt, true
 }
 
@@ -224,14 +242,12 @@ func (s *session) queueWrite(write *wire.DepotWrite) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.writes[write.DepotId] = write
-	wait.Notify(s.wakeSender)
 }
 
 func (s *session) requestConfirmation() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.needsConfirmation = true
-	wait.Notify(s.wakeSender)
 }
 
 func (s *session) requestDrain() {
@@ -239,6 +255,7 @@ func (s *session) requestDrain() {
 	s.isDraining = true
 	s.mutex.Unlock()
 	s.requestConfirmation()
+	s.flush()
 }
 
 func (s *session) getConfirmationAge() time.Duration {

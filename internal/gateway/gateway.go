@@ -1,7 +1,7 @@
 // Package gateway connects chargers to the controllers that own their depots.
 //
 // It is the I/O around a routing.Router, which takes every decision: TLS
-// connections and standby sessions on one side, one gRPC stream for each
+// connections and standby sessions on one side, one stream for each
 // controller on the other.
 // One reader serves all chargers' sockets from an event loop, and a few writers
 // share one queue; journal/gateway-io.md has the measurements behind this.
@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,8 +33,6 @@ const (
 	// the longest delay of a Status that nothing waits for.
 	tickInterval   = 20 * time.Millisecond
 	maxWorkerCount = 8
-	// busyFrameCount frames from chargers in one tick are four times the load of peak.
-	busyFrameCount = 400
 )
 
 // Directory is the part of the store's client that a gateway uses.
@@ -73,13 +72,13 @@ type gateway struct {
 	socketPermits *semaphore.Weighted
 	// frameSignal wakes one writer.
 	frameSignal chan struct{}
+	// uplinkSignal makes runTicker send the uplinks that are due.
+	uplinkSignal chan struct{}
 
 	// mutex guards the fields below. No I/O happens while it is held.
 	mutex      sync.Mutex
 	router     *routing.Router
 	isDraining bool
-	// isBusy is set if busyFrameCount frames arrived in the latest tick interval.
-	isBusy bool
 	// connectionsByID holds each connection until it is closed, and
 	// connectionsByDescriptor those of them that the poller watches.
 	connectionsByID         map[routing.ConnectionID]*connection
@@ -158,6 +157,7 @@ func newGateway(config Config, connectionLimit int64) (*gateway, error) {
 		poller:                  socketPoller,
 		socketPermits:           semaphore.NewWeighted(connectionLimit),
 		frameSignal:             make(chan struct{}, 1),
+		uplinkSignal:            make(chan struct{}, 1),
 		router:                  routing.New(),
 		connectionsByID:         make(map[routing.ConnectionID]*connection),
 		connectionsByDescriptor: make(map[int]*tlsConnection),
@@ -176,37 +176,46 @@ func getWorkerCount(reservedCount int) int {
 	return min(max(runtime.GOMAXPROCS(0)-reservedCount, 1), maxWorkerCount)
 }
 
-// unlockAndSignal releases the mutex after a call that may have changed the
-// router, and wakes the goroutines that have work.
+// unlockAndSignal releases the mutex after a call that may have changed the router,
+// and leaves the output to other goroutines. See also writer.unlockAndSend.
 func (g *gateway) unlockAndSignal() {
+	if slices.ContainsFunc(g.streams, func(stream *relayStream) bool { return stream.routed.HasUplink() }) {
+		wait.Notify(g.uplinkSignal)
+	}
+	g.unlockAndWakeWriter()
+}
+
+func (g *gateway) unlockAndWakeWriter() {
 	if g.router.GetQueuedFrameCount() > 0 {
 		wait.Notify(g.frameSignal)
-	}
-	for _, stream := range g.streams {
-		if stream.routed.IsClosed() {
-			stream.cancel(errStreamTimeout)
-		} else if stream.routed.HasUplink() {
-			wait.Notify(stream.uplinkSignal)
-		}
 	}
 	g.mutex.Unlock()
 }
 
+// runTicker advances the router's time. It also sends for the goroutines that serve one
+// charger each, so that a storm of handshakes shares its messages to the controllers.
 func (g *gateway) runTicker(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	var previousFrameCount uint64
+	w := g.newWriter()
 	for start := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-g.uplinkSignal:
+			g.mutex.Lock()
+			w.unlockAndSend()
+			time.Sleep(readInterval)
 		case <-ticker.C:
 			isDirectoryFresh := g.directory.IsDirectoryFresh()
 			g.mutex.Lock()
 			g.router.Tick(time.Since(start), isDirectoryFresh)
-			frameCount := g.router.GetCounters().ReceivedFrames
-			g.isBusy, previousFrameCount = frameCount-previousFrameCount >= busyFrameCount, frameCount
-			g.unlockAndSignal()
+			for _, stream := range g.streams {
+				if stream.routed.IsClosed() {
+					stream.cancel(errStreamTimeout)
+				}
+			}
+			w.unlockAndSend()
 		}
 	}
 }

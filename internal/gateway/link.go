@@ -10,19 +10,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/stream"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 )
 
-const (
-	reopenDelay = 50 * time.Millisecond
-	// busyUplinkInterval lets statuses accumulate while the gateway is busy. Each
-	// message makes the controller step its depots and answer every gateway. No cut
-	// waits for a Status. See journal/flip.md.
-	busyUplinkInterval = 4 * time.Millisecond
-)
+const reopenDelay = 50 * time.Millisecond
 
 var errStreamTimeout = fmt.Errorf("no message for %v", routing.StreamTimeout)
 
@@ -35,9 +30,9 @@ type controllerKey struct {
 
 // relayStream is the I/O side of a routing.Stream.
 type relayStream struct {
-	routed       *routing.Stream
-	uplinkSignal chan struct{}
-	cancel       context.CancelCauseFunc
+	routed *routing.Stream
+	sender *stream.Sender[wire.RelayUplink]
+	cancel context.CancelCauseFunc
 }
 
 // runLinks keeps one link to each controller in the directory until ctx ends.
@@ -96,23 +91,30 @@ func (g *gateway) runStream(ctx context.Context, controller controllerKey) error
 	if err != nil {
 		return err
 	}
-	stream := g.openStream(cancel)
+	stream := g.openStream(transport, cancel)
 	defer g.closeStream(stream)
 	g.logger.Info("relay stream opened", "controller", controller.name, "address", controller.address)
 
-	var sender sync.WaitGroup
-	sender.Go(func() { g.sendUplinks(ctx, stream, transport) })
 	cancel(g.receiveDownlinks(stream, transport))
-	sender.Wait()
 	return context.Cause(ctx)
 }
 
-func (g *gateway) openStream(cancel context.CancelCauseFunc) *relayStream {
+func (g *gateway) openStream(transport rpc.Controller_RelayClient, cancel context.CancelCauseFunc) *relayStream {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	stream := &relayStream{routed: g.router.OpenStream(), uplinkSignal: make(chan struct{}, 1), cancel: cancel}
-	g.streams = append(g.streams, stream)
-	return stream
+	opened := &relayStream{routed: g.router.OpenStream(), cancel: cancel}
+	// While the controller does not read, changes merge in the router.
+	opened.sender = stream.NewSender(transport, func() *wire.RelayUplink {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if !opened.routed.HasUplink() {
+			return nil
+		}
+		g.metrics.uplinkBatches.Inc()
+		return g.router.PopUplink(opened.routed)
+	})
+	g.streams = append(g.streams, opened)
+	return opened
 }
 
 func (g *gateway) closeStream(stream *relayStream) {
@@ -134,39 +136,6 @@ func (g *gateway) receiveDownlinks(stream *relayStream, transport rpc.Controller
 		}
 		g.mutex.Lock()
 		g.router.HandleDownlink(stream.routed, message)
-		queuedCount := g.router.GetQueuedFrameCount()
-		// Writing a few frames here avoids the wakeup of a writer for most messages.
-		// Behind many, the next message may hold a safety cut and must not wait.
-		if queuedCount <= writeBatchSize {
-			w.popBatchLocked()
-		}
-		g.unlockAndSignal()
-		w.writeBatch()
-	}
-}
-
-// sendUplinks sends whatever has changed since the previous message, at once unless
-// the gateway is busy. While Send blocks, changes merge in the router.
-func (g *gateway) sendUplinks(ctx context.Context, stream *relayStream, transport rpc.Controller_RelayClient) {
-	for {
-		g.mutex.Lock()
-		message := g.router.PopUplink(stream.routed)
-		mayWait := g.isBusy && !stream.routed.HasUplink()
-		g.mutex.Unlock()
-		if message != nil {
-			if transport.Send(message) != nil {
-				return // Recv returns the cause.
-			}
-			g.metrics.uplinkBatches.Inc()
-			if mayWait {
-				time.Sleep(busyUplinkInterval)
-			}
-			continue
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-stream.uplinkSignal:
-		}
+		w.unlockAndSend()
 	}
 }

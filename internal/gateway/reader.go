@@ -17,7 +17,9 @@ const readInterval = 500 * time.Microsecond
 // and the batch reaches each controller in one message.
 type reader struct {
 	gateway *gateway
-	batch   []input
+	// writer is nil in the reader of a single new connection.
+	writer *writer
+	batch  []input
 	// buffer backs the data of batch.
 	buffer  []byte
 	decoder frame.UplinkDecoder
@@ -33,7 +35,7 @@ type input struct {
 
 // runReader reads from all chargers. It returns nil when ctx ends.
 func (g *gateway) runReader(ctx context.Context) error {
-	r := &reader{gateway: g}
+	r := &reader{gateway: g, writer: g.newWriter()}
 	return g.poller.Run(ctx, func(descriptors []int) {
 		g.mutex.Lock()
 		for _, descriptor := range descriptors {
@@ -63,7 +65,12 @@ func (r *reader) readBatch() {
 		}
 		c.partialFrame = append(c.partialFrame[:0], rest...)
 	}
-	r.gateway.unlockAndSignal()
+	// After a full batch more sockets are readable, and their statuses can share a message.
+	if r.writer == nil || len(r.batch) == socket.PollBatchSize {
+		r.gateway.unlockAndSignal()
+	} else {
+		r.writer.unlockAndSend()
+	}
 	for _, received := range r.batch {
 		if received.isClosed {
 			r.gateway.closeConnection(&received.connection.connection, routing.ReasonDisconnected)

@@ -107,6 +107,7 @@ func (s *standbyServer) run(ctx context.Context) error {
 		messages[index] = ipv6.Message{Buffers: [][]byte{make([]byte, standby.MaxDatagramBytes)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
 	}
 	var frames []standbyFrame
+	w := s.gateway.newWriter()
 	for {
 		messageCount, err := batchReader.ReadBatch(messages, 0)
 		if errors.Is(err, net.ErrClosed) {
@@ -117,7 +118,7 @@ func (s *standbyServer) run(ctx context.Context) error {
 		for index := range messageCount {
 			frames = s.openDatagram(&messages[index], frames)
 		}
-		s.handleFrames(frames)
+		s.handleFrames(frames, w)
 		clear(frames)
 		frames = frames[:0]
 		if messageCount < datagramBatchSize {
@@ -184,10 +185,10 @@ func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 	return err
 }
 
-func (s *standbyServer) handleFrames(frames []standbyFrame) {
+func (s *standbyServer) handleFrames(frames []standbyFrame, w *writer) {
 	g := s.gateway
 	g.mutex.Lock()
-	defer g.unlockAndSignal()
+	defer w.unlockAndSend()
 	for _, received := range frames {
 		session, deviceID := received.session, pki.KeyID(received.session.peer.DeviceID)
 		uplink, err := s.decoder.Decode(received.payload)

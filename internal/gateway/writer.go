@@ -20,11 +20,12 @@ type outgoingFrame struct {
 	number     uint64
 }
 
-// writer moves frames from the router's queue to their sockets.
+// writer moves the router's output to the sockets. It belongs to one goroutine.
 type writer struct {
-	gateway *gateway
-	batch   []outgoingFrame
-	buffer  []byte
+	gateway    *gateway
+	batch      []outgoingFrame
+	buffer     []byte
+	dueStreams []*relayStream
 }
 
 func (g *gateway) newWriter() *writer {
@@ -38,7 +39,7 @@ func (g *gateway) runWriter(ctx context.Context) {
 	for {
 		g.mutex.Lock()
 		w.popBatchLocked()
-		g.unlockAndSignal()
+		g.unlockAndWakeWriter()
 		if len(w.batch) > 0 {
 			w.writeBatch()
 			continue
@@ -49,6 +50,28 @@ func (g *gateway) runWriter(ctx context.Context) {
 		case <-g.frameSignal:
 		}
 	}
+}
+
+// unlockAndSend releases the gateway's mutex and sends the router's output from the
+// calling goroutine, since waking another costs more than a few writes. Many frames are
+// left to runWriter, because the caller's next input may be a safety cut.
+func (w *writer) unlockAndSend() {
+	g := w.gateway
+	if g.router.GetQueuedFrameCount() <= writeBatchSize {
+		w.popBatchLocked()
+	}
+	for _, stream := range g.streams {
+		if stream.routed.HasUplink() {
+			w.dueStreams = append(w.dueStreams, stream)
+		}
+	}
+	g.unlockAndWakeWriter()
+	for _, stream := range w.dueStreams {
+		stream.sender.Flush()
+	}
+	clear(w.dueStreams)
+	w.dueStreams = w.dueStreams[:0]
+	w.writeBatch()
 }
 
 func (w *writer) popBatchLocked() {
