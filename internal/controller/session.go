@@ -35,6 +35,9 @@ type sessionOpener interface {
 
 // session keeps one stream to the store leader open.
 type session struct {
+	// openedAt precedes the current stream. It is set before the receiver starts.
+	openedAt unit.Instant
+
 	controller  *Controller
 	store       sessionOpener
 	incarnation uint64
@@ -90,6 +93,7 @@ func (s *session) runStream(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	group, ctx := errgroup.WithContext(ctx)
+	s.openedAt = s.controller.readInstant()
 	stream, err := s.store.OpenSession(ctx)
 	if err != nil {
 		return err
@@ -210,6 +214,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 			continue
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
+		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
 		s.controller.applyUpdate(update, &urgent, &routine)
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {

@@ -124,7 +124,9 @@ func (t *leaderTerm) attachSessionLocked(opened *session, open *wire.SessionOpen
 	}
 	t.sessions[opened.id.Name] = opened
 	t.liveness.recordRequest(opened.id, time.Now())
-	opened.queueUpdate(t.machine.state.BuildCompleteUpdate(open))
+	complete := t.machine.state.BuildCompleteUpdate(open)
+	complete.RevisionAges = t.revisions.listAges(time.Now())
+	opened.queueUpdate(complete)
 	close(opened.attached)
 }
 
@@ -201,7 +203,9 @@ func (s *session) confirmRequests() error {
 			return err
 		}
 		unixMicros := max(time.Now().UnixMicro(), readState(s.term.machine, (*state.State).GetUnixMicros))
+		readAt := time.Now()
 		revision := readState(s.term.machine, (*state.State).GetRevision)
+		s.term.revisions.recordRevision(readAt, revision)
 		s.queueUpdate(&wire.SessionUpdate{ConfirmationNumber: number, UnixMicros: unixMicros, ConfirmedRevision: revision})
 		s.sender.Flush()
 	}
@@ -231,7 +235,7 @@ func (s *session) takeUpdate() *wire.SessionUpdate {
 	if updates[0].Complete {
 		updates, s.deferredUpdates = updates[:1], updates[1:]
 	}
-	merged := &wire.SessionUpdate{Complete: updates[0].Complete}
+	merged := &wire.SessionUpdate{Complete: updates[0].Complete, RevisionAges: updates[0].RevisionAges}
 	for _, update := range updates {
 		s.sentRevision = max(s.sentRevision, update.Revision)
 		if update.ConfirmationNumber > merged.ConfirmationNumber {

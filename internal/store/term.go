@@ -40,8 +40,9 @@ type leaderTerm struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	proposer *proposer
-	liveness *livenessTable
+	proposer  *proposer
+	liveness  *livenessTable
+	revisions revisionLog
 	// isTickPending is set while an entry of proposeTick awaits its commit.
 	isTickPending atomic.Bool
 	// replySenders has the write streams with queued replies. It belongs to the applier.

@@ -184,6 +184,59 @@ func (x *BaseLoadReport) GetAgeMs() int64 {
 	return 0
 }
 
+// RevisionAge says that the leader applied every later revision within this time, by its monotonic clock.
+type RevisionAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	AgeMicros     int64                  `protobuf:"varint,2,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevisionAge) Reset() {
+	*x = RevisionAge{}
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevisionAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevisionAge) ProtoMessage() {}
+
+func (x *RevisionAge) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_meter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevisionAge.ProtoReflect.Descriptor instead.
+func (*RevisionAge) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_meter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RevisionAge) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RevisionAge) GetAgeMicros() int64 {
+	if x != nil {
+		return x.AgeMicros
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
@@ -203,7 +256,11 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMsB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\"H\n" +
+	"\vRevisionAge\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x02 \x01(\x03R\tageMicrosB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_meter_proto_rawDescOnce sync.Once
@@ -217,10 +274,11 @@ func file_ampgrant_wire_v1_meter_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_meter_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_meter_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ampgrant_wire_v1_meter_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_ampgrant_wire_v1_meter_proto_goTypes = []any{
 	(*Reading)(nil),        // 0: ampgrant.wire.v1.Reading
 	(*BaseLoadReport)(nil), // 1: ampgrant.wire.v1.BaseLoadReport
+	(*RevisionAge)(nil),    // 2: ampgrant.wire.v1.RevisionAge
 }
 var file_ampgrant_wire_v1_meter_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -242,7 +300,7 @@ func file_ampgrant_wire_v1_meter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_meter_proto_rawDesc), len(file_ampgrant_wire_v1_meter_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

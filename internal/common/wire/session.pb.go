@@ -189,6 +189,8 @@ type SessionUpdate struct {
 	UnixMicros int64 `protobuf:"varint,5,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// Set with confirmation_number: the leader's revision, read at the same time.
 	ConfirmedRevision uint64 `protobuf:"varint,60,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	// In a complete update, oldest first. They cover the duration of a reading.
+	RevisionAges []*RevisionAge `protobuf:"bytes,61,rep,name=revision_ages,json=revisionAges,proto3" json:"revision_ages,omitempty"`
 	// In revision order. Each takes effect together with the entries of depots that
 	// have its revision, or with all of them in a complete update.
 	WideUpdates []*WideRuleUpdate `protobuf:"bytes,6,rep,name=wide_updates,json=wideUpdates,proto3" json:"wide_updates,omitempty"`
@@ -270,6 +272,13 @@ func (x *SessionUpdate) GetConfirmedRevision() uint64 {
 		return x.ConfirmedRevision
 	}
 	return 0
+}
+
+func (x *SessionUpdate) GetRevisionAges() []*RevisionAge {
+	if x != nil {
+		return x.RevisionAges
+	}
+	return nil
 }
 
 func (x *SessionUpdate) GetWideUpdates() []*WideRuleUpdate {
@@ -1033,7 +1042,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x89\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xcd\x03\n" +
 	"\rSessionUpdate\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x125\n" +
@@ -1041,7 +1050,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x13confirmation_number\x18\x04 \x01(\x04R\x12confirmationNumber\x12\x1f\n" +
 	"\vunix_micros\x18\x05 \x01(\x03R\n" +
 	"unixMicros\x12-\n" +
-	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12C\n" +
+	"\x12confirmed_revision\x18< \x01(\x04R\x11confirmedRevision\x12B\n" +
+	"\rrevision_ages\x18= \x03(\v2\x1d.ampgrant.wire.v1.RevisionAgeR\frevisionAges\x12C\n" +
 	"\fwide_updates\x18\x06 \x03(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwideUpdates\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12'\n" +
 	"\x0fremaining_bytes\x18\b \x01(\x04R\x0eremainingBytes\"\xe4\x03\n" +
@@ -1145,37 +1155,39 @@ var file_ampgrant_wire_v1_session_proto_goTypes = []any{
 	(*StepCeiling)(nil),     // 7: ampgrant.wire.v1.StepCeiling
 	(*DepotWrite)(nil),      // 8: ampgrant.wire.v1.DepotWrite
 	(*Displacement)(nil),    // 9: ampgrant.wire.v1.Displacement
-	(*WideRuleUpdate)(nil),  // 10: ampgrant.wire.v1.WideRuleUpdate
-	(*Rule)(nil),            // 11: ampgrant.wire.v1.Rule
-	(*Reading)(nil),         // 12: ampgrant.wire.v1.Reading
-	(*Depot)(nil),           // 13: ampgrant.wire.v1.Depot
-	(*Charger)(nil),         // 14: ampgrant.wire.v1.Charger
-	(*CapReport)(nil),       // 15: ampgrant.wire.v1.CapReport
-	(*BudgetReport)(nil),    // 16: ampgrant.wire.v1.BudgetReport
+	(*RevisionAge)(nil),     // 10: ampgrant.wire.v1.RevisionAge
+	(*WideRuleUpdate)(nil),  // 11: ampgrant.wire.v1.WideRuleUpdate
+	(*Rule)(nil),            // 12: ampgrant.wire.v1.Rule
+	(*Reading)(nil),         // 13: ampgrant.wire.v1.Reading
+	(*Depot)(nil),           // 14: ampgrant.wire.v1.Depot
+	(*Charger)(nil),         // 15: ampgrant.wire.v1.Charger
+	(*CapReport)(nil),       // 16: ampgrant.wire.v1.CapReport
+	(*BudgetReport)(nil),    // 17: ampgrant.wire.v1.BudgetReport
 }
 var file_ampgrant_wire_v1_session_proto_depIdxs = []int32{
 	1,  // 0: ampgrant.wire.v1.SessionRequest.open:type_name -> ampgrant.wire.v1.SessionOpen
 	8,  // 1: ampgrant.wire.v1.SessionRequest.writes:type_name -> ampgrant.wire.v1.DepotWrite
 	3,  // 2: ampgrant.wire.v1.SessionUpdate.depots:type_name -> ampgrant.wire.v1.DepotUpdate
-	10, // 3: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	4,  // 4: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
-	11, // 5: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
-	11, // 6: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
-	12, // 7: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
-	13, // 8: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
-	5,  // 9: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	6,  // 10: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	14, // 11: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
-	9,  // 12: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
-	7,  // 13: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
-	6,  // 14: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	15, // 15: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
-	16, // 16: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 3: ampgrant.wire.v1.SessionUpdate.revision_ages:type_name -> ampgrant.wire.v1.RevisionAge
+	11, // 4: ampgrant.wire.v1.SessionUpdate.wide_updates:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	4,  // 5: ampgrant.wire.v1.DepotUpdate.assignment:type_name -> ampgrant.wire.v1.Assignment
+	12, // 6: ampgrant.wire.v1.DepotUpdate.put_rules:type_name -> ampgrant.wire.v1.Rule
+	12, // 7: ampgrant.wire.v1.DepotUpdate.scheduled_rules:type_name -> ampgrant.wire.v1.Rule
+	13, // 8: ampgrant.wire.v1.DepotUpdate.readings:type_name -> ampgrant.wire.v1.Reading
+	14, // 9: ampgrant.wire.v1.Assignment.depot:type_name -> ampgrant.wire.v1.Depot
+	5,  // 10: ampgrant.wire.v1.Assignment.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	6,  // 11: ampgrant.wire.v1.Assignment.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	15, // 12: ampgrant.wire.v1.DrainingCharger.charger:type_name -> ampgrant.wire.v1.Charger
+	9,  // 13: ampgrant.wire.v1.DrainingCharger.displacement:type_name -> ampgrant.wire.v1.Displacement
+	7,  // 14: ampgrant.wire.v1.ChargerRecord.step_ceilings:type_name -> ampgrant.wire.v1.StepCeiling
+	6,  // 15: ampgrant.wire.v1.DepotWrite.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	16, // 16: ampgrant.wire.v1.DepotWrite.cap_report:type_name -> ampgrant.wire.v1.CapReport
+	17, // 17: ampgrant.wire.v1.DepotWrite.budget_report:type_name -> ampgrant.wire.v1.BudgetReport
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_session_proto_init() }

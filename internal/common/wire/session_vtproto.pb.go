@@ -83,6 +83,13 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 		}
 		r.Depots = tmpContainer
 	}
+	if rhs := m.RevisionAges; rhs != nil {
+		tmpContainer := make([]*RevisionAge, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RevisionAges = tmpContainer
+	}
 	if rhs := m.WideUpdates; rhs != nil {
 		tmpContainer := make([]*WideRuleUpdate, len(rhs))
 		for k, v := range rhs {
@@ -470,6 +477,23 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 	}
 	if this.ConfirmedRevision != that.ConfirmedRevision {
 		return false
+	}
+	if len(this.RevisionAges) != len(that.RevisionAges) {
+		return false
+	}
+	for i, vx := range this.RevisionAges {
+		vy := that.RevisionAges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RevisionAge{}
+			}
+			if q == nil {
+				q = &RevisionAge{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1033,6 +1057,20 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevisionAges) > 0 {
+		for iNdEx := len(m.RevisionAges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RevisionAges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if m.ConfirmedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedRevision))
@@ -1835,6 +1873,12 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	}
 	if m.ConfirmedRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRevision))
+	}
+	if len(m.RevisionAges) > 0 {
+		for _, e := range m.RevisionAges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2670,6 +2714,40 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevisionAges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevisionAges = append(m.RevisionAges, &RevisionAge{})
+			if err := m.RevisionAges[len(m.RevisionAges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,7 +24,7 @@ const (
 // Reading is a stored reading as one owner knows it.
 type Reading struct {
 	*wire.Reading
-	// EndsAt is long past if the controller started after the reading was saved.
+	// EndsAt is long past if both the controller and the store's leader started after the reading was saved.
 	EndsAt unit.Instant
 	// IsStale is set once the worst case applies instead.
 	IsStale bool

@@ -38,6 +38,14 @@ func (t *Timeline) RecordConfirmation(startedAt unit.Instant, revision unit.Revi
 	}
 }
 
+// RecordAges takes the ages that the store's leader measured after openedAt. Its clock
+// may be 1% slow, and the controller's 1% fast.
+func (t *Timeline) RecordAges(openedAt unit.Instant, ages []*wire.RevisionAge) {
+	for _, age := range ages {
+		t.RecordConfirmation(openedAt.Add(-time.Duration(age.AgeMicros)*time.Microsecond/100*102), unit.Revision(age.Revision))
+	}
+}
+
 // DateReadings returns the readings with the times at which they end.
 func (t *Timeline) DateReadings(stored []*wire.Reading) (readings []Reading) {
 	// The controller's clock may be 1% slow.

@@ -248,3 +248,17 @@ func (s *Snapshot) allocatePreview(p *planner, limits *policy.Policy) {
 	isFast := func(index int) bool { return s.chargers[index].isFast }
 	p.allocate(p.allocateWorstCase(limits, s.demands, s.loads, isFast), s.demands, s.loads)
 }
+
+// getWorstCaseHold returns what the depot would draw after its readings end if the chargers
+// would then exceed budgetAmps, and otherwise 0. A lower budget releases nothing before that.
+func (r *Reconciler) getWorstCaseHold(budgetAmps unit.Amps) unit.Amps {
+	if !r.policy.ExceedsWorstCase() {
+		return 0
+	}
+	baseLoad := r.layout.SumMaxBaseLoad()
+	baseLoadAmps, amps := r.layout.GetPhases(baseLoad, r.layout.Root)[0], r.getRootAmps(baseLoad, r.authority.GetWorstCaseSums())
+	if amps <= max(budgetAmps, baseLoadAmps) {
+		return 0
+	}
+	return amps
+}

@@ -79,7 +79,7 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 		bounds, _ := a.GetBounds()
 		baseLoad := r.policy.BaseLoad
 		return &wire.BudgetUsage{
-			Version: budget.Version, HeldAmps: max(*budget.MaxAmps, r.getRootAmps(baseLoad, bounds)),
+			Version: budget.Version, HeldAmps: max(*budget.MaxAmps, r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold(*budget.MaxAmps)),
 			FixedAmps: r.sumFixed(baseLoad, a.GetExposureAfterSteps), BaseLoadAmps: slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root)),
 		}
 	}

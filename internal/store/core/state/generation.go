@@ -45,6 +45,7 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 			records[index].assumeLostGrants(slot.charger)
 		}
 		depot.enforcedRevision = 0
+		depot.assumeLostReadings(s.revision)
 		s.startEpoch(depot, nil)
 	}
 	s.recordAudit("", actionRestore, "")

@@ -86,3 +86,12 @@ func (c *configSummary) hasCircuit(id string) bool {
 	_, exists := c.circuitIDs.Get(id)
 	return exists
 }
+
+// assumeLostReadings replaces the readings of a restored depot that has a base load by a stale
+// one of no circuit. Its owners then know that a grant may still depend on a lost reading (S17).
+func (d *depot) assumeLostReadings(revision uint64) {
+	d.readings = nil
+	if slices.ContainsFunc(d.decodeLayout().config.GetCircuits(), func(circuit *wire.Circuit) bool { return circuit.MaxBaseLoadAmps > 0 }) {
+		d.readings = []*wire.Reading{{Revision: revision}}
+	}
+}
