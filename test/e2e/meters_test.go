@@ -136,3 +136,17 @@ func TestReadingsAreCheckedAndOrdered(t *testing.T) {
 	_, err := meter.tryPutRule("cap", newDepotCap("north", 10))
 	assert.ErrorContains(t, err, "status 403")
 }
+
+func TestDashboardShowsTheBaseLoad(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	c := startUnverifiedCluster(t, newMeteredDepot())
+	b.openDashboard(c, c.APIURL)
+	b.waitForText("#depots", "north")
+	b.click(getRowSelector("depots", "north") + " a")
+	b.waitForText("#circuits", "12 / 12 / 12 assumed")
+	c.runCLI("meter report north transformer 2 7.5 20")
+	b.waitForText("#circuits", "2 / 8 / 20 measured")
+	b.waitForText("#circuits", "Base load (A)")
+	b.waitForText("#circuits", "stale reading")
+}

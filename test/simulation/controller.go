@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -31,6 +32,7 @@ type controller struct {
 	// revision is that of the last applied update.
 	revision uint64
 	wide     *policy.WideRules
+	timeline meter.Timeline
 	// confirmationStarts is indexed by confirmation number - 1.
 	confirmationStarts []unit.Instant
 	confirmedCount     int
@@ -155,6 +157,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	c.revision = max(c.revision, update.Revision)
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
 		c.confirmedCount, c.lastProgressAt, c.storeUnixMicros = number, c.readClock(), update.UnixMicros
+		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
 			depot.needsStep = depot.reconciler.HandleConfirmation(c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
 		}
@@ -172,6 +175,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 			depot.reconciler.HandleStreamReset()
 		}
 		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
+		depot.reconciler.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 		if change.Assignment != nil {
 			depot.layoutRevision = change.Assignment.EditRevision
 			_, depot.rootExposureAmps = depot.reconciler.GetRootLoad()
@@ -193,6 +197,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 		c.removeDepot(depot)
 	}
 	started := reconciler.New(c.reconcilerConfig, c.readClock(), change, wide)
+	started.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 	claim := started.GetClaim()
 	_, exposureAmps := started.GetRootLoad()
 	c.owned = append(c.owned, &ownedDepot{claim: claim, layoutRevision: claim.Epoch, reconciler: started, needsStep: true, rootExposureAmps: exposureAmps})

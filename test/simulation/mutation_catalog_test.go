@@ -271,7 +271,7 @@ var mutations = []mutation{
 		{totalsFile, "usage.Version < budget.RaisedVersion || ", ""},
 	}},
 	{"S16 owner reports a budget that it has only applied", []edit{
-		{budgetReportFile, "max(*budget.MaxAmps, r.getRootAmps(baseLoad, bounds))", "*budget.MaxAmps + 0*bounds[0]"},
+		{budgetReportFile, "max(*budget.MaxAmps, r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold(*budget.MaxAmps))", "*budget.MaxAmps + 0*bounds[0]"},
 	}},
 	{"S16 scheduled budget is free before its steps are confirmed", []edit{
 		{budgetReportFile, "max(usage.HeldAmps, boundAmps)", "usage.HeldAmps + 0*boundAmps"},

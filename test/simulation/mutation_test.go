@@ -43,6 +43,9 @@ func (m *mutation) getTestPattern() string {
 	if strings.HasPrefix(m.name, "S16 ") {
 		return "^TestTotalSchedules$"
 	}
+	if strings.HasPrefix(m.name, "S17 ") {
+		return "^TestMeterSchedules$"
+	}
 	if strings.HasPrefix(m.name, "O") {
 		return "^TestOCPPSchedules$"
 	}
@@ -77,11 +80,11 @@ func (m *mutation) writeOverlay(t *testing.T) string {
 
 func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	coveredRules := map[string]bool{}
-	for _, m := range slices.Concat(mutations, ocppMutations) {
+	for _, m := range slices.Concat(mutations, meterMutations, ocppMutations) {
 		coveredRules[strings.Fields(m.name)[0]] = true
 		m.writeOverlay(t)
 	}
-	for number := 1; number <= 16; number++ {
+	for number := 1; number <= 17; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
 	for number := 1; number <= 8; number++ {
@@ -95,7 +98,7 @@ func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("pass -mutations to run it")
 	}
-	for _, m := range slices.Concat(mutations, ocppMutations) {
+	for _, m := range slices.Concat(mutations, meterMutations, ocppMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel() // Most of the time is spent in the compiler and the linker.
 			property, isSafetyRule := "P[135]", strings.HasPrefix(m.name, "S") || strings.HasPrefix(m.name, "O")

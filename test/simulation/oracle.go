@@ -161,6 +161,7 @@ func (o *oracle) checkSafety() {
 			exposureAmps = o.getSlotExposure(c.slot)
 		} else {
 			exposureAmps = slices.Max(sums[c.depotIndex][c.circuitIndex][:])
+			o.checkBaseLoad(c, sums[c.depotIndex][c.circuitIndex])
 		}
 		o.observeExcess(c, exposureAmps)
 		if exposureAmps > c.enforcedAmps {
@@ -223,6 +224,10 @@ func (o *oracle) checkCeilings(d *device) {
 // checkAdmission runs after every step of a reconciler. It skips a deposed owner,
 // whose sum rises when a rebooted charger reports a fallback from the successor.
 func (o *oracle) checkAdmission(owner *controller, depot *ownedDepot) {
+	// Under readings, GetRootLoad moves between phases.
+	if o.options.HasMeters {
+		return
+	}
 	capAmps, exposureAmps := depot.reconciler.GetRootLoad()
 	if !o.options.SkipsInvariants && exposureAmps > max(capAmps, depot.rootExposureAmps) && o.isCurrent(depot) {
 		o.reportViolation(PropertyAdmission, "%v raised the exposure of %s from %d A to %d A, above the cap of %d A",

@@ -18,6 +18,8 @@ type Options struct {
 	// SkipsInvariants omits PropertyCeilings and PropertyAdmission, which fail
 	// earlier and more often than a circuit is overdrawn.
 	SkipsInvariants bool
+	// HasMeters selects the schedules with base loads and their readings.
+	HasMeters bool
 	// HasTotals selects the schedules of two depots under caps on their sum.
 	HasTotals bool
 	// HasOCPP selects a schedule with OCPP chargers.
@@ -74,6 +76,7 @@ type world struct {
 	controllers [controllerCount]*controller
 	gateways    [gatewayCount]*gateway
 	devices     []*device
+	meters      []*circuitMeter
 	// allRelays is indexed by relay id, and keeps closed ones.
 	allRelays []*relay
 }
@@ -97,6 +100,10 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	}
 	if options.HasOCPP {
 		w.runOCPPSchedule()
+		return statistics, violation
+	}
+	if options.HasMeters {
+		w.runMeterSchedule()
 		return statistics, violation
 	}
 	w.createSite()

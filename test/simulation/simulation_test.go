@@ -67,7 +67,7 @@ func runSchedules(firstSeed, count uint64, kind Options) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
+				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
 				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
 					violation = nil
 				}
@@ -86,7 +86,7 @@ func runSchedules(firstSeed, count uint64, kind Options) summary {
 
 func recordTrace(seed uint64, kind Options) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
 	return trace.String(), statistics
 }
 

@@ -78,6 +78,9 @@ func (w *world) createSite() {
 			config.FallbackAmps = 0
 		}
 	}
+	if w.options.HasMeters {
+		w.addMeters()
+	}
 	w.site.ids = newInitialIDs()
 	initial := w.site.wiring
 	w.site.wiring = wiring{}

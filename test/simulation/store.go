@@ -130,7 +130,7 @@ func (s *store) registerController(stream *session, open *wire.SessionOpen) {
 func (s *store) confirm(stream *session, number uint64) {
 	if s.sessions[stream.controller.getIndex()] == stream {
 		s.oracle.observeConfirmation()
-		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: s.readWallClock()})
+		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: s.readWallClock(), ConfirmedRevision: s.state.GetRevision()})
 	}
 }
 

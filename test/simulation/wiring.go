@@ -61,7 +61,9 @@ func (w *wiring) buildConfigs() (configs []*wire.Depot) {
 		config.Id, config.Circuits = w.ids[depotIndex].depot, nil
 		for index, fuse := range depot.Circuits {
 			if !w.ids[depotIndex].isOmitted[index] {
-				config.Circuits = append(config.Circuits, &wire.Circuit{Id: getID(fuse.Id), Parent: getID(fuse.Parent), RatingAmps: fuse.RatingAmps})
+				config.Circuits = append(config.Circuits, &wire.Circuit{
+					Id: getID(fuse.Id), Parent: getID(fuse.Parent), RatingAmps: fuse.RatingAmps, MaxBaseLoadAmps: fuse.MaxBaseLoadAmps,
+				})
 			}
 		}
 		for _, charger := range config.Chargers {

@@ -13,6 +13,8 @@
 //
 //   - P1 ratings: On each circuit and phase, the sum of true exposures is within the rating. Each
 //     exposure is within max_amps.
+//   - P1 base_loads: The same beside the maximum base load once no reading is valid, and until then
+//     beside the lowest reading of the last 30 s.
 //   - P1 raising_grants: A grant that raises an exposure leaves the charger and every ancestor within
 //     the caps at the grant's rule_version, or within a later value of the rule that was already
 //     submitted.

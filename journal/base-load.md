@@ -1,0 +1,57 @@
+# Base load and meters
+
+## The problem
+
+An office on the depot's transformer had to be subtracted at its peak all night. A meter frees that current,
+but a grant lasts 30 s and a reading about 10 s, and the meter, the owner or a charger can fail at any time.
+
+## A cap includes the base load
+
+A fuse and a utility's meter see all current, so a rating and a cap on a circuit both bound the chargers plus the base
+load. If caps bounded only the chargers, a curtailment to 100 A would read `enforced` with 130 A on the utility's meter.
+The opposite error costs charging time and is visible in `explain`. A child's base load also counts on a parent without a reading.
+
+## How a reading reaches the owner
+
+| Option | Verdict |
+|---|---|
+| From the api node straight to the owner | Not built. A successor has no reading until the next one, so each takeover would cut every charger to its worst-case share, and stop those with a share of 0 A. |
+| From the api node to every controller | Not built. A controller that missed an acknowledged rise could take over and grant by the older reading, and two api nodes have no common order. |
+| Through the store | Chosen. It gives order, authorization, the `sequence` and the handover, for 400 small writes a second. A reading does not change the depot's revision, or each would cause a write of the enforced revision. |
+
+A meter's token writes in the utility queue: ahead of operators' floods, and unable to fill the safety queue.
+
+## A reading's age, without a wall clock
+
+Each confirmation names the store's revision. A reading with a higher revision was saved after that confirmation was
+requested, which bounds its age on the controller's monotonic clock. The samples serve all depots, so they also date the
+readings of a takeover. The store's wall clock only shortens a reading, which covers a suspended owner. Removing
+either clock is a mutation that the simulation catches.
+
+I first assumed that a controller always has such samples. But the store gives it depots at the moment that it
+registers. It then held the changes back until the next reading, and in `chaos --meters` three of four `kill` faults
+had a convergence of 811 to 879 ms. The leader now sends the ages of its recent revisions with the first update, and
+eight takeovers then had 97 to 328 ms (both runs at scale 0.05 on a busy machine). The wait, at most 3 s,
+remains for a new controller under a new leader.
+
+## What ends with the reading
+
+| Option | Verdict |
+|---|---|
+| Truncate every lease above the worst-case share | Kept for firmware without steps. A gateway failure of 7 s would drop a vehicle to its fallback, which may be 0 A. |
+| A horizon with stored step ceilings | Not built. Its time moves every second, and even with a symbolic time every change of a share would wait for a write. |
+| A second sum in the ledger, and a step in the grant | Chosen. Steady readings cause no ceiling write, and one grant in 4 s for a charger above its share. |
+
+The price of storing no share is that a successor knows none. It counts each inherited limit in full, and takes only the fallback for granted. On a
+healthy network no limit changes: the first grants have a low share, and the next renewal raises it. With a cut-off
+charger and a dead meter as well, a reachable vehicle can be paused until that charger's hold ends (`base_load.txt`, 21 s).
+The owner, and not a wall clock, tells the store when to delete an old reading, because its presence is what tells a successor all this.
+
+With two meters, the end of one must not be outlasted by a grant that runs to the end of the other. Grants keep the
+earlier end until the ledger fits the caps without that reading. Without this, the simulation fails at seed 8,486.
+
+## What the simulation found
+
+- The update that a new authority was given lacked the readings, so it trusted a predecessor's metered limit (seed 194).
+- Renewals were timed by the owner's clock. A gateway hands a new owner a `Status` that may be 5 s old, so the step came that
+  much earlier, and before its renewal (seed 4,163). They now follow the charger's clock.
