@@ -172,6 +172,7 @@ Rates are from the first run in which each appeared.
 | 12 | P8 | 1 in 60,000 | The inherited ceiling from which a vehicle was settling became a fixed load when its gateway restarted. | Settling current withholds increases, but is no fixed load. |
 | 13 | P4 | 1 in 25,000 | A slow charger with a dead downlink stayed late for ever, and kept its share: its periodic `Status` passed for the answer to a repetition. | It is silent after 30 s without an acknowledgement. |
 | 14 | P4 | A schedule with totals | Edits moved a charger to another depot and back while its owner had no session. That owner saw no change and sent no new claim, so the gateways had no route to the charger any more. | A gateway keeps the outranked claim, and returns to it. |
+| 15 | P1 | 1 in 700,000 | The owner's clock had stalled, so it took a vehicle for settled by a start that was 0.5 s ahead, and reported the cap as secured. | Settling current counts at every start until it is released. |
 
 The first fix of 11 always used the stored target. A scenario file showed the cost at once: a neighbour fell
 from 32 to 16 A at each takeover.

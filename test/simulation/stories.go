@@ -17,6 +17,7 @@ type story struct {
 
 var stories = []story{
 	{"outage across a scheduled start", (*world).runOutageAcrossStart},
+	{"lower cap ahead of a secured one", (*world).runLowerCapAheadOfSecuredOne},
 	{"takeover with silent chargers", (*world).runTakeoverWithSilentChargers},
 	{"restart of servers", (*world).runRestartOfServers},
 	{"change beside lagging chargers", (*world).runChangeBesideLaggingChargers},
@@ -152,6 +153,27 @@ func (w *world) runOutageAcrossStart() {
 	}
 	w.runUntil(drawReturn())
 	w.changeDemand(0)
+	w.runUntil(end)
+}
+
+// runLowerCapAheadOfSecuredOne schedules a cap that comes too late for the chargers that are cut off.
+func (w *world) runLowerCapAheadOfSecuredOne() {
+	scheduleCap := func(id string, amps int32, delay time.Duration) {
+		w.saveRule(&wire.Rule{
+			Id: id, Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps, StartUnixMicros: new(w.store.readWallClock() + delay.Microseconds()),
+		})
+	}
+	amps, delay := 6+w.random.Int32N(12), w.drawDuration(10*time.Second, 25*time.Second)
+	end := w.now + delay + time.Second
+	scheduleCap("later", amps, delay)
+	w.runUntil(w.now + 3*time.Second)
+	for _, d := range w.devices {
+		if w.drawBool(0.7) {
+			d.cutOff(end)
+		}
+	}
+	w.runUntil(w.now + w.drawDuration(0, 3*time.Second))
+	scheduleCap("earlier", w.random.Int32N(amps+1), w.drawDuration(time.Second, 3*time.Second))
 	w.runUntil(end)
 }
 

@@ -105,9 +105,9 @@ func (l *Ledger) GetStandingLimit(charger int, storeTime unit.StoreTime) (amps u
 func (l *Ledger) GetExposureAt(charger int, startsAt unit.StoreTime, earliest unit.Instant) (amps unit.Amps) {
 	amps = l.accounts[charger].floorAmps
 	for index := range l.accounts[charger].entries {
-		if e := &l.accounts[charger].entries[index]; e.settledAt > earliest {
-			amps = max(amps, e.GetExposureAt(startsAt, earliest))
-		}
+		// A settling entry counts until it is released. Its time was read after the confirmation
+		// from which earliest is derived, and the owner's clock may have stalled in between.
+		amps = max(amps, l.accounts[charger].entries[index].GetExposureAt(startsAt, earliest))
 	}
 	return amps
 }
