@@ -25,20 +25,18 @@ func (c *testCluster) exportHistory(arguments ...string) []client.CapInterval {
 }
 
 // waitForLastInterval waits until the rule's history ends in a state that has lasted for minDuration.
-func (c *testCluster) waitForLastInterval(ruleID string, state client.CapState, minDuration time.Duration) (last client.CapInterval) {
+func (c *testCluster) waitForLastInterval(ruleID string, state client.CapState, minDuration time.Duration) {
 	c.t.Helper()
 	waitUntil(c.t, func() error {
 		var history client.CapHistory
 		if err := c.Request(c.t.Context(), http.MethodGet, c.APIURL+"/v1/rules/"+ruleID+"/history", nil, &history); err != nil || len(history.Intervals) == 0 {
 			return fmt.Errorf("no intervals: %w", err)
 		}
-		if last = history.Intervals[len(history.Intervals)-1]; last.State != state || last.End.Sub(last.Start) < minDuration {
+		if last := history.Intervals[len(history.Intervals)-1]; last.State != state || last.End.Sub(last.Start) < minDuration {
 			return fmt.Errorf("expected %s, actual %+v", state, history.Intervals)
 		}
-		time.Sleep(4 * pollInterval)
 		return nil
 	})
-	return last
 }
 
 func killNodes(t *testing.T, nodes []*localcluster.Node) {
@@ -196,6 +194,9 @@ func TestShortfallsFollowEachDepotsNightAndSurviveAFailover(t *testing.T) {
 	b.openDashboard(c, c.APIURL+"/#/history?rule=curtail")
 	b.waitForText("#intervals", "curtail day 10 A enforced")
 	b.waitForText(getRowSelector("shortfalls", "paused"), "paused night")
+	b.evaluate(`HTMLAnchorElement.prototype.click = function () { document.title = this.download }, URL.createObjectURL = (blob) => blob.text().then((text) => { window.csv = text }), ""`)
+	b.click("#download-history")
+	b.waitForCondition(`document.title === "curtail-history.csv" && window.csv?.startsWith("start_utc,") && window.csv.includes(",enforced,curtail,")`)
 	b.typeText("rule", "unknown\r")
 	b.waitForText("#intervals", "No such rule")
 }

@@ -27,8 +27,8 @@ func TestExportedHistoryIsComparedWithTheChargersAccount(t *testing.T) {
 	assert.Equal(t, []any{"curtail", "north", int32(10)}, []any{excess.Rule, excess.Depot, excess.Amps})
 	assert.InDelta(t, 4, excess.End.Sub(excess.Start).Seconds(), 0.1)
 
-	newInterval := func(startSeconds, endSeconds time.Duration, state string, amps int32) RecordedInterval {
-		recorded := RecordedInterval{Start: excess.Start.Add(startSeconds * time.Second), End: excess.Start.Add(endSeconds * time.Second), State: state, Rule: "curtail"}
+	newInterval := func(start, end time.Duration, state string, amps int32) RecordedInterval {
+		recorded := RecordedInterval{Start: excess.Start.Add(start * time.Second), End: excess.Start.Add(end * time.Second), State: state, Rule: "curtail"}
 		recorded.Excess.Amps = amps
 		return recorded
 	}
