@@ -25,6 +25,7 @@ const (
 
 // watchedRules has the active safety and utility rules of one layout.
 type watchedRules struct {
+	// own may keep a rule that an operator's has replaced, which spares most changes a lookup.
 	own btree.Map[string, watchedRule]
 	// wide has those of wideSelection. It is rebuilt only while a cap is pending.
 	wide          []watchedRule
@@ -54,8 +55,6 @@ func (r *Reconciler) watchRules(put []*wire.Rule, deletedIDs []string) {
 	for _, rule := range put {
 		if rule.HasCapHistory() {
 			r.watched.own.Set(rule.Id, r.newWatchedRule(rule))
-		} else {
-			r.watched.own.Delete(rule.Id)
 		}
 	}
 }
@@ -135,7 +134,7 @@ func (r *Reconciler) searchExcesses(now unit.Instant, storeTime int64) (isComple
 	isComplete = true
 	visitRule := func(id string, watched watchedRule) bool {
 		measured := r.measureExcess(&watched)
-		if measured.excessAmps == 0 {
+		if measured.excessAmps == 0 || !r.policy.GetRule(id).HasCapHistory() {
 			return true
 		}
 		position, isOpen := slices.BinarySearchFunc(h.open, id, func(e *wire.CapExcess, id string) int { return cmp.Compare(e.RuleId, id) })

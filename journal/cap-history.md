@@ -1,0 +1,65 @@
+# A record of when caps held
+
+## The problem
+
+A scheduled curtailment ran at 240 A against 100 A while its chargers were cut off. The status said so
+while it lasted; afterwards nothing did. The record must survive every failure, yet `peak` makes 1,500
+safety and utility changes a second: 12 billion versions in 90 days, beside perhaps 72,000 real curtailments.
+
+## Who knows what
+
+| Option | Why not, or why |
+|---|---|
+| Derive it in the store from `enforced_revision` | One stuck cap holds that revision back for all later rules, and it names no amount or charger. |
+| Owners report each rule's state in each depot | A fleet rule would again cost a record for each depot and change. Without an owner, the rule would not even appear as active. |
+| **The store records which rules were saved; owners report only excesses, and that they still observe** | Chosen. Enforcement costs no record. Active windows are computed at the query from the schedule, so a rule that starts while the store is down appears from its true start, as a gap. |
+
+The first two were rejected on paper. Totals are the exception: budgets move while a total holds, so only
+the store knows, and it records their excesses at each division. Owners add the chargers' names.
+
+"Enforced" is thus the absence of a report, which is the design's weak side. It showed on the first
+end-to-end run: an unrelated fault dropped fleet rules from the session stream, and the history said
+`enforced` for a rule that the owner never had. That is why `chaos` and the simulation compare the record
+with the chargers' side.
+
+Reports travel in depot writes, which are already fenced by epoch. They are attached at most every 250 ms.
+An idle depot writes every 2 s, at multiples of the store's clock, so a controller's depots share an entry.
+The price is that an idle cluster now commits a few entries every 2 s instead of one a minute.
+
+## Surviving the churn
+
+- *One log for each tier*, as for the audit trail: `peak` fills 16 MiB in about 90 s.
+- *Keep versions that lasted a minute.* I expected churn to be short-lived. But depots follow a Zipf
+  distribution, and a safety rule of a cold depot changes about every 95 s, so tens of versions a second would pass.
+- *One merged record for each rule and day:* 6,400 rules make 576,000 records in 90 days.
+- **A leaky bucket for each rule** (16 changes, then one in 5 minutes), chosen. Beyond it versions merge into one
+  open run, which adds no records however long it goes on; a version that lasts 15 minutes still gets its own.
+  Fresh ids defeat the bucket, so each tier also has separate logs for lasting and short records.
+
+These are calculations. Measured in `TestHistoryKeepsNinetyDaysOfTwoDailyCurtailmentsInFourHundredDepots`: 72,000
+curtailments take 9.6 MB of 16 MiB, and their brief excesses 6.3 MB of 12 MiB. Logs and open periods are encoded bytes.
+
+An excess belongs to a rule, not to a version. Otherwise a dark depot under a rule that changes 150 times
+a second would show thousands of 7 ms excesses, all too brief to keep.
+
+## What the simulation found
+
+1. After a lapse, an excess had a start extrapolated from an old confirmation. That is an upper bound, and
+   left 350 ms of `enforced` between the gap and the excess (about one schedule in 2,000).
+2. I took consecutive store times in confirmations for continuous observation. A stream that stalls for 6 s
+   delivers exactly those, late, and the rule with them. An overdue confirmation now interrupts the observation.
+
+Known and left: an excess that ends before the owner learns of the rule, within 1 s, is not recorded. A rule
+whose circuit was removed reads `enforced`. A meter that makes a cap exceeded for moments fills its tier's log of brief excesses.
+
+## Shortfalls
+
+Deltas for each charger would cost the store thousands of lookups a second. Owners instead send the epoch's
+cumulative totals every 10 s as one encoded value, which the store replaces without decoding, and adds up only when
+the epoch changes. A lost or repeated write then needs no handling.
+
+## Cost
+
+CPU profiles of `bench --scale 0.2`, 25 s on a shared machine: the history's functions had 2.2% of the stores' samples
+and 1.5% of the controllers'. Two thirds of the latter were in keeping the index of watched rules, which made a
+lookup for every operator rule; that lookup is gone.
