@@ -55,3 +55,4 @@ earlier end until the ledger fits the caps without that reading. Without this, t
 - The update that a new authority was given lacked the readings, so it trusted a predecessor's metered limit (seed 194).
 - Renewals were timed by the owner's clock. A gateway hands a new owner a `Status` that may be 5 s old, so the step came that
   much earlier, and before its renewal (seed 4,163). They now follow the charger's clock.
+- A cap read `enforced` without the worst-case check while a lower cap left the chargers 0 A either way (seed 22,319).

@@ -39,7 +39,7 @@ var meterMutations = []mutation{
 		{readingsFile, "if !clock.IsKnown() {", "if true {"},
 	}},
 	{"S17 cap is enforced although it would not hold without the reading", []edit{
-		{"internal/controller/core/reconciler/meters.go", "if s.worstCaseSums == nil || !s.policy.ExceedsWorstCase() {", "if true {"},
+		{"internal/controller/core/reconciler/meters.go", "if !s.policy.HasLowReading() {", "if true {"},
 	}},
 }
 

@@ -31,6 +31,17 @@ func (p *Policy) AssumeMaxBaseLoad() {
 	p.SetBaseLoad(p.maxBaseLoad)
 }
 
+// HasLowReading reports whether any base load would rise if the readings ended. That matters to a
+// cap even while a lower one leaves the chargers nothing either way.
+func (p *Policy) HasLowReading() bool {
+	for counter, amps := range p.maxBaseLoad {
+		if p.BaseLoad[counter] < amps {
+			return true
+		}
+	}
+	return false
+}
+
 // ExceedsWorstCase reports whether readings leave chargers more anywhere than they would have without.
 func (p *Policy) ExceedsWorstCase() bool {
 	for counter, amps := range p.WorstCaseCaps {

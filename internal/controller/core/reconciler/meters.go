@@ -237,7 +237,7 @@ func (c *chargerView) reportWorstCase() *int32 {
 // findWorstCaseExcess returns by how much the chargers would exceed the rule's cap if all readings ended.
 func (s *Snapshot) findWorstCaseExcess(rule *wire.Rule) (excessAmps unit.Amps, overCap []int) {
 	// Without readings these sums are the exposure, of which the bounds know more.
-	if s.worstCaseSums == nil || !s.policy.ExceedsWorstCase() {
+	if !s.policy.HasLowReading() {
 		return 0, nil
 	}
 	return s.findExcess(rule, s.layout.SumMaxBaseLoad(), s.worstCaseSums, s.chargerBounds)
@@ -252,7 +252,7 @@ func (s *Snapshot) allocatePreview(p *planner, limits *policy.Policy) {
 // getWorstCaseHold returns what the depot would draw after its readings end if the chargers
 // would then exceed budgetAmps, and otherwise 0. A lower budget releases nothing before that.
 func (r *Reconciler) getWorstCaseHold(budgetAmps unit.Amps) unit.Amps {
-	if !r.policy.ExceedsWorstCase() {
+	if !r.policy.HasLowReading() {
 		return 0
 	}
 	baseLoad := r.layout.SumMaxBaseLoad()
