@@ -150,6 +150,7 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 			c := startUnverifiedCluster(t, newDepot("north", 40, "a", "b"), newDepot("south", 32, "c"))
 			c.plug("a", "b", "c")
 			c.waitForLimits(limits{"a": 20, "b": 20, "c": 32})
+			time.Sleep(storedStateDelay)
 			c.setLinkLoss("a", 1)
 			c.applyTopology(test.depots...)
 			c.waitForOutput("status north", `a +main +draining`)
