@@ -69,8 +69,8 @@ type outgoingMessage struct {
 func (r *Replica) queueMessages(messages []consensus.Message, links []*peerLink) []*peerLink {
 	arePeersCurrent := false
 	for _, message := range messages {
-		// Beacons are periodic and follow every change of configuration.
-		if !arePeersCurrent && (message.Beacon != nil || r.peers[message.To] == nil) {
+		// Peer statuses are periodic and follow every change of configuration.
+		if !arePeersCurrent && (message.PeerStatus != nil || r.peers[message.To] == nil) {
 			r.updatePeers()
 			arePeersCurrent = true
 		}
@@ -204,8 +204,8 @@ func (p *peerLink) takeEnvelope() (envelope *replicapb.Envelope) {
 // addMessage returns the bytes that it added to envelope.
 func addMessage(envelope *replicapb.Envelope, message outgoingMessage) int {
 	envelope.ClusterId = message.clusterID
-	if message.Beacon != nil {
-		envelope.Beacon = message.Beacon
+	if message.PeerStatus != nil {
+		envelope.PeerStatus = message.PeerStatus
 		return 0
 	}
 	// Marshal fails only on required fields and strings, and raftpb has neither.

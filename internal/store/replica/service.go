@@ -83,7 +83,7 @@ func (s *service) serve(ctx context.Context, handle func(from string) error) err
 }
 
 // receive passes the content of envelope to the core if it is from this cluster.
-// A node with an empty disk has no cluster yet, and exchanges only beacons.
+// A node with an empty disk has no cluster yet, and exchanges only peer statuses.
 func (r *Replica) receive(from string, envelope *replicapb.Envelope, messages []*raftpb.Message) error {
 	err := errStopped
 	r.update(func() {
@@ -93,8 +93,8 @@ func (r *Replica) receive(from string, envelope *replicapb.Envelope, messages []
 			err = status.Errorf(codes.FailedPrecondition, "%s is in cluster %s, but %s is in cluster %s", from, other, r.config.Node.Name, own)
 			return
 		}
-		if beacon := envelope.GetBeacon(); beacon != nil {
-			r.core.ReceiveBeacon(from, other, beacon)
+		if peerStatus := envelope.GetPeerStatus(); peerStatus != nil {
+			r.core.ReceivePeerStatus(from, other, peerStatus)
 		}
 		if own != other {
 			return

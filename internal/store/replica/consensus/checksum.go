@@ -21,7 +21,7 @@ type checksumState struct {
 	mismatchCount     int
 }
 
-// RecordChecksum makes the beacons carry checksum, in place of the previous one.
+// RecordChecksum makes the peer statuses carry checksum, in place of the previous one.
 func (n *Node) RecordChecksum(checksum *replicapb.StateChecksum) {
 	n.checksums = checksumState{latest: checksum, recordedAt: n.now, mismatchCount: n.checksums.mismatchCount}
 }
@@ -57,10 +57,10 @@ func (n *Node) CompareChecksums() error {
 // same proposal. Another version may encode the same state differently.
 func (n *Node) getComparableChecksum(member *replicapb.Member) []byte {
 	p := n.peers.find(member.GetName())
-	if p == nil || p.beacon.GetVersion() != n.config.Version {
+	if p == nil || p.peerStatus.GetVersion() != n.config.Version {
 		return nil
 	}
-	if checksum := p.beacon.GetStateChecksum(); checksum.GetProposalId() == n.checksums.latest.GetProposalId() {
+	if checksum := p.peerStatus.GetStateChecksum(); checksum.GetProposalId() == n.checksums.latest.GetProposalId() {
 		return checksum.GetValue()
 	}
 	return nil

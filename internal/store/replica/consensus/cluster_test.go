@@ -252,8 +252,8 @@ func (c *cluster) deliver(packet packet, receiver *process) {
 	}
 	switch {
 	case !isDelivered:
-	case packet.Beacon != nil:
-		receiver.ReceiveBeacon(sender.machine.name, packet.clusterID, packet.Beacon)
+	case packet.PeerStatus != nil:
+		receiver.ReceivePeerStatus(sender.machine.name, packet.clusterID, packet.PeerStatus)
 	case packet.clusterID == receiver.GetClusterID():
 		if packet.Raft.GetType() == raftpb.MsgSnap {
 			receiver.snapshots[packet.Raft.GetSnapshot().GetMetadata().GetIndex()] = packet.stateDigest

@@ -69,7 +69,7 @@ func (n *Node) getDroppableIndex() uint64 {
 	index := n.applier.appliedIndex
 	if n.role == raft.StateLeader {
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if progress.State == tracker.StateSnapshot || n.getRecentBeacon(n.findName(id)) != nil {
+			if progress.State == tracker.StateSnapshot || n.getRecentPeerStatus(n.findName(id)) != nil {
 				index = min(index, progress.Match)
 			}
 		})

@@ -40,7 +40,7 @@ type electionState struct {
 // Drain makes the node transfer its leadership and never campaign again.
 func (n *Node) Drain() {
 	n.election.isDraining = true
-	n.peers.nextBeaconTime = n.now
+	n.peers.nextPeerStatusTime = n.now
 }
 
 // IsDrained reports whether another node leads or none can take over.
@@ -119,22 +119,22 @@ func (n *Node) getLeaderTickInterval() time.Duration {
 	return time.Duration(float64(n.config.HeartbeatInterval) * (float64(longest) / float64(n.config.ElectionTimeout)))
 }
 
-// findSuccessor returns the beacon of the live voter with the fastest disk, or nil.
-func (n *Node) findSuccessor() *replicapb.Beacon {
-	var successor *replicapb.Beacon
+// findSuccessor returns the peer status of the live voter with the fastest disk, or nil.
+func (n *Node) findSuccessor() *replicapb.PeerStatus {
+	var successor *replicapb.PeerStatus
 	for _, member := range n.applier.configuration.GetMembers() {
-		beacon := n.getRecentBeacon(member.GetName())
-		if !isLiveVoter(member, beacon) || beacon.GetIsDraining() || n.getProgress(member.GetVoterId()).State != tracker.StateReplicate {
+		peerStatus := n.getRecentPeerStatus(member.GetName())
+		if !isLiveVoter(member, peerStatus) || peerStatus.GetIsDraining() || n.getProgress(member.GetVoterId()).State != tracker.StateReplicate {
 			continue
 		}
-		if successor == nil || getWriteLatency(beacon) < getWriteLatency(successor) {
-			successor = beacon
+		if successor == nil || getWriteLatency(peerStatus) < getWriteLatency(successor) {
+			successor = peerStatus
 		}
 	}
 	return successor
 }
 
-func (n *Node) transferLeadership(successor *replicapb.Beacon) {
+func (n *Node) transferLeadership(successor *replicapb.PeerStatus) {
 	n.config.Logger.Warningf("transferring leadership to %s; own write latency is %v", n.findName(successor.GetRaftId()), n.getWriteLatency())
 	n.appendHeldProposals()
 	n.election.isTransferring = true
@@ -209,6 +209,6 @@ func (n *Node) drawDelay(limit time.Duration) time.Duration {
 	return limit/2 + time.Duration(n.config.Random.Int64N(int64(limit/2)))
 }
 
-func getWriteLatency(beacon *replicapb.Beacon) time.Duration {
-	return time.Duration(beacon.GetWriteLatencyMicros()) * time.Microsecond
+func getWriteLatency(peerStatus *replicapb.PeerStatus) time.Duration {
+	return time.Duration(peerStatus.GetWriteLatencyMicros()) * time.Microsecond
 }

@@ -92,13 +92,13 @@ func (n *Node) checkRemoval(name string, remaining []*replicapb.Member) error {
 		if member.GetVoterId() != raft.None {
 			continue
 		}
-		if n.getRecentBeacon(member.GetName()) != nil {
+		if n.getRecentPeerStatus(member.GetName()) != nil {
 			return ErrChangePending
 		}
 		return fmt.Errorf("%w: member %s has no vote yet; start it or remove it before removing %s", ErrInvalidChange, member.GetName(), name)
 	}
 	isLive := func(member *replicapb.Member) bool {
-		return member.GetName() == n.config.Name || isLiveVoter(member, n.getRecentBeacon(member.GetName()))
+		return member.GetName() == n.config.Name || isLiveVoter(member, n.getRecentPeerStatus(member.GetName()))
 	}
 	if !hasQuorum(remaining, isLive) {
 		return fmt.Errorf("%w: without %s, the healthy voters are not a majority", ErrInvalidChange, name)
@@ -156,7 +156,7 @@ func (n *Node) findMemberUpdate() *replicapb.Member {
 func (n *Node) getNextMemberState(member *replicapb.Member) *replicapb.Member {
 	runningID := n.raftID
 	if member.GetName() != n.config.Name {
-		runningID = getRunningID(n.getRecentBeacon(member.GetName()))
+		runningID = getRunningID(n.getRecentPeerStatus(member.GetName()))
 	}
 	voterID, learnerID := member.GetVoterId(), member.GetLearnerId()
 	switch {
@@ -186,9 +186,9 @@ func (n *Node) proposeMembers(members []*replicapb.Member) {
 	n.advance()
 }
 
-// isCaughtUp reports whether raftID holds what was committed at the last beacon.
+// isCaughtUp reports whether raftID holds what was committed at the last peer status.
 func (n *Node) isCaughtUp(raftID uint64) bool {
-	return n.getProgress(raftID).Match >= max(n.peers.beaconCommitIndex, n.applier.configuration.GetIndex())
+	return n.getProgress(raftID).Match >= max(n.peers.peerStatusCommitIndex, n.applier.configuration.GetIndex())
 }
 
 func (n *Node) getProgress(raftID uint64) tracker.Progress {

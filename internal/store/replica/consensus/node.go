@@ -60,11 +60,11 @@ type Stored struct {
 	Entries []*raftpb.Entry
 }
 
-// Message is a Raft message or a beacon for the peer with the name To.
+// Message is a Raft message or a peer status for the peer with the name To.
 type Message struct {
-	To     string
-	Raft   *raftpb.Message
-	Beacon *replicapb.Beacon
+	To         string
+	Raft       *raftpb.Message
+	PeerStatus *replicapb.PeerStatus
 }
 
 // Node is the deterministic part of one replica.
@@ -230,7 +230,7 @@ func (n *Node) startRaft() {
 	// The first write syncs what a killed process left in the page cache, and
 	// renews the mark. Every reply waits for it.
 	n.writer.isDirty = true
-	n.peers.nextBeaconTime = n.now
+	n.peers.nextPeerStatusTime = n.now
 	n.scheduleCampaign(2 * n.config.HeartbeatInterval)
 }
 

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	heartbeatsPerBeacon = 2
+	heartbeatsPerPeerStatus = 2
 	// peerExpiryTimeouts is the silence, in election timeouts, after which a
-	// peer's last beacon is discarded.
+	// peer's last peer status is discarded.
 	peerExpiryTimeouts = 40
 )
 
@@ -24,19 +24,19 @@ type peer struct {
 	// raftID is the sender of its last Raft message.
 	raftID              uint64
 	clusterID           string
-	beacon              *replicapb.Beacon
-	beaconTime          time.Duration
+	peerStatus          *replicapb.PeerStatus
+	peerStatusTime      time.Duration
 	nextEmptyAppendTime time.Duration
-	// timeout applies while the peer leads. It follows the delays of its beacons.
+	// timeout applies while the peer leads. It follows the delays of its peer statuses.
 	timeout detector.AdaptiveTimeout
 }
 
 type peerTable struct {
 	// list is a slice so that iteration is deterministic.
-	list           []*peer
-	nextBeaconTime time.Duration
-	// beaconCommitIndex is the commit index when beacons were last sent.
-	beaconCommitIndex uint64
+	list               []*peer
+	nextPeerStatusTime time.Duration
+	// peerStatusCommitIndex is the commit index when peer statuses were last sent.
+	peerStatusCommitIndex uint64
 }
 
 func (t *peerTable) find(name string) *peer {
@@ -57,23 +57,23 @@ func (t *peerTable) getOrAdd(name string) *peer {
 	return p
 }
 
-// ReceiveBeacon handles a beacon from the peer with the name from. The caller has
+// ReceivePeerStatus handles a peer status from the peer with the name from. The caller has
 // checked that clusterID is this node's, or that one of the two is empty.
-func (n *Node) ReceiveBeacon(from, clusterID string, beacon *replicapb.Beacon) {
+func (n *Node) ReceivePeerStatus(from, clusterID string, peerStatus *replicapb.PeerStatus) {
 	p := n.peers.getOrAdd(from)
-	if p.beacon.GetIncarnation() != beacon.GetIncarnation() {
+	if p.peerStatus.GetIncarnation() != peerStatus.GetIncarnation() {
 		n.renewChallenge()
 	} else {
-		p.timeout.ObserveSilence(n.now-p.beaconTime-heartbeatsPerBeacon*n.config.HeartbeatInterval, n.config.ElectionTimeout, n.now)
+		p.timeout.ObserveSilence(n.now-p.peerStatusTime-heartbeatsPerPeerStatus*n.config.HeartbeatInterval, n.config.ElectionTimeout, n.now)
 	}
-	if p.beacon == nil || p.beacon.GetChallenge() != beacon.GetChallenge() {
-		n.peers.nextBeaconTime = n.now
+	if p.peerStatus == nil || p.peerStatus.GetChallenge() != peerStatus.GetChallenge() {
+		n.peers.nextPeerStatusTime = n.now
 	}
-	p.clusterID, p.beacon, p.beaconTime = clusterID, beacon, n.now
+	p.clusterID, p.peerStatus, p.peerStatusTime = clusterID, peerStatus, n.now
 }
 
 // GetAddresses returns the address of each node that this one sends to. Besides
-// the members, that is any node that sends beacons, so that a removed or
+// the members, that is any node that sends peer statuses, so that a removed or
 // long-absent node learns the present configuration.
 func (n *Node) GetAddresses() map[string]string {
 	addresses := map[string]string{}
@@ -81,7 +81,7 @@ func (n *Node) GetAddresses() map[string]string {
 		maps.Copy(addresses, n.config.Peers)
 	}
 	for _, p := range n.peers.list {
-		for _, configuration := range p.beacon.GetConfigurations() {
+		for _, configuration := range p.peerStatus.GetConfigurations() {
 			if member := findMember(configuration, p.name); member != nil {
 				addresses[p.name] = member.GetAddress()
 			}
@@ -101,7 +101,7 @@ func (n *Node) GetAddresses() map[string]string {
 func (n *Node) getNewestConfigurations() []*replicapb.Configuration {
 	newest := n.log.configurations
 	for _, p := range n.peers.list {
-		if other := p.beacon.GetConfigurations(); getFirst(other).GetIndex() > getFirst(newest).GetIndex() {
+		if other := p.peerStatus.GetConfigurations(); getFirst(other).GetIndex() > getFirst(newest).GetIndex() {
 			newest = other
 		}
 	}
@@ -109,25 +109,25 @@ func (n *Node) getNewestConfigurations() []*replicapb.Configuration {
 }
 
 func (n *Node) tickPeers() {
-	if n.now < n.peers.nextBeaconTime {
+	if n.now < n.peers.nextPeerStatusTime {
 		return
 	}
-	n.peers.nextBeaconTime = n.now + heartbeatsPerBeacon*n.config.HeartbeatInterval
-	n.peers.beaconCommitIndex = n.log.hardState.GetCommit()
+	n.peers.nextPeerStatusTime = n.now + heartbeatsPerPeerStatus*n.config.HeartbeatInterval
+	n.peers.peerStatusCommitIndex = n.log.hardState.GetCommit()
 	for _, p := range n.peers.list {
-		if n.now-p.beaconTime > peerExpiryTimeouts*n.config.ElectionTimeout {
-			p.beacon = nil
+		if n.now-p.peerStatusTime > peerExpiryTimeouts*n.config.ElectionTimeout {
+			p.peerStatus = nil
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.GetAddresses())) {
-		beacon := n.buildBeacon()
-		beacon.EchoedChallenge = n.peers.getOrAdd(name).beacon.GetChallenge()
-		n.outbox = append(n.outbox, Message{To: name, Beacon: beacon})
+		peerStatus := n.buildPeerStatus()
+		peerStatus.EchoedChallenge = n.peers.getOrAdd(name).peerStatus.GetChallenge()
+		n.outbox = append(n.outbox, Message{To: name, PeerStatus: peerStatus})
 	}
 }
 
-func (n *Node) buildBeacon() *replicapb.Beacon {
-	return &replicapb.Beacon{
+func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
+	return &replicapb.PeerStatus{
 		Incarnation:        n.recovery.incarnation,
 		State:              n.getState(),
 		RaftId:             n.raftID,
@@ -143,27 +143,27 @@ func (n *Node) buildBeacon() *replicapb.Beacon {
 	}
 }
 
-func (n *Node) getState() replicapb.Beacon_State {
+func (n *Node) getState() replicapb.PeerStatus_State {
 	switch {
 	case n.raft == nil:
-		return replicapb.Beacon_STATE_RECOVERING
+		return replicapb.PeerStatus_STATE_RECOVERING
 	case n.role == raft.StateLeader:
-		return replicapb.Beacon_STATE_LEADER
+		return replicapb.PeerStatus_STATE_LEADER
 	case findMember(getFirst(n.getNewestConfigurations()), n.config.Name) == nil:
-		return replicapb.Beacon_STATE_REMOVED
+		return replicapb.PeerStatus_STATE_REMOVED
 	case !n.isVoter():
-		return replicapb.Beacon_STATE_LEARNER
+		return replicapb.PeerStatus_STATE_LEARNER
 	case n.role == raft.StateFollower:
-		return replicapb.Beacon_STATE_FOLLOWER
+		return replicapb.PeerStatus_STATE_FOLLOWER
 	default:
-		return replicapb.Beacon_STATE_CANDIDATE
+		return replicapb.PeerStatus_STATE_CANDIDATE
 	}
 }
 
-// getRecentBeacon returns the named peer's beacon, or nil if the peer is silent.
-func (n *Node) getRecentBeacon(name string) *replicapb.Beacon {
-	if p := n.peers.find(name); p != nil && n.now-p.beaconTime <= 2*n.config.ElectionTimeout {
-		return p.beacon
+// getRecentPeerStatus returns the named peer's peer status, or nil if the peer is silent.
+func (n *Node) getRecentPeerStatus(name string) *replicapb.PeerStatus {
+	if p := n.peers.find(name); p != nil && n.now-p.peerStatusTime <= 2*n.config.ElectionTimeout {
+		return p.peerStatus
 	}
 	return nil
 }
@@ -186,16 +186,16 @@ func (n *Node) findName(raftID uint64) string {
 	return ""
 }
 
-// getRunningID returns the ID that the sender of beacon uses or asks for, or 0 for nil.
-func getRunningID(beacon *replicapb.Beacon) uint64 {
-	if beacon.GetState() == replicapb.Beacon_STATE_RECOVERING {
-		return beacon.GetIncarnation()
+// getRunningID returns the ID that the sender of peer status uses or asks for, or 0 for nil.
+func getRunningID(peerStatus *replicapb.PeerStatus) uint64 {
+	if peerStatus.GetState() == replicapb.PeerStatus_STATE_RECOVERING {
+		return peerStatus.GetIncarnation()
 	}
-	return beacon.GetRaftId()
+	return peerStatus.GetRaftId()
 }
 
-func isLiveVoter(member *replicapb.Member, beacon *replicapb.Beacon) bool {
-	return member.GetVoterId() != raft.None && getRunningID(beacon) == member.GetVoterId()
+func isLiveVoter(member *replicapb.Member, peerStatus *replicapb.PeerStatus) bool {
+	return member.GetVoterId() != raft.None && getRunningID(peerStatus) == member.GetVoterId()
 }
 
 func getFirst(configurations []*replicapb.Configuration) *replicapb.Configuration {

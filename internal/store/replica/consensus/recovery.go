@@ -98,7 +98,7 @@ func (n *Node) continueRecovery() {
 // node keeps its log: however old, it is a log that a learner could have received.
 func (n *Node) adoptNewID() bool {
 	for _, p := range n.peers.list {
-		if findMember(getFirst(p.beacon.GetConfigurations()), n.config.Name).GetLearnerId() != n.recovery.incarnation {
+		if findMember(getFirst(p.peerStatus.GetConfigurations()), n.config.Name).GetLearnerId() != n.recovery.incarnation {
 			continue
 		}
 		n.config.Logger.Warningf("rejoining as a learner under Raft ID %x", n.recovery.incarnation)
@@ -112,20 +112,20 @@ func (n *Node) adoptNewID() bool {
 	return false
 }
 
-// getReport returns the named node's beacon if it answers the current challenge.
-func (n *Node) getReport(name string) *replicapb.Beacon {
+// getReport returns the named node's peer status if it answers the current challenge.
+func (n *Node) getReport(name string) *replicapb.PeerStatus {
 	if name == n.config.Name {
-		return n.buildBeacon()
+		return n.buildPeerStatus()
 	}
-	if beacon := n.getRecentBeacon(name); beacon != nil && beacon.GetEchoedChallenge() == n.recovery.challenge {
-		return beacon
+	if peerStatus := n.getRecentPeerStatus(name); peerStatus != nil && peerStatus.GetEchoedChallenge() == n.recovery.challenge {
+		return peerStatus
 	}
 	return nil
 }
 
 func (n *Node) compareLogs() comparison {
 	result := comparison{floor: &replicapb.EntryID{}}
-	best := n.buildBeacon()
+	best := n.buildPeerStatus()
 	result.addReport(n.config.Name, best)
 	for _, p := range n.peers.list {
 		if report := n.getReport(p.name); report != nil {
@@ -150,9 +150,9 @@ func (n *Node) compareLogs() comparison {
 	return result
 }
 
-func (c *comparison) addReport(name string, report *replicapb.Beacon) {
+func (c *comparison) addReport(name string, report *replicapb.PeerStatus) {
 	c.highestTerm = max(c.highestTerm, report.GetTerm())
-	c.hasLeader = c.hasLeader || report.GetState() == replicapb.Beacon_STATE_LEADER
+	c.hasLeader = c.hasLeader || report.GetState() == replicapb.PeerStatus_STATE_LEADER
 	// Only a log that can win an election may set the floor, or no member could.
 	canLead := !report.GetHasLostData() && isVoterIn(getFirst(report.GetConfigurations()), name, report.GetRaftId())
 	if canLead && isBehind(c.floor, report.GetLast()) {
@@ -180,7 +180,7 @@ func (n *Node) clearFloorIfReached() {
 func (n *Node) renewChallenge() {
 	if n.recovery.challenge != 0 {
 		n.recovery.challenge = n.drawID()
-		n.peers.nextBeaconTime = n.now
+		n.peers.nextPeerStatusTime = n.now
 	}
 }
 

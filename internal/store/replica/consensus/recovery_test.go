@@ -68,13 +68,13 @@ func TestResumedNodeVotesAsIfItHadTheBestLog(t *testing.T) {
 	s.waitUntilHealthy()
 }
 
-func TestBeaconsFromBeforeARestartAreNotReports(t *testing.T) {
+func TestPeerStatusesFromBeforeARestartAreNotReports(t *testing.T) {
 	s := newScenario(t, 3)
 	a, b, c := s.machines[0], s.machines[1], s.machines[2]
-	isOldBeacon := func(p packet) bool {
-		return p.To == c.name && p.sender.machine == a && p.Beacon.GetState() == replicapb.Beacon_STATE_FOLLOWER
+	isOldPeerStatus := func(p packet) bool {
+		return p.To == c.name && p.sender.machine == a && p.PeerStatus.GetState() == replicapb.PeerStatus_STATE_FOLLOWER
 	}
-	s.network.isHeld = isOldBeacon
+	s.network.isHeld = isOldPeerStatus
 	s.kill(s.machines...)
 	s.start(s.machines...)
 	s.waitUntil("A leads", func() bool { return s.findLeader() == a && s.isHealthy() })
@@ -83,7 +83,7 @@ func TestBeaconsFromBeforeARestartAreNotReports(t *testing.T) {
 	s.write()
 
 	s.healNetwork()
-	s.network.isHeld = func(p packet) bool { return p.sender.machine == a && !isOldBeacon(p) }
+	s.network.isHeld = func(p packet) bool { return p.sender.machine == a && !isOldPeerStatus(p) }
 	s.replaceDisk(c, backup)
 	s.cutPower(c)
 	s.start(c)
@@ -97,10 +97,10 @@ func TestLearnerWithTheLongestLogDoesNotBlockRecovery(t *testing.T) {
 	s.replaceDisk(learner, diskImage{})
 	s.start(learner)
 	s.waitUntil("the node is a learner", func() bool { return learner.process.raft != nil })
-	// The leader promotes only a learner whose beacons it receives.
+	// The leader promotes only a learner whose peer statuses it receives.
 	s.network.isHeld = func(p packet) bool { return p.sender.machine == learner }
 	s.runFor(4 * electionTimeout)
-	s.network.isHeld = func(p packet) bool { return p.sender.machine == learner && p.Beacon != nil }
+	s.network.isHeld = func(p packet) bool { return p.sender.machine == learner && p.PeerStatus != nil }
 	s.runFor(electionTimeout)
 
 	s.partition(s.followers[1:])

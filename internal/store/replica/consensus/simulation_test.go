@@ -270,7 +270,7 @@ func (c *cluster) isHealthy() bool {
 
 func (c *cluster) describe() (text string) {
 	for _, m := range c.machines {
-		text += fmt.Sprintf("%s: %s %v\n", m.name, m.lastNode.GetStatus().Problem, m.lastNode.buildBeacon())
+		text += fmt.Sprintf("%s: %s %v\n", m.name, m.lastNode.GetStatus().Problem, m.lastNode.buildPeerStatus())
 	}
 	return text
 }

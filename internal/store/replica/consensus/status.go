@@ -33,7 +33,7 @@ type Status struct {
 
 // IsRecovering reports whether the node counts toward no quorum because its disk may be old.
 func (s Status) IsRecovering() bool {
-	return s.State == formatState(replicapb.Beacon_STATE_RECOVERING)
+	return s.State == formatState(replicapb.PeerStatus_STATE_RECOVERING)
 }
 
 // MemberStatus describes one member.
@@ -74,27 +74,27 @@ func (n *Node) GetStatus() Status {
 }
 
 func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
-	beacon, lastIndex := n.buildBeacon(), n.log.getLast().GetIndex()
+	peerStatus, lastIndex := n.buildPeerStatus(), n.log.getLast().GetIndex()
 	if member.GetName() != n.config.Name {
-		beacon, lastIndex = n.getRecentBeacon(member.GetName()), 0
+		peerStatus, lastIndex = n.getRecentPeerStatus(member.GetName()), 0
 		if p := n.peers.find(member.GetName()); p != nil {
-			lastIndex = p.beacon.GetLast().GetIndex()
+			lastIndex = p.peerStatus.GetLast().GetIndex()
 		}
 	}
 	if n.role == raft.StateLeader {
-		lastIndex = max(lastIndex, n.getProgress(getRunningID(beacon)).Match)
+		lastIndex = max(lastIndex, n.getProgress(getRunningID(peerStatus)).Match)
 	}
 	commitIndex := n.log.hardState.GetCommit()
 	return MemberStatus{
 		Name:       member.GetName(),
 		Address:    member.GetAddress(),
 		RaftID:     member.GetVoterId(),
-		State:      formatState(beacon.GetState()),
-		Healthy:    isLiveVoter(member, beacon),
+		State:      formatState(peerStatus.GetState()),
+		Healthy:    isLiveVoter(member, peerStatus),
 		LagEntries: commitIndex - min(commitIndex, lastIndex),
-		Version:    beacon.GetVersion(),
-		LastTerm:   beacon.GetLast().GetTerm(),
-		LastIndex:  beacon.GetLast().GetIndex(),
+		Version:    peerStatus.GetVersion(),
+		LastTerm:   peerStatus.GetLast().GetTerm(),
+		LastIndex:  peerStatus.GetLast().GetIndex(),
 	}
 }
 
@@ -134,8 +134,8 @@ func (n *Node) describeRecovery() (problem string, waitingFor []string) {
 	}
 }
 
-func formatState(state replicapb.Beacon_State) string {
-	if state == replicapb.Beacon_STATE_UNSPECIFIED {
+func formatState(state replicapb.PeerStatus_State) string {
+	if state == replicapb.PeerStatus_STATE_UNSPECIFIED {
 		return "unreachable"
 	}
 	return strings.ToLower(strings.TrimPrefix(state.String(), "STATE_"))

@@ -162,7 +162,7 @@ func (n *Node) updateHardState(message *raftpb.Message) {
 	// Recovery relies on each disk knowing whether it belongs to a voter.
 	if n.log.getCommittedConfiguration() != previousConfiguration {
 		n.writer.isDirty = true
-		n.peers.nextBeaconTime = n.now
+		n.peers.nextPeerStatusTime = n.now
 	}
 }
 

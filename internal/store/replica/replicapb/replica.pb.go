@@ -23,21 +23,21 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Beacon_State int32
+type PeerStatus_State int32
 
 const (
-	Beacon_STATE_UNSPECIFIED Beacon_State = 0
-	Beacon_STATE_RECOVERING  Beacon_State = 1
-	Beacon_STATE_LEARNER     Beacon_State = 2
-	Beacon_STATE_FOLLOWER    Beacon_State = 3
-	Beacon_STATE_CANDIDATE   Beacon_State = 4
-	Beacon_STATE_LEADER      Beacon_State = 5
-	Beacon_STATE_REMOVED     Beacon_State = 6
+	PeerStatus_STATE_UNSPECIFIED PeerStatus_State = 0
+	PeerStatus_STATE_RECOVERING  PeerStatus_State = 1
+	PeerStatus_STATE_LEARNER     PeerStatus_State = 2
+	PeerStatus_STATE_FOLLOWER    PeerStatus_State = 3
+	PeerStatus_STATE_CANDIDATE   PeerStatus_State = 4
+	PeerStatus_STATE_LEADER      PeerStatus_State = 5
+	PeerStatus_STATE_REMOVED     PeerStatus_State = 6
 )
 
-// Enum value maps for Beacon_State.
+// Enum value maps for PeerStatus_State.
 var (
-	Beacon_State_name = map[int32]string{
+	PeerStatus_State_name = map[int32]string{
 		0: "STATE_UNSPECIFIED",
 		1: "STATE_RECOVERING",
 		2: "STATE_LEARNER",
@@ -46,7 +46,7 @@ var (
 		5: "STATE_LEADER",
 		6: "STATE_REMOVED",
 	}
-	Beacon_State_value = map[string]int32{
+	PeerStatus_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"STATE_RECOVERING":  1,
 		"STATE_LEARNER":     2,
@@ -57,30 +57,30 @@ var (
 	}
 )
 
-func (x Beacon_State) Enum() *Beacon_State {
-	p := new(Beacon_State)
+func (x PeerStatus_State) Enum() *PeerStatus_State {
+	p := new(PeerStatus_State)
 	*p = x
 	return p
 }
 
-func (x Beacon_State) String() string {
+func (x PeerStatus_State) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Beacon_State) Descriptor() protoreflect.EnumDescriptor {
+func (PeerStatus_State) Descriptor() protoreflect.EnumDescriptor {
 	return file_ampgrant_replica_v1_replica_proto_enumTypes[0].Descriptor()
 }
 
-func (Beacon_State) Type() protoreflect.EnumType {
+func (PeerStatus_State) Type() protoreflect.EnumType {
 	return &file_ampgrant_replica_v1_replica_proto_enumTypes[0]
 }
 
-func (x Beacon_State) Number() protoreflect.EnumNumber {
+func (x PeerStatus_State) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Beacon_State.Descriptor instead.
-func (Beacon_State) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use PeerStatus_State.Descriptor instead.
+func (PeerStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{6, 0}
 }
 
@@ -498,12 +498,12 @@ func (x *Mark) GetReplacement() *EntryID {
 	return nil
 }
 
-// Beacon is the state that each node reports to every other, outside Raft.
-type Beacon struct {
+// PeerStatus is the state that each node reports to every other, outside Raft.
+type PeerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each process. A recovering node offers it as its new Raft ID.
-	Incarnation uint64       `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	State       Beacon_State `protobuf:"varint,2,opt,name=state,proto3,enum=ampgrant.replica.v1.Beacon_State" json:"state,omitempty"`
+	Incarnation uint64           `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	State       PeerStatus_State `protobuf:"varint,2,opt,name=state,proto3,enum=ampgrant.replica.v1.PeerStatus_State" json:"state,omitempty"`
 	// The ID that the node's log belongs to; 0 for an empty disk.
 	RaftId uint64 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// The disk is known to be empty, corrupt or old.
@@ -514,7 +514,7 @@ type Beacon struct {
 	// The newest committed configuration, then any uncommitted ones.
 	Configurations []*Configuration `protobuf:"bytes,7,rep,name=configurations,proto3" json:"configurations,omitempty"`
 	// A recovering node's challenge, and the receiver's newest challenge. An echo
-	// proves that the beacon was created after the challenge.
+	// proves that the peer status was created after the challenge.
 	Challenge          uint64 `protobuf:"varint,8,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	EchoedChallenge    uint64 `protobuf:"varint,9,opt,name=echoed_challenge,json=echoedChallenge,proto3" json:"echoed_challenge,omitempty"`
 	WriteLatencyMicros int64  `protobuf:"varint,10,opt,name=write_latency_micros,json=writeLatencyMicros,proto3" json:"write_latency_micros,omitempty"`
@@ -528,20 +528,20 @@ type Beacon struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Beacon) Reset() {
-	*x = Beacon{}
+func (x *PeerStatus) Reset() {
+	*x = PeerStatus{}
 	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Beacon) String() string {
+func (x *PeerStatus) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Beacon) ProtoMessage() {}
+func (*PeerStatus) ProtoMessage() {}
 
-func (x *Beacon) ProtoReflect() protoreflect.Message {
+func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 	mi := &file_ampgrant_replica_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -553,96 +553,96 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
-func (*Beacon) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
+func (*PeerStatus) Descriptor() ([]byte, []int) {
 	return file_ampgrant_replica_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Beacon) GetIncarnation() uint64 {
+func (x *PeerStatus) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Beacon) GetState() Beacon_State {
+func (x *PeerStatus) GetState() PeerStatus_State {
 	if x != nil {
 		return x.State
 	}
-	return Beacon_STATE_UNSPECIFIED
+	return PeerStatus_STATE_UNSPECIFIED
 }
 
-func (x *Beacon) GetRaftId() uint64 {
+func (x *PeerStatus) GetRaftId() uint64 {
 	if x != nil {
 		return x.RaftId
 	}
 	return 0
 }
 
-func (x *Beacon) GetHasLostData() bool {
+func (x *PeerStatus) GetHasLostData() bool {
 	if x != nil {
 		return x.HasLostData
 	}
 	return false
 }
 
-func (x *Beacon) GetTerm() uint64 {
+func (x *PeerStatus) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Beacon) GetLast() *EntryID {
+func (x *PeerStatus) GetLast() *EntryID {
 	if x != nil {
 		return x.Last
 	}
 	return nil
 }
 
-func (x *Beacon) GetConfigurations() []*Configuration {
+func (x *PeerStatus) GetConfigurations() []*Configuration {
 	if x != nil {
 		return x.Configurations
 	}
 	return nil
 }
 
-func (x *Beacon) GetChallenge() uint64 {
+func (x *PeerStatus) GetChallenge() uint64 {
 	if x != nil {
 		return x.Challenge
 	}
 	return 0
 }
 
-func (x *Beacon) GetEchoedChallenge() uint64 {
+func (x *PeerStatus) GetEchoedChallenge() uint64 {
 	if x != nil {
 		return x.EchoedChallenge
 	}
 	return 0
 }
 
-func (x *Beacon) GetWriteLatencyMicros() int64 {
+func (x *PeerStatus) GetWriteLatencyMicros() int64 {
 	if x != nil {
 		return x.WriteLatencyMicros
 	}
 	return 0
 }
 
-func (x *Beacon) GetIsDraining() bool {
+func (x *PeerStatus) GetIsDraining() bool {
 	if x != nil {
 		return x.IsDraining
 	}
 	return false
 }
 
-func (x *Beacon) GetVersion() uint32 {
+func (x *PeerStatus) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Beacon) GetStateChecksum() *StateChecksum {
+func (x *PeerStatus) GetStateChecksum() *StateChecksum {
 	if x != nil {
 		return x.StateChecksum
 	}
@@ -706,8 +706,8 @@ func (x *StateChecksum) GetValue() []byte {
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the sender's disk is empty.
-	ClusterId string  `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Beacon    *Beacon `protobuf:"bytes,2,opt,name=beacon,proto3" json:"beacon,omitempty"`
+	ClusterId  string      `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	PeerStatus *PeerStatus `protobuf:"bytes,2,opt,name=peer_status,json=peerStatus,proto3" json:"peer_status,omitempty"`
 	// Encoded raftpb.Message values.
 	Messages      [][]byte `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -751,9 +751,9 @@ func (x *Envelope) GetClusterId() string {
 	return ""
 }
 
-func (x *Envelope) GetBeacon() *Beacon {
+func (x *Envelope) GetPeerStatus() *PeerStatus {
 	if x != nil {
-		return x.Beacon
+		return x.PeerStatus
 	}
 	return nil
 }
@@ -891,10 +891,11 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xcb\x05\n" +
-	"\x06Beacon\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x127\n" +
-	"\x05state\x18\x02 \x01(\x0e2!.ampgrant.replica.v1.Beacon.StateR\x05state\x12\x17\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xd3\x05\n" +
+	"\n" +
+	"PeerStatus\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
+	"\x05state\x18\x02 \x01(\x0e2%.ampgrant.replica.v1.PeerStatus.StateR\x05state\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\"\n" +
 	"\rhas_lost_data\x18\x04 \x01(\bR\vhasLostData\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x120\n" +
@@ -919,11 +920,12 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\rStateChecksum\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"z\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x87\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\x06beacon\x18\x02 \x01(\v2\x1b.ampgrant.replica.v1.BeaconR\x06beacon\x12\x1a\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +
+	"\vpeer_status\x18\x02 \x01(\v2\x1f.ampgrant.replica.v1.PeerStatusR\n" +
+	"peerStatus\x12\x1a\n" +
 	"\bmessages\x18\x03 \x03(\fR\bmessages\"^\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1d.ampgrant.replica.v1.EnvelopeR\benvelope\x12\x12\n" +
@@ -945,14 +947,14 @@ func file_ampgrant_replica_v1_replica_proto_rawDescGZIP() []byte {
 var file_ampgrant_replica_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ampgrant_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_replica_v1_replica_proto_goTypes = []any{
-	(Beacon_State)(0),      // 0: ampgrant.replica.v1.Beacon.State
+	(PeerStatus_State)(0),  // 0: ampgrant.replica.v1.PeerStatus.State
 	(*Member)(nil),         // 1: ampgrant.replica.v1.Member
 	(*Configuration)(nil),  // 2: ampgrant.replica.v1.Configuration
 	(*EntryID)(nil),        // 3: ampgrant.replica.v1.EntryID
 	(*Identity)(nil),       // 4: ampgrant.replica.v1.Identity
 	(*SnapshotHeader)(nil), // 5: ampgrant.replica.v1.SnapshotHeader
 	(*Mark)(nil),           // 6: ampgrant.replica.v1.Mark
-	(*Beacon)(nil),         // 7: ampgrant.replica.v1.Beacon
+	(*PeerStatus)(nil),     // 7: ampgrant.replica.v1.PeerStatus
 	(*StateChecksum)(nil),  // 8: ampgrant.replica.v1.StateChecksum
 	(*Envelope)(nil),       // 9: ampgrant.replica.v1.Envelope
 	(*SnapshotChunk)(nil),  // 10: ampgrant.replica.v1.SnapshotChunk
@@ -964,11 +966,11 @@ var file_ampgrant_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 2: ampgrant.replica.v1.SnapshotHeader.configuration:type_name -> ampgrant.replica.v1.Configuration
 	3,  // 3: ampgrant.replica.v1.Mark.last:type_name -> ampgrant.replica.v1.EntryID
 	3,  // 4: ampgrant.replica.v1.Mark.replacement:type_name -> ampgrant.replica.v1.EntryID
-	0,  // 5: ampgrant.replica.v1.Beacon.state:type_name -> ampgrant.replica.v1.Beacon.State
-	3,  // 6: ampgrant.replica.v1.Beacon.last:type_name -> ampgrant.replica.v1.EntryID
-	2,  // 7: ampgrant.replica.v1.Beacon.configurations:type_name -> ampgrant.replica.v1.Configuration
-	8,  // 8: ampgrant.replica.v1.Beacon.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
-	7,  // 9: ampgrant.replica.v1.Envelope.beacon:type_name -> ampgrant.replica.v1.Beacon
+	0,  // 5: ampgrant.replica.v1.PeerStatus.state:type_name -> ampgrant.replica.v1.PeerStatus.State
+	3,  // 6: ampgrant.replica.v1.PeerStatus.last:type_name -> ampgrant.replica.v1.EntryID
+	2,  // 7: ampgrant.replica.v1.PeerStatus.configurations:type_name -> ampgrant.replica.v1.Configuration
+	8,  // 8: ampgrant.replica.v1.PeerStatus.state_checksum:type_name -> ampgrant.replica.v1.StateChecksum
+	7,  // 9: ampgrant.replica.v1.Envelope.peer_status:type_name -> ampgrant.replica.v1.PeerStatus
 	9,  // 10: ampgrant.replica.v1.SnapshotChunk.envelope:type_name -> ampgrant.replica.v1.Envelope
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type

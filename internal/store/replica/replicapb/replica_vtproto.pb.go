@@ -144,11 +144,11 @@ func (m *Mark) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Beacon) CloneVT() *Beacon {
+func (m *PeerStatus) CloneVT() *PeerStatus {
 	if m == nil {
-		return (*Beacon)(nil)
+		return (*PeerStatus)(nil)
 	}
-	r := new(Beacon)
+	r := new(PeerStatus)
 	r.Incarnation = m.Incarnation
 	r.State = m.State
 	r.RaftId = m.RaftId
@@ -175,7 +175,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	return r
 }
 
-func (m *Beacon) CloneMessageVT() proto.Message {
+func (m *PeerStatus) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -207,7 +207,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	}
 	r := new(Envelope)
 	r.ClusterId = m.ClusterId
-	r.Beacon = m.Beacon.CloneVT()
+	r.PeerStatus = m.PeerStatus.CloneVT()
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -445,7 +445,7 @@ func (this *Mark) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Beacon) EqualVT(that *Beacon) bool {
+func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -507,8 +507,8 @@ func (this *Beacon) EqualVT(that *Beacon) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Beacon) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Beacon)
+func (this *PeerStatus) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PeerStatus)
 	if !ok {
 		return false
 	}
@@ -545,7 +545,7 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
-	if !this.Beacon.EqualVT(that.Beacon) {
+	if !this.PeerStatus.EqualVT(that.PeerStatus) {
 		return false
 	}
 	if len(this.Messages) != len(that.Messages) {
@@ -962,7 +962,7 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Beacon) MarshalVT() (dAtA []byte, err error) {
+func (m *PeerStatus) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -975,12 +975,12 @@ func (m *Beacon) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Beacon) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerStatus) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1171,8 +1171,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.Beacon != nil {
-		size, err := m.Beacon.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PeerStatus != nil {
+		size, err := m.PeerStatus.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1416,7 +1416,7 @@ func (m *Mark) SizeVT() (n int) {
 	return n
 }
 
-func (m *Beacon) SizeVT() (n int) {
+func (m *PeerStatus) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1497,8 +1497,8 @@ func (m *Envelope) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Beacon != nil {
-		l = m.Beacon.SizeVT()
+	if m.PeerStatus != nil {
+		l = m.PeerStatus.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Messages) > 0 {
@@ -2444,7 +2444,7 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Beacon) UnmarshalVT(dAtA []byte) error {
+func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2467,10 +2467,10 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Beacon: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerStatus: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beacon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerStatus: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2506,7 +2506,7 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.State |= Beacon_State(b&0x7F) << shift
+				m.State |= PeerStatus_State(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2960,7 +2960,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beacon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerStatus", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2987,10 +2987,10 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Beacon == nil {
-				m.Beacon = &Beacon{}
+			if m.PeerStatus == nil {
+				m.PeerStatus = &PeerStatus{}
 			}
-			if err := m.Beacon.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PeerStatus.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
