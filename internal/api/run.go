@@ -16,7 +16,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
-	"github.com/veltra-depots/ampgrant/internal/common/socket"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
@@ -76,14 +75,14 @@ func listen(config Config) (net.Listener, error) {
 		return nil, err
 	}
 	if tlsConfig == nil {
-		return socket.Listener{TCPListener: listener}, nil
+		return listener, nil
 	}
 	pacer, err := newHandshakePacer()
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	tlsConfig.GetConfigForClient = pacer.admitHandshake
-	return pacedListener{tls.NewListener(socket.Listener{TCPListener: listener}, tlsConfig), pacer}, nil
+	return pacedListener{tls.NewListener(listener, tlsConfig), pacer}, nil
 }
 
 func serve(ctx context.Context, localNode *node.Node, store storeClient, listener net.Listener) error {

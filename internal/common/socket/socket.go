@@ -2,7 +2,7 @@
 // scheduler. For an ordinary system call the scheduler wakes its monitor thread,
 // which then polls every 20 µs and may hand the processor to another thread. On a
 // server that handles a few small messages at a time, that costs more than the
-// call. journal/wakeups.md has the measurements.
+// call. journal/hot-path.md has the measurements.
 package socket
 
 import (
@@ -85,18 +85,4 @@ func (c *connection) describeError(operation string, pollErr, callErr error) err
 		return nil
 	}
 	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: cause}
-}
-
-// Listener wraps the connections that it accepts.
-type Listener struct {
-	*net.TCPListener
-}
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	plain, err := l.TCPListener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return Wrap(plain)
 }

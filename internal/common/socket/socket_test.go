@@ -29,7 +29,9 @@ func TestWrappedConnectionsBehaveLikeNetConn(t *testing.T) {
 		if client, err = socket.Wrap(client); err != nil {
 			return nil, nil, nil, err
 		}
-		server, err = socket.Listener{TCPListener: listener}.Accept()
+		if server, err = listener.Accept(); err == nil {
+			server, err = socket.Wrap(server)
+		}
 		return client, server, func() { client.Close(); server.Close() }, err
 	})
 }

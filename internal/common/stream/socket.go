@@ -26,7 +26,9 @@ const (
 // because crypto/tls cannot resume a write that would block.
 type Socket struct {
 	net.Conn
-	raw         syscall.RawConn
+	raw syscall.RawConn
+	// direct does a stream's reads. gRPC's few messages gain nothing from it.
+	direct      net.Conn
 	isBuffering bool
 	// silentIntervalCount is 0 unless a Read is waiting.
 	silentIntervalCount atomic.Int32
@@ -41,8 +43,8 @@ func NewSocket(plain net.Conn) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	wrapped, err := socket.Wrap(plain)
-	return &Socket{Conn: wrapped, raw: raw}, errors.Join(err,
+	direct, err := socket.Wrap(plain)
+	return &Socket{Conn: plain, raw: raw, direct: direct}, errors.Join(err,
 		socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
 		socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis))
 }
@@ -52,9 +54,12 @@ func (s *Socket) startBuffering() {
 }
 
 func (s *Socket) Read(buffer []byte) (int, error) {
+	if !s.isBuffering {
+		return s.Conn.Read(buffer)
+	}
 	s.silentIntervalCount.Store(1)
 	defer s.silentIntervalCount.Store(0)
-	return s.Conn.Read(buffer)
+	return s.direct.Read(buffer)
 }
 
 // countSilentInterval returns the number of its calls during the Read in progress. A
