@@ -161,3 +161,5 @@ The spacing adds 3 to 4 ms to every path. That is small beside [the tails of cel
 Half of etcd's p99, which is 2.6 to 4.5 ms, is out of reach in either mode. One commit with its HTTP request took 2.7 ms at the median without the spacing,
 before any grant was sent. At `dbfa5ac`, with 100 changes/s and 1,200 chargers, the write alone took 5.1 to 5.4 ms at p99 and the whole path 7.7 to 8.6 ms.
 etcd's path is one commit and one stream. Ours adds HTTP before the same commit, two more hops to the charger, and a round trip before an increase.
+
+The governor, the ballast and the api's timer have since been removed; see [hot-path.md](hot-path.md).
