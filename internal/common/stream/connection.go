@@ -82,15 +82,15 @@ func newConnection(ctx context.Context, socket *Socket, secure net.Conn) *connec
 	c := &connection{socket: socket, secure: secure, reader: bufio.NewReader(secure)}
 	c.ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, connectionKey{}, c))
 	socket.startBuffering()
-	go c.runPings()
+	go c.runPings(time.Tick(pingInterval))
 	return c
 }
 
 // runPings also closes the connection when its context ends.
-func (c *connection) runPings() {
+func (c *connection) runPings(ticks <-chan time.Time) {
 	defer c.secure.Close()
 	defer c.socket.Close()
-	for ticks := time.Tick(pingInterval); ; {
+	for {
 		select {
 		case <-c.ctx.Done():
 			return

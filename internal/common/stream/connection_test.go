@@ -1,0 +1,78 @@
+package stream
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// connectToPeer returns a connection without TLS. Package node tests whole calls.
+func connectToPeer(t *testing.T) (local *connection, peer net.Conn) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	peer, err = net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { peer.Close() })
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	socket, err := NewSocket(accepted)
+	require.NoError(t, err)
+	return newConnection(t.Context(), socket, socket), peer
+}
+
+func TestSilenceCountsOnlyWhileTheReceiverWaits(t *testing.T) {
+	local, peer := connectToPeer(t)
+	ticks := make(chan time.Time)
+	go local.runPings(ticks)
+	for range 2 * maxSilentIntervalCount {
+		ticks <- time.Time{}
+	}
+	header := make([]byte, headerBytes)
+	_, err := io.ReadFull(peer, header)
+	require.NoError(t, err)
+	assert.Equal(t, []byte{byte(framePing), 0, 0, 0, 0}, header)
+	require.NoError(t, local.ctx.Err())
+
+	receiveErrors := make(chan error)
+	go func() { receiveErrors <- local.receiveMessage(&wire.WriteReplies{}) }()
+	for {
+		select {
+		case ticks <- time.Time{}:
+		case err := <-receiveErrors:
+			assert.Equal(t, errSilentPeer, err)
+			return
+		}
+	}
+}
+
+func TestMalformedInputEndsTheConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		input        []byte
+		expectedCode codes.Code
+	}{
+		"length above the limit": {[]byte{byte(frameMessage), 0xff, 0, 0, 0}, codes.ResourceExhausted},
+		"truncated payload":      {[]byte{byte(frameMessage), 0, 0, 0, 2, 8}, codes.Unavailable},
+		"invalid message":        {[]byte{byte(frameMessage), 0, 0, 0, 1, 0xff}, codes.Internal},
+		"end without a code":     {[]byte{byte(frameEnd), 0, 0, 0, 0}, codes.Internal},
+		"unknown kind":           {[]byte{200, 0, 0, 0, 0}, codes.Internal},
+	} {
+		t.Run(name, func(t *testing.T) {
+			local, peer := connectToPeer(t)
+			_, err := peer.Write(test.input)
+			require.NoError(t, err)
+			require.NoError(t, peer.Close())
+			assert.Equal(t, test.expectedCode, status.Code(local.receiveMessage(&wire.WriteReplies{})))
+			assert.Error(t, local.ctx.Err())
+		})
+	}
+}
