@@ -14,7 +14,7 @@ import (
 const (
 	heartbeatsPerPeerStatus = 2
 	// peerExpiryTimeouts is the silence, in election timeouts, after which a
-	// peer's last peer status is discarded.
+	// peer's last status is discarded.
 	peerExpiryTimeouts = 40
 )
 
@@ -160,7 +160,7 @@ func (n *Node) getState() replicapb.PeerStatus_State {
 	}
 }
 
-// getRecentPeerStatus returns the named peer's peer status, or nil if the peer is silent.
+// getRecentPeerStatus returns the named peer's status, or nil if the peer is silent.
 func (n *Node) getRecentPeerStatus(name string) *replicapb.PeerStatus {
 	if p := n.peers.find(name); p != nil && n.now-p.peerStatusTime <= 2*n.config.ElectionTimeout {
 		return p.peerStatus
