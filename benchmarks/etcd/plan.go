@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/testbed/sim"
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
@@ -42,7 +43,7 @@ type depotState struct {
 	limits    *policy.Policy
 	allocator *allocator.Allocator
 	demands   []allocator.Demand
-	targets   []int32
+	targets   []unit.Amps
 }
 
 // planner computes all targets before the run, so etcd is not charged for allocation.
@@ -58,7 +59,7 @@ func planChanges(trace *workload.Workload, isRulesOnly bool) (setup []operation,
 	p := &planner{isRulesOnly, nil, map[string]*depotState{}, map[string]*depotState{}, map[string][]*depotState{}}
 	for _, config := range trace.Fleet.Depots {
 		compiled, count := layout.New(wire.EncodeDepot(&config), nil), len(config.Chargers)
-		depot := &depotState{config.ID, compiled, policy.New(compiled, nil), allocator.New(compiled), make([]allocator.Demand, count), make([]int32, count)}
+		depot := &depotState{config.ID, compiled, policy.New(compiled, nil), allocator.New(compiled), make([]allocator.Demand, count), make([]unit.Amps, count)}
 		p.depots, p.depotsByID[config.ID] = append(p.depots, depot), depot
 		for _, charger := range config.Chargers {
 			p.depotsByChargerID[charger.ID] = depot
@@ -115,7 +116,7 @@ func (p *planner) planEvent(event workload.Event) (result change, err error) {
 	return result, err
 }
 
-func encodeTargets(targets []int32) string {
+func encodeTargets(targets []unit.Amps) string {
 	var data []byte
 	for _, amps := range targets {
 		data = binary.AppendUvarint(data, uint64(amps))
@@ -179,8 +180,8 @@ func (p *planner) applyDemand(patch *sim.BatchItem) ([]*depotState, error) {
 	}
 	index, _ := depot.layout.FindCharger(patch.ID)
 	demand := &depot.demands[index]
-	assignIfSet(&demand.MinAmps, patch.DemandMinAmps)
-	assignIfSet(&demand.MaxAmps, patch.DemandMaxAmps)
+	assignIfSet(&demand.MinAmps, (*unit.Amps)(patch.DemandMinAmps))
+	assignIfSet(&demand.MaxAmps, (*unit.Amps)(patch.DemandMaxAmps))
 	assignIfSet(&demand.EnergyWh, patch.SessionEnergyWh)
 	return []*depotState{depot}, nil
 }

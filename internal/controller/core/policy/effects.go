@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // NoCap is the cap of a rule that sets none.
@@ -24,13 +25,13 @@ const (
 	effectKindCount
 )
 
-// effects has a value for each kind, which is NoCap if it is not set.
-type effects [effectKindCount]int32
+// effects has a value for each kind, which is NoCap if it is not set. A priority is stored like a current.
+type effects [effectKindCount]unit.Amps
 
 var noEffects = effects{NoCap, NoCap, NoCap, NoCap, NoCap, NoCap}
 
 // getEffects takes the rating of the rule's circuit, or the maximum of its charger.
-func getEffects(rule *wire.Rule, ratingAmps, voltage int32) effects {
+func getEffects(rule *wire.Rule, ratingAmps unit.Amps, voltage int32) effects {
 	result := noEffects
 	result[chargerCap] = GetChargerCap(rule, ratingAmps, voltage)
 	if rule.Scope.Charger == "" {
@@ -40,10 +41,10 @@ func getEffects(rule *wire.Rule, ratingAmps, voltage int32) effects {
 		result[safetySumCap], result[safetyChargerCap] = result[sumCap], result[chargerCap]
 	}
 	if rule.Priority != nil {
-		result[negatedPriority] = -*rule.Priority
+		result[negatedPriority] = -unit.Amps(*rule.Priority)
 	}
 	if rule.FloorAmps != nil {
-		result[negatedFloor] = -*rule.FloorAmps
+		result[negatedFloor] = -unit.Amps(*rule.FloorAmps)
 	}
 	return result
 }
@@ -58,7 +59,7 @@ func (e *effects) addWiderScope(wider *effects) {
 }
 
 // getNegatedValue returns 0 for a value that is not set.
-func (e *effects) getNegatedValue(kind effectKind) int32 {
+func (e *effects) getNegatedValue(kind effectKind) unit.Amps {
 	if e[kind] == NoCap {
 		return 0
 	}
@@ -66,28 +67,28 @@ func (e *effects) getNegatedValue(kind effectKind) int32 {
 }
 
 // GetSumCap returns the rule's cap on the sum in a scope with this rating, or NoCap.
-func GetSumCap(rule *wire.Rule, ratingAmps, voltage int32) int32 {
-	amps := int32(NoCap)
+func GetSumCap(rule *wire.Rule, ratingAmps unit.Amps, voltage int32) unit.Amps {
+	amps := unit.Amps(NoCap)
 	if rule.MaxAmps != nil {
-		amps = *rule.MaxAmps
+		amps = unit.Amps(*rule.MaxAmps)
 	}
 	if rule.MaxPercent != nil {
-		amps = min(amps, ratingAmps**rule.MaxPercent/100)
+		amps = min(amps, ratingAmps*unit.Amps(*rule.MaxPercent)/100)
 	}
 	if rule.MaxWatts != nil {
-		amps = min(amps, *rule.MaxWatts/rules.GetWattsPerAmp(voltage))
+		amps = min(amps, unit.Amps(*rule.MaxWatts/rules.GetWattsPerAmp(voltage)))
 	}
 	return amps
 }
 
 // GetChargerCap returns the rule's cap on a covered charger with this maximum, or NoCap.
-func GetChargerCap(rule *wire.Rule, maxAmps, voltage int32) int32 {
-	amps := int32(NoCap)
+func GetChargerCap(rule *wire.Rule, maxAmps unit.Amps, voltage int32) unit.Amps {
+	amps := unit.Amps(NoCap)
 	if rule.Scope.Charger != "" {
 		amps = GetSumCap(rule, maxAmps, voltage)
 	}
 	if rule.ChargerMaxAmps != nil {
-		amps = min(amps, *rule.ChargerMaxAmps)
+		amps = min(amps, unit.Amps(*rule.ChargerMaxAmps))
 	}
 	return amps
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // effectIndex keeps the winning effects of each site, which is one scope within a
@@ -19,7 +21,7 @@ type effectIndex struct {
 type effectEntry struct {
 	site   int32
 	kind   effectKind
-	value  int32
+	value  unit.Amps
 	ruleID string
 }
 

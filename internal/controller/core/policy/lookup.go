@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // GetRule returns the active rule with this id, or nil.
@@ -41,7 +42,7 @@ func (p *Policy) GetCoverage(rule *wire.Rule) Coverage {
 
 // GetCircuitCap returns a circuit's cap and the id of the rule that sets it,
 // which is empty if the cap is the rating. Ties go to the lowest id.
-func (p *Policy) GetCircuitCap(circuit int) (amps int32, ruleID string) {
+func (p *Policy) GetCircuitCap(circuit int) (amps unit.Amps, ruleID string) {
 	return p.findLowestCap(p.iterateCircuitSites(circuit), sumCap, p.layout.Circuits[circuit].RatingAmps)
 }
 
@@ -52,7 +53,7 @@ func (p *Policy) FindChargerCapRule(charger int) string {
 	return ruleID
 }
 
-func (p *Policy) findLowestCap(sites iter.Seq[int], kind effectKind, ratingAmps int32) (amps int32, ruleID string) {
+func (p *Policy) findLowestCap(sites iter.Seq[int], kind effectKind, ratingAmps unit.Amps) (amps unit.Amps, ruleID string) {
 	amps = ratingAmps
 	for site := range sites {
 		if p.index.lowest[site][kind] > amps {

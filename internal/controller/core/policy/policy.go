@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // Policy is the combined effect of the rules. Callers only read its fields.
@@ -39,11 +40,11 @@ type Policy struct {
 // Charger is the combined effect of the rules on one charger.
 type Charger struct {
 	// CapAmps is the least of the charger's maximum and its caps.
-	CapAmps int32
+	CapAmps unit.Amps
 	// SafetyCapAmps is like CapAmps, for the safety tier alone.
-	SafetyCapAmps int32
+	SafetyCapAmps unit.Amps
 	Priority      int32
-	FloorAmps     int32
+	FloorAmps     unit.Amps
 }
 
 type siteEffects struct {
@@ -182,7 +183,7 @@ func (p *Policy) updateCharger(charger int) (changed bool) {
 	result := Charger{
 		CapAmps:       min(maxAmps, combined[chargerCap]),
 		SafetyCapAmps: min(maxAmps, combined[safetyChargerCap]),
-		Priority:      combined.getNegatedValue(negatedPriority),
+		Priority:      int32(combined.getNegatedValue(negatedPriority)),
 		FloorAmps:     combined.getNegatedValue(negatedFloor),
 	}
 	changed = result != p.Chargers[charger]

@@ -42,7 +42,7 @@ func TestTheLowestCapWinsAndIsNamed(t *testing.T) {
 	limits.Put(&wire.Rule{Id: "sixty", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(60))})
 	require.False(t, limits.Put(&wire.Rule{Id: "high", Tier: "operator", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(90))}))
 	amps, ruleID := limits.GetCircuitCap(0)
-	require.Equal(t, int32(49), amps)
+	require.EqualValues(t, int32(49), amps)
 	require.Equal(t, "half", ruleID)
 	require.Equal(t, layout.Counters{60, 63}, limits.SafetyCaps)
 

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 var (
@@ -42,16 +43,16 @@ func drawRule(t *rapid.T, id string, scopes []*wire.Scope) *wire.Rule {
 
 // computeCharger scans the rules of the scopes that cover a charger.
 func computeCharger(rules map[string]*wire.Rule, scopes []*wire.Scope, maxAmps int32) policy.Charger {
-	expected := policy.Charger{CapAmps: maxAmps, SafetyCapAmps: maxAmps}
+	expected := policy.Charger{CapAmps: unit.Amps(maxAmps), SafetyCapAmps: unit.Amps(maxAmps)}
 	for _, scope := range slices.Backward(scopes) {
 		var priorities, floors []int32
 		for _, rule := range rules {
 			if rule.Scope != scope {
 				continue
 			}
-			expected.CapAmps = min(expected.CapAmps, policy.GetChargerCap(rule, maxAmps, modelLayout.Voltage))
+			expected.CapAmps = min(expected.CapAmps, policy.GetChargerCap(rule, unit.Amps(maxAmps), modelLayout.Voltage))
 			if rule.IsSafety() {
-				expected.SafetyCapAmps = min(expected.SafetyCapAmps, policy.GetChargerCap(rule, maxAmps, modelLayout.Voltage))
+				expected.SafetyCapAmps = min(expected.SafetyCapAmps, policy.GetChargerCap(rule, unit.Amps(maxAmps), modelLayout.Voltage))
 			}
 			if rule.Priority != nil {
 				priorities = append(priorities, *rule.Priority)
@@ -59,7 +60,7 @@ func computeCharger(rules map[string]*wire.Rule, scopes []*wire.Scope, maxAmps i
 			}
 			if rule.FloorAmps != nil {
 				floors = append(floors, *rule.FloorAmps)
-				expected.FloorAmps = slices.Max(floors)
+				expected.FloorAmps = unit.Amps(slices.Max(floors))
 			}
 		}
 	}
@@ -93,7 +94,7 @@ func TestWattsAreRoundedDownAtTheDepotsVoltage(t *testing.T) {
 	for voltage, expectedAmps := range map[int32]int32{0: 144, 120: 277, 277: 120} {
 		depot := layout.New(&wire.Depot{Voltage: voltage, Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 400}}}, nil)
 		subject := policy.New(depot, []*wire.Rule{{Id: "r", Scope: &wire.Scope{Depot: "north"}, MaxWatts: new(int32(100_000))}})
-		require.Equal(t, expectedAmps, subject.Caps[0], "voltage %d", voltage)
+		require.EqualValues(t, expectedAmps, subject.Caps[0], "voltage %d", voltage)
 	}
 }
 

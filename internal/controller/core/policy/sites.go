@@ -5,6 +5,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // A site is a scope within one depot. The chargers' sites come first, then those of
@@ -54,7 +55,7 @@ func (p *Policy) getSiteCircuit(site int) int {
 }
 
 // getSiteRating returns the current to which a percentage at the site refers.
-func (p *Policy) getSiteRating(site int) int32 {
+func (p *Policy) getSiteRating(site int) unit.Amps {
 	if circuit := p.getSiteCircuit(site); circuit != layout.NoCircuit {
 		return p.layout.Circuits[circuit].RatingAmps
 	}

@@ -155,7 +155,7 @@ func (r *Reconciler) searchExcesses(now unit.Instant, storeTime int64) (isComple
 func (r *Reconciler) newExcess(rule *wire.Rule, measured measurement, storeTime int64) *wire.CapExcess {
 	excess := &wire.CapExcess{
 		RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(),
-		Start: storeTime, ExcessAmps: measured.excessAmps, CapAmps: measured.capAmps,
+		Start: storeTime, ExcessAmps: int32(measured.excessAmps), CapAmps: int32(measured.capAmps),
 	}
 	if measured.circuit != layout.NoCircuit {
 		excess.CircuitId = r.layout.Circuits[measured.circuit].ID
@@ -180,14 +180,14 @@ func (r *Reconciler) continueExcess(excess *wire.CapExcess, storeTime int64) *wi
 	duration := time.Duration(storeTime-excess.Start) * time.Microsecond
 	hasNewVersion := watched.rule.Version != excess.Version
 	switch {
-	case hasNewVersion && duration >= caphistory.MinLastingExcess, measured.excessAmps != excess.ExcessAmps && caphistory.IsSplitDue(excess, storeTime):
+	case hasNewVersion && duration >= caphistory.MinLastingExcess, measured.excessAmps != unit.Amps(excess.ExcessAmps) && caphistory.IsSplitDue(excess, storeTime):
 		r.history.endExcess(excess, storeTime)
 		excess = r.newExcess(watched.rule, measured, storeTime)
 		excess.IsContinuation = true
 		r.blameChargers(excess, &watched, measured)
-	case hasNewVersion || measured.excessAmps > excess.ExcessAmps:
+	case hasNewVersion || measured.excessAmps > unit.Amps(excess.ExcessAmps):
 		excess = excess.CloneVT()
-		if excess.Version = watched.rule.Version; measured.excessAmps > excess.ExcessAmps {
+		if excess.Version = watched.rule.Version; measured.excessAmps > unit.Amps(excess.ExcessAmps) {
 			peak := r.newExcess(watched.rule, measured, storeTime)
 			excess.ExcessAmps, excess.CapAmps, excess.CircuitId = peak.ExcessAmps, peak.CapAmps, peak.CircuitId
 		}
@@ -215,7 +215,7 @@ func (r *Reconciler) blameChargers(excess *wire.CapExcess, watched *watchedRule,
 		if amps := r.authority.GetExposureAfterSteps(index); amps > allowedAmps {
 			c := &r.chargers[index]
 			blamed = append(blamed, &wire.ExcessCharger{
-				Id: r.layout.Chargers[index].ID, ExposureAmps: amps, ExcessAmps: amps - allowedAmps,
+				Id: r.layout.Chargers[index].ID, ExposureAmps: int32(amps), ExcessAmps: int32(amps - allowedAmps),
 				IsUnreachable: c.condition == silent || !c.progress.IsConnected,
 			})
 		}

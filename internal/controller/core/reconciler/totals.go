@@ -79,8 +79,8 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 		bounds, _ := a.GetBounds()
 		baseLoad := r.policy.BaseLoad
 		return &wire.BudgetUsage{
-			Version: budget.Version, HeldAmps: max(*budget.MaxAmps, r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold(*budget.MaxAmps)),
-			FixedAmps: r.sumFixed(baseLoad, a.GetExposureAfterSteps), BaseLoadAmps: slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root)),
+			Version: budget.Version, HeldAmps: int32(max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold(unit.Amps(*budget.MaxAmps)))),
+			FixedAmps: int32(r.sumFixed(baseLoad, a.GetExposureAfterSteps)), BaseLoadAmps: int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root))),
 		}
 	}
 	budget, storeTime := f.rules.GetRule(budgetID), a.GetClock().GetPassedTime()
@@ -93,8 +93,8 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 		return usage
 	}
 	baseLoad := r.layout.SumMaxBaseLoad()
-	usage.HeldFromUnixMicros, usage.BaseLoadAmps = int64(startsAt), slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root))
-	usage.FixedAmps = r.sumFixed(baseLoad, func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) })
+	usage.HeldFromUnixMicros, usage.BaseLoadAmps = int64(startsAt), int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root)))
+	usage.FixedAmps = int32(r.sumFixed(baseLoad, func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) }))
 	// The latest horizon up to the start has the budget's cap, or a lower one. Without any, the rating is within the budget.
 	boundAmps := r.layout.Circuits[r.layout.Root].RatingAmps
 	for position, h := range f.plan.Horizons {
@@ -102,7 +102,7 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 			boundAmps = r.getRootAmps(baseLoad, a.GetHorizonSums(position))
 		}
 	}
-	usage.HeldAmps = max(usage.HeldAmps, boundAmps)
+	usage.HeldAmps = max(usage.HeldAmps, int32(boundAmps))
 	return usage
 }
 
@@ -156,24 +156,24 @@ func (r *Reconciler) computeDemand() *wire.DepotDemand {
 		}) - fixedAmps
 	}
 	demand := &wire.DepotDemand{
-		StandbyAmps:  sumBesideFixed(func(index int) unit.Amps { return targets[index] }),
-		FallbackAmps: sumBesideFixed(func(index int) unit.Amps { return r.layout.Chargers[index].FallbackAmps }),
+		StandbyAmps:  int32(sumBesideFixed(func(index int) unit.Amps { return targets[index] })),
+		FallbackAmps: int32(sumBesideFixed(func(index int) unit.Amps { return r.layout.Chargers[index].FallbackAmps })),
 	}
-	demand.VehicleAmps = sumBesideFixed(func(index int) unit.Amps {
+	demand.VehicleAmps = int32(sumBesideFixed(func(index int) unit.Amps {
 		if r.demands[index].MaxAmps == 0 && !r.layout.ReserveStandby {
 			return 0
 		}
 		return targets[index]
-	})
-	demand.MinimumAmps = sumBesideFixed(func(index int) unit.Amps {
+	}))
+	demand.MinimumAmps = int32(sumBesideFixed(func(index int) unit.Amps {
 		if r.demands[index].MaxAmps == 0 || targets[index] == 0 {
 			return 0
 		}
 		lowerAmps := r.planner.getLowerAmps(index, r.demands)
-		demand.AddVehicle(lowerAmps, r.demands[index].EnergyWh)
+		demand.AddVehicle(int32(lowerAmps), r.demands[index].EnergyWh)
 		// Admission gives each vehicle its floor before it admits the next.
 		return min(max(lowerAmps, limits.Chargers[index].FloorAmps), targets[index])
-	})
+	}))
 	return demand
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // Amps is a current in whole amperes per phase.
-type Amps = int32
+type Amps int32
 
 // Unlimited is above every current.
 const Unlimited Amps = math.MaxInt32
