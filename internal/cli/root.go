@@ -67,7 +67,7 @@ outcome unknown, 5 saved but not enforced.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand())
+	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand(), newChargerCommand())
 	addCommandGroup(root, "Operate:", operator.NewCommands()...)
 	addCommandGroup(root, "Run a node:", newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
 	addCommandGroup(root, "Test:", newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())

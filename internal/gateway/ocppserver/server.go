@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -111,7 +112,7 @@ func (s *Server) AddConnection(connection *tls.Conn) {
 func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	// A refused peer must not keep its share of --max-connections. An upgrade replaces this.
 	writer.Header().Set("Connection", "close")
-	peer, err := s.authenticate(request)
+	peer, err := authenticate(request, s.config.Passwords, s.node.Credentials, s.node.Logger)
 	if err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
 		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
@@ -147,7 +148,7 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 }
 
 // authenticate checks the credentials for the identity, which is the last segment of the path.
-func (s *Server) authenticate(request *http.Request) (pki.Peer, error) {
+func authenticate(request *http.Request, passwords *passwordfile.File, credentials *pki.Credentials, logger *slog.Logger) (pki.Peer, error) {
 	identity := request.URL.Path[strings.LastIndexByte(request.URL.Path, '/')+1:]
 	if len(request.TLS.PeerCertificates) > 0 {
 		peer, err := pki.GetPeer(*request.TLS)
@@ -158,20 +159,20 @@ func (s *Server) authenticate(request *http.Request) (pki.Peer, error) {
 	}
 	username, password, hasPassword := request.BasicAuth()
 	switch {
-	case s.config.Passwords == nil:
+	case passwords == nil:
 		return pki.Peer{}, errors.New("a client certificate is required, because the gateway has no --ocpp-passwords")
 	case !hasPassword || username != identity:
 		return pki.Peer{}, errors.New("a client certificate, or a password under the charger id that ends the URL, is required")
 	}
-	deviceID, err := s.config.Passwords.Authenticate(identity, password)
+	deviceID, err := passwords.Authenticate(identity, password)
 	if err != nil {
-		s.node.Logger.Warn("password file not reloaded", "error", err)
+		logger.Warn("password file not reloaded", "error", err)
 	}
 	if deviceID == nil {
 		return pki.Peer{}, fmt.Errorf("the password of charger %.64q is wrong", identity)
 	}
 	peer := pki.Peer{Role: pki.RoleCharger, Name: identity, DeviceID: deviceID}
-	return peer, s.node.Credentials.CheckPeer(peer)
+	return peer, credentials.CheckPeer(peer)
 }
 
 func (s *Server) newConnectionID(now time.Time) uint64 {

@@ -12,6 +12,9 @@ const (
 	// defaultReadingPeriod suits the shortest lease. It applies until the first grant.
 	defaultReadingPeriod = 10 * time.Second
 	maxReadingDelay      = time.Second
+	// firstReadingDelay lets a BootNotification come first. libocpp sends nothing more
+	// on a connection on which it has received a call before that.
+	firstReadingDelay = 500 * time.Millisecond
 	// maxClockOffset is the error from which the gateway asks for a Heartbeat, whose
 	// reply sets the clock. A clock that is ahead shortens every lease.
 	maxClockOffset = 2 * time.Second

@@ -58,7 +58,9 @@ func newHarness(t *testing.T, version ocpp.Version, changes ...func(*harness, *o
 func (h *harness) connect() {
 	h.session, h.status, h.failure, h.toCharger = ocpp.NewSession(h.config, h.now), nil, nil, nil
 	h.charger.Connect()
-	h.exchange()
+	if h.exchange(); h.status == nil {
+		h.advance(500 * time.Millisecond)
+	}
 }
 
 // exchange passes messages until both sides are silent.

@@ -97,7 +97,7 @@ type call struct {
 
 // NewSession returns the session of a connection that has just been opened.
 func NewSession(config Config, now time.Time) *Session {
-	return &Session{config: config, clock: clockState{readingDueAt: now}}
+	return &Session{config: config, clock: clockState{readingDueAt: now.Add(firstReadingDelay)}}
 }
 
 // HandleMessage processes a message from the charger without retaining it.

@@ -243,3 +243,18 @@ func TestGatewayClockMustAgreeWithAController(t *testing.T) {
 	require.ErrorContains(t, agreement.Check(now, time.Hour+5*time.Second), "stepped by -5s")
 	require.ErrorIs(t, agreement.Check(now.Add(time.Hour), 2*time.Hour), ocpp.ErrClockMismatch)
 }
+
+func TestStatusFromBeforeTheBootIsIgnored(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.session.HandleMessage(h.now, []byte(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging","timestamp":"2030-03-01T12:00:00Z"}]`))
+	h.session.HandleMessage(h.now, []byte(`[2,"b","StatusNotification",{"connectorId":1,"status":"Unavailable","timestamp":"1970-01-01T00:00:00Z"}]`))
+	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.session.Step(h.now).Status.Ocpp.Demand)
+}
+
+func TestFirstCallWaitsForABootNotification(t *testing.T) {
+	now := time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC)
+	session := ocpp.NewSession(ocpp.Config{Version: ocpp.Version16, ConnectionID: connectionID}, now)
+	output := session.Step(now)
+	require.Empty(t, output.ToCharger)
+	require.Len(t, session.Step(output.Deadline).ToCharger, 1)
+}

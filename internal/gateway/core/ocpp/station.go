@@ -19,6 +19,8 @@ const (
 	demandMaximum = chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM
 
 	maxFirmwareVersionLength = 50
+	// guardYear sorts after the timestamps of an unset clock.
+	guardYear = "2020"
 )
 
 // station is what a charger has reported of its vehicles on one connection.
@@ -26,6 +28,8 @@ type station struct {
 	// outlets is indexed by the connector id of OCPP 1.6 or the EVSE id of 2.0.1.
 	// Index 0 is the whole station, which has a meter but no vehicle.
 	outlets []outlet
+	// hasSetClock is set by a StatusNotification with a plausible timestamp.
+	hasSetClock bool
 }
 
 // outlet serves one vehicle at a time.
@@ -60,6 +64,7 @@ type report struct {
 	EVSEID          int32  `json:"evseId"`
 	Status          string `json:"status"`
 	ConnectorStatus string `json:"connectorStatus"`
+	Timestamp       string `json:"timestamp"`
 
 	MeterStart  float64      `json:"meterStart"`
 	MeterValues []meterValue `json:"meterValue"`
@@ -103,6 +108,12 @@ func (s *Session) observeBoot(_ time.Time, boot *report) {
 }
 
 func (s *Session) observeStatus(_ time.Time, notification *report) {
+	// MicroOcpp sends a status from before its boot after the current one.
+	if notification.Timestamp >= guardYear {
+		s.station.hasSetClock = true
+	} else if notification.Timestamp != "" && s.station.hasSetClock {
+		return
+	}
 	if s.config.Version == Version16 {
 		if o := s.station.getOutlet(notification.ConnectorID); o != nil {
 			o.setDemand(getDemand(notification.Status))

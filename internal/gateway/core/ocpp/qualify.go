@@ -1,0 +1,274 @@
+package ocpp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// The limits of the experiments. A meter may read toleranceAmps too much.
+	highAmps, lowAmps, toleranceAmps = 16, topology.DefaultMinAmps, 1
+	// stepTimeout bounds each wait of an experiment.
+	stepTimeout = topology.MaxSettleSeconds * time.Second
+	// rebootTimeout bounds the wait for the next boot.
+	rebootTimeout = 5 * time.Minute
+	// minSilence is the least time without a reply after the reboot.
+	minSilence = time.Minute
+	// highestVoltage is 277 V between phase and neutral, which covers 230 V and its tolerance too.
+	highestVoltage = 277
+	// foreignProfileID is that of the profile that a CSMS might set.
+	foreignProfileID = 1
+)
+
+// Qualification is the outcome of Qualify.
+type Qualification struct {
+	SettleSeconds int32
+	Model         topology.OCPPModel
+}
+
+// experimentFailure is an outcome, unlike any other error of an experiment.
+type experimentFailure struct{ error }
+
+func newFailure(format string, arguments ...any) error {
+	return experimentFailure{fmt.Errorf(format, arguments...)}
+}
+
+// Qualify runs experiments on a charger with one vehicle, through the Session that a gateway
+// uses. Its evidence is the charger's meter. model has the unit and the reply timeout to test.
+// It stops at the first experiment that fails, and passes each outcome to report.
+func Qualify(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report func(experiment string, failure error)) (Qualification, error) {
+	q := &qualifier{link: link, model: model, encoding: &chargerpb.OcppEncoding{
+		Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: milliwattsPerAmp,
+	}}
+	q.model.Trust = topology.TrustUncontrolled
+	experiments := []struct {
+		name string
+		run  func() error
+		// earnedTrust is empty if a further experiment must pass first.
+		earnedTrust topology.Trust
+	}{
+		{"accepts a lease and the guard", q.testSetup, ""},
+		{"follows a cut", q.testCut, ""},
+		{"keeps the limit under a higher default profile", q.testForeignProfile, ""},
+		{"keeps the limit through a reboot", q.testReboot, topology.TrustAcknowledged},
+		{"falls back when the lease ends", q.testExpiry, ""},
+		{"ignores the time in a late Heartbeat reply", q.testLateReply, topology.TrustLeased},
+	}
+	for _, experiment := range experiments {
+		err := experiment.run()
+		if errors.As(err, &experimentFailure{}) {
+			report(experiment.name, err)
+			return q.getQualification(), nil
+		} else if err != nil {
+			return Qualification{}, fmt.Errorf("experiment %q: %w", experiment.name, err)
+		}
+		report(experiment.name, nil)
+		if experiment.earnedTrust != "" {
+			q.model.Trust = experiment.earnedTrust
+		}
+	}
+	return q.getQualification(), nil
+}
+
+func (q *qualifier) getQualification() Qualification {
+	return Qualification{SettleSeconds: int32(q.getSettle() / time.Second), Model: q.model}
+}
+
+// getSettle is at least the default, because another vehicle may be slower than this one.
+func (q *qualifier) getSettle() time.Duration {
+	return min(max(2*q.followTime.Round(time.Second), topology.DefaultOCPPSettleSeconds*time.Second), stepTimeout)
+}
+
+func (q *qualifier) testSetup() error {
+	if err := q.waitForBoot(); err != nil {
+		return err
+	}
+	q.model.FirmwareVersion = q.session.firmwareVersion
+	err := q.setUp()
+	if errors.As(err, &experimentFailure{}) {
+		q.encoding = &chargerpb.OcppEncoding{
+			Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: q.encoding.MilliwattsPerAmp, UsesTransactionDefault: true,
+		}
+		if q.setUp() == nil {
+			err, q.model.LimitMode = nil, topology.LimitTransactionDefault
+		}
+	}
+	q.model.Connectors = min(max(q.status.GetOcpp().GetConnectorCount(), 1), topology.MaxConnectorCount)
+	return err
+}
+
+func (q *qualifier) setUp() error {
+	return q.sendGrant(lowAmps, 0, true)
+}
+
+// raiseLimit returns once the vehicle draws more than lowAmps.
+func (q *qualifier) raiseLimit(lease time.Duration) error {
+	if err := q.sendGrant(highAmps, lease, false); err != nil {
+		return err
+	}
+	isMet, err := q.waitForSample(q.link.Now(), stepTimeout, func(amps int32) bool { return amps > lowAmps+toleranceAmps })
+	if err == nil && !isMet {
+		return fmt.Errorf("the meter has not shown more than %d A; one vehicle must be charging, and the charger must sample "+
+			"Current.Import for each phase, or Power.Active.Import with unit W (see its MeterValuesSampledData or AlignedDataCtrlr)", lowAmps+toleranceAmps)
+	}
+	return err
+}
+
+func (q *qualifier) testCut() error {
+	if err := q.raiseLimit(0); err != nil {
+		return err
+	}
+	if err := q.sendGrant(lowAmps, 0, false); err != nil {
+		return err
+	}
+	acceptedAt := q.link.Now()
+	isMet, err := q.waitForSample(acceptedAt, stepTimeout, func(amps int32) bool { return amps <= lowAmps+toleranceAmps })
+	if q.followTime = q.link.Now().Sub(acceptedAt); err == nil && !isMet {
+		return newFailure("it still draws more than %d A after %v", lowAmps, stepTimeout)
+	}
+	return err
+}
+
+// checkLowDraw watches the meter from start on for the settle time, and for as long as it
+// takes to show a vehicle that charges. One that has stopped would prove nothing.
+func (q *qualifier) checkLowDraw(start time.Time) error {
+	var highestAmps int32
+	isMet, err := q.waitForSample(start, start.Sub(q.link.Now())+q.getSettle()+stepTimeout, func(amps int32) bool {
+		highestAmps = max(highestAmps, amps)
+		return highestAmps > lowAmps+toleranceAmps || amps > 0 && q.link.Now().Sub(start) >= q.getSettle()
+	})
+	switch {
+	case err != nil:
+		return err
+	case !isMet:
+		return newFailure("the meter has shown no charging vehicle within %v, so the limit is unknown", stepTimeout)
+	case highestAmps > lowAmps+toleranceAmps:
+		return newFailure("it draws %d A under a limit of %d A", highestAmps, lowAmps)
+	}
+	return nil
+}
+
+func (q *qualifier) testForeignProfile() error {
+	if q.encoding.UsesTransactionDefault {
+		return nil // The proxy relays no profile to such a charger (O8).
+	}
+	version := q.session.config.Version
+	encoding := &chargerpb.OcppEncoding{MilliwattsPerAmp: q.encoding.MilliwattsPerAmp, UsesTransactionDefault: true}
+	profile := Profile{ID: foreignProfileID, Level: leaseLevel + 1, Start: guardStart, Periods: []Period{{0, highAmps}}}
+	if _, err := q.callCharger(setProfileAction, profile.Encode(version, encoding)); err != nil {
+		return err
+	}
+	failure := q.checkLowDraw(q.link.Now())
+	if _, err := q.callCharger(clearProfileAction, formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), foreignProfileID)); err != nil {
+		return err
+	}
+	return failure
+}
+
+// testReboot leaves the charger without a reply after its boot. The energy register shows
+// afterwards what it drew while its clock was unset (A3).
+func (q *qualifier) testReboot() error {
+	resetAt := q.link.Now()
+	startWh, maxWatts := q.readRegisters(), q.getLowWatts()
+	reply, err := q.callCharger("Reset", formatPayload(`{"type":%q}`, q.session.config.Version.choose("Hard", "Immediate")))
+	if err == nil && !reply.IsAccepted() {
+		return newFailure("Reset: %s", reply.GetStatus())
+	}
+	if err == nil {
+		q.session = nil
+		_, err = q.waitUntil(rebootTimeout, func() bool { return false })
+	}
+	if !errors.Is(err, errReconnected) {
+		return cmp.Or(err, fmt.Errorf("the charger has not reconnected within %v of Reset", rebootTimeout))
+	}
+	// The silence must outweigh the boot, in which nothing is drawn.
+	if err := q.withholdReplies(max(minSilence, 2*q.link.Now().Sub(resetAt))); err != nil {
+		return err
+	}
+	if err := q.waitForBoot(); err != nil {
+		return err
+	}
+	if err := q.checkLowDraw(q.link.Now()); err != nil {
+		return err
+	}
+	drawnWh, maxWh := q.readRegisters()-startWh, maxWatts*q.link.Now().Sub(resetAt).Hours()+1
+	switch {
+	case drawnWh <= 0:
+		return newFailure("its Energy.Active.Import.Register has not risen, so its draw during the reboot is unknown")
+	case drawnWh > maxWh:
+		return newFailure("it drew %.0f Wh where %d A allow %.0f Wh, so it has no limit while its clock is unset", drawnWh, lowAmps, maxWh)
+	}
+	return nil
+}
+
+// readRegisters returns the sum over the connectors, or the station's register if they have none.
+func (q *qualifier) readRegisters() (sumWh float64) {
+	for id, o := range slices.Backward(q.session.station.outlets) {
+		if id > 0 || sumWh == 0 {
+			sumWh += o.meter.registerWh
+		}
+	}
+	return sumWh
+}
+
+// getLowWatts returns the most that the present vehicle draws under lowAmps.
+func (q *qualifier) getLowWatts() float64 {
+	if q.encoding.MilliwattsPerAmp != 0 {
+		return float64((lowAmps+toleranceAmps)*q.encoding.MilliwattsPerAmp) / 1000
+	}
+	phaseCount := 0
+	for phase := range topology.PhaseCount {
+		if slices.ContainsFunc(q.session.station.outlets, func(o outlet) bool { return o.meter.amps[phase] > toleranceAmps }) {
+			phaseCount++
+		}
+	}
+	return float64((lowAmps + toleranceAmps) * phaseCount * highestVoltage)
+}
+
+func (q *qualifier) testExpiry() error {
+	if q.status.Ocpp.LacksClock {
+		return newFailure("its reply to %s has no scheduleStart", readingAction)
+	}
+	lease := 2 * q.getSettle()
+	expiresAt := q.link.Now().Add(lease)
+	if err := q.raiseLimit(lease); err != nil {
+		return err
+	}
+	return q.checkLowDraw(expiresAt.Add(q.getSettle()))
+}
+
+func (q *qualifier) testLateReply() error {
+	replyTimeout := time.Duration(q.model.ReplyTimeoutSeconds) * time.Second
+	q.delaysHeartbeat = true
+	q.session.queueTrigger("Heartbeat", "")
+	isMet, err := q.waitUntil(stepTimeout, func() bool { return q.delayedReply != nil })
+	if err == nil && !isMet {
+		return newFailure("it has sent no Heartbeat within %v of a TriggerMessage", stepTimeout)
+	}
+	if err == nil {
+		_, err = q.waitUntil(replyTimeout+maxClockOffset, func() bool { return false })
+	}
+	if errors.Is(err, errReconnected) {
+		return nil // The reply is lost with the connection.
+	} else if err != nil {
+		return err
+	}
+	q.link.Send(q.delayedReply)
+	// The first reading may have been on its way. The second precedes any correction.
+	expectedCount := q.status.Ocpp.ReadingCount + 2
+	var offsetSeconds int64
+	_, err = q.waitUntil(stepTimeout, func() bool {
+		offsetSeconds = min(offsetSeconds, q.status.Ocpp.ClockOffsetSeconds)
+		return q.status.Ocpp.ReadingCount >= expectedCount
+	})
+	if err == nil && offsetSeconds < 0 {
+		return newFailure("its clock went back by %d s; try a longer reply timeout than %v", -offsetSeconds, replyTimeout)
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package ocpp
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// samplePeriod is the interval at which Qualify asks for meter values.
+const samplePeriod = time.Second
+
+var errReconnected = errors.New("the charger has opened another connection")
+
+// Link is the clock of Qualify, and its connections to one charger.
+type Link interface {
+	Now() time.Time
+	// Send writes to the newest connection. A failure ends that connection.
+	Send(message []byte)
+	// Disconnect closes the newest connection.
+	Disconnect()
+	// Receive returns the next event, or the zero value at deadline.
+	Receive(deadline time.Time) (LinkEvent, error)
+}
+
+// LinkEvent is a message, or a new connection if Version is set.
+type LinkEvent struct {
+	Version Version
+	Message []byte
+}
+
+// qualifier is the state of Qualify.
+type qualifier struct {
+	link     Link
+	model    topology.OCPPModel
+	encoding *chargerpb.OcppEncoding
+	// followTime is how long the vehicle took to follow a cut.
+	followTime time.Duration
+
+	// session and status are those of the newest connection. status is nil before its first reading.
+	session         *Session
+	status          *chargerpb.Status
+	connectionCount uint64
+	sequence        uint64
+
+	// While delaysHeartbeat is set, the next reply to a Heartbeat goes to delayedReply.
+	delaysHeartbeat bool
+	heartbeatID     string
+	delayedReply    []byte
+}
+
+// waitUntil serves the charger until isDone or timeout. It fails with errReconnected
+// at a new connection.
+func (q *qualifier) waitUntil(timeout time.Duration, isDone func() bool) (isMet bool, err error) {
+	end := q.link.Now().Add(timeout)
+	for {
+		deadline := end
+		if q.session != nil {
+			output := q.session.Step(q.link.Now())
+			if output.Failure != nil {
+				return false, output.Failure
+			}
+			if q.sendOutput(output); output.Deadline.Before(end) {
+				deadline = output.Deadline
+			}
+		}
+		if isMet = isDone(); isMet || !q.link.Now().Before(end) {
+			return isMet, nil
+		}
+		event, err := q.link.Receive(deadline)
+		switch {
+		case err != nil:
+			return false, err
+		case event.Version != "":
+			q.connectionCount++
+			q.session, q.status = NewSession(Config{Version: event.Version, ConnectionID: q.connectionCount}, q.link.Now()), nil
+			return false, errReconnected
+		case event.Message != nil && q.session != nil:
+			if frame, err := ParseFrame(event.Message); err == nil && frame.Action == "Heartbeat" && q.delaysHeartbeat {
+				q.heartbeatID, q.delaysHeartbeat = frame.ID, false
+			}
+			q.session.HandleMessage(q.link.Now(), event.Message)
+		}
+	}
+}
+
+func (q *qualifier) sendOutput(output Output) {
+	if output.Status != nil {
+		q.status = output.Status
+	}
+	for _, message := range output.ToCharger {
+		if frame, err := ParseFrame(message); err == nil && frame.Type == TypeResult && frame.ID == q.heartbeatID {
+			q.delayedReply, q.heartbeatID = message, ""
+		} else {
+			q.link.Send(message)
+		}
+	}
+}
+
+// withholdReplies discards every message for duration, and then closes the connection.
+func (q *qualifier) withholdReplies(duration time.Duration) error {
+	for end := q.link.Now().Add(duration); q.link.Now().Before(end); {
+		if _, err := q.link.Receive(end); err != nil {
+			return err
+		}
+	}
+	q.link.Disconnect()
+	q.session, q.status = nil, nil
+	return nil
+}
+
+// waitForBoot returns after a clock reading on a connection with a BootNotification.
+func (q *qualifier) waitForBoot() error {
+	for end := q.link.Now().Add(rebootTimeout); ; {
+		isMet, err := q.waitUntil(end.Sub(q.link.Now()), func() bool { return q.status != nil && q.session.firmwareVersion != "" })
+		switch {
+		case errors.Is(err, errReconnected):
+		case errors.Is(err, ErrReplyTimeout):
+			q.session, q.status = nil, nil // The charger is rebooting.
+		case err != nil:
+			return err
+		case !isMet:
+			return fmt.Errorf("the charger has sent no BootNotification within %v", rebootTimeout)
+		default:
+			// A new session reports the meter only once it knows the encoding.
+			q.session.grants.encoding = q.encoding
+			return nil
+		}
+	}
+}
+
+// sendGrant returns once the charger has accepted limitAmps. A lease of 0 never ends.
+func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool) error {
+	q.sequence++
+	anchor := q.status.Ocpp.Anchor
+	grant := &chargerpb.Grant{
+		Epoch: 1, Sequence: q.sequence, BootId: q.connectionCount, LimitAmps: limitAmps, FallbackAmps: lowAmps,
+		ExpiresAt: time.Unix(anchor, 0).Add(lease).UnixMicro(),
+		Ocpp:      &chargerpb.OcppGrant{Encoding: q.encoding, Anchor: anchor, IsSetup: isSetup},
+	}
+	if lease == 0 {
+		grant.FallbackAmps = limitAmps
+	}
+	q.session.HandleGrant(q.link.Now(), grant)
+	isRefused := func() bool { return q.status.Ocpp.Refusal.GetSequence() == q.sequence }
+	isMet, err := q.waitUntil(stepTimeout, func() bool {
+		return isRefused() || q.status.Sequence == q.sequence && (!isSetup || q.status.Ocpp.IsSetUp)
+	})
+	switch {
+	case err != nil:
+		return err
+	case isRefused():
+		return newFailure("%s", q.status.Ocpp.Refusal.Description)
+	case !isMet:
+		return newFailure("it has not accepted %d A within %v", limitAmps, stepTimeout)
+	}
+	return nil
+}
+
+func (q *qualifier) callCharger(action string, payload jsontext.Value) (reply Frame, err error) {
+	q.session.background = append(q.session.background,
+		&call{action: action, payload: payload, handleReply: func(_ time.Time, frame Frame) { reply = frame }})
+	_, err = q.waitUntil(stepTimeout, func() bool { return reply.ID != "" })
+	return reply, err
+}
+
+// waitForSample passes isDone each measurement that was taken after start.
+func (q *qualifier) waitForSample(start time.Time, timeout time.Duration, isDone func(amps int32) bool) (isMet bool, err error) {
+	for end := q.link.Now().Add(timeout); err == nil && !isMet && q.link.Now().Before(end); {
+		if len(q.session.background) == 0 {
+			q.session.queueTrigger("MeterValues", "")
+		}
+		isMet, err = q.waitUntil(samplePeriod, func() bool {
+			extension := q.status.Ocpp
+			return extension.MeasuredAmps != nil && extension.MeasuredAt > start.UnixMicro() && isDone(*extension.MeasuredAmps)
+		})
+	}
+	return isMet, err
+}

@@ -1,0 +1,137 @@
+package ocpp_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+)
+
+// simulatedLink runs a simulated charger in simulated time, and executes Reset.
+type simulatedLink struct {
+	t       *testing.T
+	now     time.Time
+	charger *ocppcharger.Charger
+	events  []ocpp.LinkEvent
+	// forgetsProfiles makes a reboot lose them.
+	forgetsProfiles bool
+	// unsetClockAmps is drawn from a reboot until the next reply.
+	unsetClockAmps int32
+	isClockUnset   bool
+	energyWh       float64
+	vehicle        ocppcharger.Vehicle
+}
+
+func (l *simulatedLink) Now() time.Time {
+	return l.now
+}
+
+func (l *simulatedLink) connect() {
+	l.charger.SetVehicle(0, l.vehicle)
+	l.charger.Connect()
+	l.events = append(l.events, ocpp.LinkEvent{Version: l.charger.Config.Version})
+}
+
+func (l *simulatedLink) Disconnect() {
+	l.charger.Disconnect()
+	l.connect()
+}
+
+func (l *simulatedLink) Send(message []byte) {
+	frame, err := ocpp.ParseFrame(message)
+	require.NoError(l.t, err)
+	if l.isClockUnset = frame.Action == "Reset"; !l.isClockUnset {
+		require.NoError(l.t, l.charger.HandleMessage(l.now, message))
+		return
+	}
+	l.events = append(l.events, ocpp.LinkEvent{Message: ocpp.NewResult(frame.ID, []byte(`{"status":"Accepted"}`)).Encode()})
+	if l.charger.Reboot(); l.forgetsProfiles {
+		l.charger = ocppcharger.New(l.charger.Config)
+	}
+	l.connect()
+}
+
+func (l *simulatedLink) Receive(deadline time.Time) (event ocpp.LinkEvent, err error) {
+	for ; ; l.advance(50 * time.Millisecond) {
+		messages, _ := l.charger.Step(l.now)
+		for _, message := range messages {
+			l.events = append(l.events, ocpp.LinkEvent{Message: message})
+		}
+		if len(l.events) > 0 {
+			event, l.events = l.events[0], l.events[1:]
+			return event, nil
+		}
+		if !l.now.Before(deadline) {
+			return event, nil
+		}
+	}
+}
+
+func (l *simulatedLink) advance(duration time.Duration) {
+	amps := l.charger.GetDrawAmps()
+	if l.isClockUnset {
+		amps = l.unsetClockAmps
+	}
+	l.now, l.energyWh = l.now.Add(duration), l.energyWh+float64(amps*topology.DefaultVoltage)*duration.Hours()
+	l.vehicle.SessionEnergyWh = int64(l.energyWh)
+	l.charger.SetVehicle(0, l.vehicle)
+}
+
+func TestQualifyGivesTheTrustThatAChargerEarns(t *testing.T) {
+	tests := []struct {
+		name                  string
+		change                func(*simulatedLink)
+		expectedTrust         topology.Trust
+		expectedFailure       string
+		expectedSettleSeconds int32
+	}{
+		{"correct", func(*simulatedLink) {}, topology.TrustLeased, "", 15},
+		{"slow vehicle", func(l *simulatedLink) { l.charger.Config.VehicleLag = 20 * time.Second }, topology.TrustLeased, "", 40},
+		{"long reply timeout", func(l *simulatedLink) { l.charger.Config.ReplyTimeout = time.Hour }, topology.TrustAcknowledged, "clock went back", 15},
+		{"volatile profiles", func(l *simulatedLink) { l.forgetsProfiles = true }, topology.TrustUncontrolled, "draws 32 A", 15},
+		{"no limit without a clock", func(l *simulatedLink) { l.unsetClockAmps = 16 }, topology.TrustUncontrolled, "clock is unset", 15},
+		{"ignores profiles", func(l *simulatedLink) { l.charger.Fault = ocppcharger.IgnoresProfiles }, topology.TrustUncontrolled, "still draws", 120},
+		{"no smart charging", func(l *simulatedLink) { l.charger.Fault = ocppcharger.LacksSmartCharging }, topology.TrustUncontrolled, "NotSupported", 15},
+	}
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, test := range tests {
+			t.Run(test.name, func(t *testing.T) {
+				link := newSimulatedLink(t, version)
+				test.change(link)
+				link.connect()
+				var lastFailure error
+				result, err := ocpp.Qualify(link, (&topology.Charger{}).GetOCPPModel(), 0, func(_ string, failure error) { lastFailure = failure })
+				require.NoError(t, err)
+				if test.expectedFailure == "" {
+					require.NoError(t, lastFailure)
+				} else {
+					require.ErrorContains(t, lastFailure, test.expectedFailure)
+				}
+				require.Equal(t, test.expectedTrust, result.Model.Trust)
+				require.InDelta(t, test.expectedSettleSeconds, result.SettleSeconds, 2)
+				require.Equal(t, "1.0", result.Model.FirmwareVersion)
+			})
+		}
+	})
+}
+
+func TestQualifyFailsWithoutAVehicle(t *testing.T) {
+	link := newSimulatedLink(t, ocpp.Version16)
+	link.vehicle = ocppcharger.Vehicle{}
+	link.connect()
+	_, err := ocpp.Qualify(link, (&topology.Charger{}).GetOCPPModel(), 0, func(string, error) {})
+	require.ErrorContains(t, err, "one vehicle must be charging")
+}
+
+func newSimulatedLink(t *testing.T, version ocpp.Version) *simulatedLink {
+	return &simulatedLink{
+		t: t, now: time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC), vehicle: ocppcharger.Vehicle{MaxAmps: 32},
+		charger: ocppcharger.New(ocppcharger.Config{
+			Version: version, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, MeterPeriod: time.Minute, FirmwareVersion: "1.0",
+		}),
+	}
+}

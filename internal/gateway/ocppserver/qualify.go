@@ -1,0 +1,128 @@
+package ocppserver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+)
+
+// LinkConfig configures a Link.
+type LinkConfig struct {
+	ChargerID   string
+	Credentials *pki.Credentials
+	TLSConfig   *tls.Config
+	// Passwords is nil to accept only a client certificate.
+	Passwords *passwordfile.File
+	Logger    *slog.Logger
+}
+
+// Link implements ocpp.Link for one charger, which authenticates as at a gateway.
+type Link struct {
+	config LinkConfig
+	ctx    context.Context //nolint:containedctx // ocpp.Link has no contexts.
+	events chan socketEvent
+	// socket is the newest connection that Receive has reported.
+	socket *websocket.Conn
+}
+
+type socketEvent struct {
+	ocpp.LinkEvent
+	socket *websocket.Conn
+}
+
+// ServeLink accepts the charger's connections on listener until ctx ends.
+func ServeLink(ctx context.Context, listener net.Listener, config LinkConfig) *Link {
+	link := &Link{config: config, ctx: ctx, events: make(chan socketEvent)}
+	server := &http.Server{
+		Handler:           http.HandlerFunc(link.upgrade),
+		ReadHeaderTimeout: upgradeTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	context.AfterFunc(ctx, func() { server.Close() })
+	go func() { _ = server.Serve(tls.NewListener(listener, config.TLSConfig)) }() // It fails only once it is closed.
+	return link
+}
+
+func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
+	peer, err := authenticate(request, l.config.Passwords, l.config.Credentials, l.config.Logger)
+	if err == nil && peer.Name != l.config.ChargerID {
+		err = fmt.Errorf("charger %q is not %q, the one to qualify", peer.Name, l.config.ChargerID)
+	}
+	if err != nil {
+		l.config.Logger.Warn("connection refused", "error", err)
+		writer.Header().Set("WWW-Authenticate", `Basic realm="ocpp"`)
+		http.Error(writer, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: subprotocols, InsecureSkipVerify: true})
+	if err != nil {
+		l.config.Logger.Warn("upgrade failed", "error", err)
+		return
+	}
+	closeSocket := func() { _ = socket.CloseNow() } // It may be closed already.
+	defer closeSocket()
+	defer context.AfterFunc(l.ctx, closeSocket)()
+	if socket.Subprotocol() == "" {
+		l.config.Logger.Warn("no supported subprotocol", "supported", subprotocols)
+		return
+	}
+	socket.SetReadLimit(ocpp.MaxMessageBytes)
+	l.queueEvent(socketEvent{ocpp.LinkEvent{Version: ocpp.Version(strings.ToLower(socket.Subprotocol()))}, socket})
+	// The session notices a closed connection by its reply timeout.
+	_ = readMessages(socket, func(message []byte) { l.queueEvent(socketEvent{ocpp.LinkEvent{Message: message}, socket}) })
+}
+
+func (l *Link) queueEvent(event socketEvent) {
+	select {
+	case l.events <- event:
+	case <-l.ctx.Done():
+	}
+}
+
+// Now implements ocpp.Link.
+func (*Link) Now() time.Time {
+	return time.Now()
+}
+
+// Send implements ocpp.Link.
+func (l *Link) Send(message []byte) {
+	ctx, cancel := context.WithTimeout(l.ctx, ocpp.ReplyTimeout)
+	defer cancel()
+	_ = l.socket.Write(ctx, websocket.MessageText, message) // A failure closes the socket.
+}
+
+// Disconnect implements ocpp.Link.
+func (l *Link) Disconnect() {
+	_ = l.socket.CloseNow() // It may be closed already.
+}
+
+// Receive implements ocpp.Link.
+func (l *Link) Receive(deadline time.Time) (ocpp.LinkEvent, error) {
+	for timeout := time.After(time.Until(deadline)); ; {
+		select {
+		case <-l.ctx.Done():
+			return ocpp.LinkEvent{}, context.Cause(l.ctx)
+		case <-timeout:
+			return ocpp.LinkEvent{}, nil
+		case event := <-l.events:
+			if event.Version != "" {
+				l.socket = event.socket
+			}
+			if event.socket == l.socket {
+				return event.LinkEvent, nil
+			}
+		}
+	}
+}
