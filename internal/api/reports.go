@@ -91,6 +91,7 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 			Rule:     charger.Constraint.GetRuleId(),
 			CapScope: client.CapScope(charger.Constraint.GetCapScope()),
 
+			RemainingMS:    charger.Constraint.GetRemainingMs(),
 			BaseLoadAmps:   charger.Constraint.GetBaseLoadAmps(),
 			BaseLoadSource: charger.Constraint.GetBaseLoadSource(),
 		},

@@ -45,7 +45,7 @@ var ocppActions = []action{
 }
 
 var wiringActionNames = []string{
-	"change charger", "change circuit", "change ids", "rename charger", "replace device", "isolate charger", "take or restore backup", "set store clock",
+	"change charger", "change circuit", "change ids", "rename charger", "replace device", "isolate charger", "take or restore backup",
 }
 
 // runOCPPSchedule shares one small depot between native and OCPP chargers.
