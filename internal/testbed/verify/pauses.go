@@ -58,7 +58,7 @@ func (c *depotChecker) appendBounds(bounds []bound, index int) []bound {
 			c.checkRestart(events, current, stoppedAt, pausedUntil)
 			pausedUntil, pacedUntil = 0, current.time+config.minIncreaseInterval
 		}
-		nextTime := int64(never)
+		nextTime := never
 		if i+1 < len(events.states) {
 			nextTime = events.states[i+1].time
 		}

@@ -50,7 +50,7 @@ func (a *Authority) keepsOCPPSettings(index int, old *Authority, previous int) b
 // grant than the latest, unless its profiles are relied on (O6).
 func (a *Authority) countUnlessTrusted(index int) {
 	if config := &a.layout.Chargers[index]; config.OCPP != nil && !a.IsTrusted(index) {
-		amps := unit.Amps(config.HardwareMaxAmps)
+		amps := config.HardwareMaxAmps
 		a.ledger.Reserve(index, ledger.Reservation{Sequence: a.chargers[index].sequence, LimitAmps: amps, FallbackAmps: amps, HeldUntil: unit.DistantFuture})
 	}
 }

@@ -14,7 +14,7 @@ func (a *Authority) RecordOverdraw(now unit.Instant, index int) {
 func (a *Authority) countOverdraw(index int) {
 	config := &a.layout.Chargers[index]
 	a.chargers[index].isOverdrawing = true
-	a.ledger.SetFloor(index, max(config.MaxAmps, unit.Amps(config.HardwareMaxAmps)))
+	a.ledger.SetFloor(index, max(config.MaxAmps, config.HardwareMaxAmps))
 }
 
 // IsOverdrawing reports whether the charger has been measured above its exposure.

@@ -79,7 +79,7 @@ func (n *native) addMeteredStep(grant *chargerpb.Grant, reservation *ledger.Rese
 		grant.ExpiresAt = min(grant.ExpiresAt, clock)
 		return
 	}
-	merged := append(grant.Steps, &chargerpb.Step{Clock: clock, MaxAmps: int32(worstCaseAmps)})
+	merged := append(slices.Clone(grant.Steps), &chargerpb.Step{Clock: clock, MaxAmps: int32(worstCaseAmps)})
 	slices.SortFunc(merged, func(a, b *chargerpb.Step) int {
 		return cmp.Or(cmp.Compare(a.Clock, b.Clock), cmp.Compare(a.MaxAmps, b.MaxAmps))
 	})
