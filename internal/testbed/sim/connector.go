@@ -186,14 +186,10 @@ func (c *connector) openConnection(target *gateway, record stateRecord) (*connec
 
 // connect returns a connection on which Hello has been sent.
 func (c *connector) connect(gateway *gateway, generation uint32) (*connection, error) {
-	select {
-	case gateway.handshakeSlots <- struct{}{}:
-		defer func() { <-gateway.handshakeSlots }()
-	case <-time.After(handshakeTimeout):
-		return nil, fmt.Errorf("no handshake slot within %v", handshakeTimeout)
-	case <-c.device.ctx.Done():
-		return nil, c.device.ctx.Err()
+	if err := gateway.acquireHandshakeSlot(c.device.ctx); err != nil {
+		return nil, err
 	}
+	defer func() { <-gateway.handshakeSlots }()
 	if err := c.loadTLSConfig(generation); err != nil {
 		c.fleet.reportFailure(err)
 		return nil, err
@@ -217,6 +213,7 @@ func (c *connector) connect(gateway *gateway, generation uint32) (*connection, e
 	if err := opened.socket.Detach(plain.(*net.TCPConn)); err != nil {
 		return nil, err
 	}
+	gateway.handshakeCount.Add(1)
 	result := "full"
 	if opened.tls.ConnectionState().DidResume {
 		result = "resumed"

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -21,12 +23,31 @@ type gateway struct {
 	index          int
 	address        string
 	handshakeSlots chan struct{}
+	handshakeCount atomic.Int64
 	// datagramAddress is nil until address has been resolved.
 	datagramAddress atomic.Pointer[netip.AddrPort]
 }
 
 func newGateway(index int, address string) *gateway {
 	return &gateway{index: index, address: address, handshakeSlots: make(chan struct{}, maxHandshakesPerGateway)}
+}
+
+// acquireHandshakeSlot waits for as long as handshakes succeed. A device that left a healthy
+// gateway because of the simulator's own queue would need a second handshake to return.
+func (g *gateway) acquireHandshakeSlot(ctx context.Context) error {
+	for {
+		previousCount := g.handshakeCount.Load()
+		select {
+		case g.handshakeSlots <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(handshakeTimeout):
+		}
+		if g.handshakeCount.Load() == previousCount {
+			return fmt.Errorf("no handshake has succeeded for %v", handshakeTimeout)
+		}
+	}
 }
 
 func (g *gateway) getDatagramAddress() netip.AddrPort {
