@@ -1,0 +1,62 @@
+# Caps across depots
+
+## Problem
+
+A 500 kW curtailment of one feeder read `enforced` while its three depots held twice that, because a label scope caps
+each depot. The depots have different owners, any of which may be dead, and no owner may wait for another.
+
+## Who divides
+
+| Option | Why not |
+|---|---|
+| One controller owns all depots of a total | A fleet total puts the fleet on one machine, and overlapping totals chain depots together. |
+| The store refuses ceiling writes whose sum exceeds the total | Ceilings have 4 A of slack for each charger and fall a second late, so much of a tight total would be lost. |
+| The state machine gives each depot a budget | Chosen. It is deterministic, so the simulation runs it, and a store failover loses nothing. |
+
+The first two were rejected on paper. A budget is a rule with the id `RULE/budget` and the total's schedule, so policy,
+steps, takeovers and `explain` needed no second mechanism.
+
+## What releases current
+
+The first idea was `enforced_revision`, which every depot write already has. It covers all caps of a depot, so one blocked
+charger cap would hold the whole budget, and it is all or nothing, so a depot with one dark charger would release nothing.
+Owners report instead what the depot holds under a version of its budget, what of that they cannot cut, and what they would
+take without budgets. The store ignores a report from before the budget's latest increase.
+
+A new owner counts chargers at their ceilings. If its report could raise what a depot holds, each takeover would take a total
+from `enforced` back to `blocked`. So an active budget's count rises only with the budget, a base load, a restore, or
+chargers that may be wired to the depot after a rename.
+
+## Wrong guesses
+
+- **Demand changes only with an allocation.** When a cap of 20 A ended under a budget of 20 A, no cap changed, no allocation
+  ran, and the depot never asked for more. The simulation found it within 1,000 schedules.
+- **A depot may always use what it holds.** On review, a renamed depot holds the ceilings of chargers that another depot also counts.
+  Now no budget rises while its total is exceeded, except a joining depot's first one.
+- **Most stops under a deep total come from rounding.** Letting a depot keep its vehicle when shares tie changed the stops of
+  `curtail --scale 0.1` from 2,821 to 2,803. It stays, since it is cheap. At scale 0.05, the total of 50% added no stop to
+  `peak`'s, and lowering it to 25% stopped 1,200 of about 2,550 vehicles at once. By estimate it has room for some 1,500 minimums.
+- **Estimates are cheap.** Sixteen unreported totals over 60,000 chargers read every record sixteen times: 38 ms in one entry on a busy
+  machine, and 18 ms with one pass (`BenchmarkDivision`). One reported total over 400 depots took 0.7 ms.
+
+## Limits that were accepted
+
+- A budget is one figure for all phases, since phase numbers need not agree between depots. Depots that load different phases leave current unused.
+- `priority` does not act across depots.
+- After a step of the store's clock, an owner takes steps for passed that its chargers have not reached, and may report too little.
+
+## Results
+
+`bench --workload curtail --duration 28s` on an idle 32-core AMD EPYC, with 400 depots and 5,000 changes/s, three runs of four totals:
+
+| Figure | Runs | Target |
+|---|---|---|
+| Slowest total, from the request to `enforced` | 289, 257 and 239 ms | 1 s |
+| Use of what vehicles could draw within it | 99.85, 99.88 and 99.85% | 95% |
+
+In the end-to-end test, current reached the other depot 291 ms after a vehicle left.
+
+Six runs of `chaos --scale 0.005 --controllers 3 --duration 7m` (seeds 101 to 106) injected 275 faults, 273 of them while the
+feeder's total was enforced. None of 155,644 sums exceeded a total. In the three histories that were kept, the three depots had three
+owners for 36% of the time and two for 63%. Four faults missed P7 in other depots, on a machine with a load average of 130.
+The simulation catches each of six mutations of S16.
