@@ -87,8 +87,8 @@ func (o *oracle) checkExcessSample(sample excessSample, intervals []caphistory.I
 	state := "nothing"
 	for _, interval := range intervals {
 		isOfSample := interval.Period == nil || interval.Period.Rule.Id == sample.rule.Id && interval.DepotID == sample.depotID
-		if interval.Excess != nil {
-			// An owner whose clock stands still dates the end by its latest confirmation.
+		// An owner whose clock stands still dates an excess's end by its latest confirmation, which may end a gap.
+		if isEnforced := interval.Excess == nil && interval.Gap == nil; !isEnforced && o.statistics.ActionCounts["freeze controller clock"] > 0 {
 			interval.End += caphistory.MaxConfirmationInterval.Microseconds()
 		}
 		switch {
