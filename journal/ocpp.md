@@ -42,3 +42,44 @@ one connection and one flash write every 20 s or so, for each charger with a mes
 A station says whether a vehicle wants current, not how much. A session's energy is the meter's register less its value at the start, which is sent once. A new
 connection therefore counts from its first sample, and the owner adds what it knew. If the start never reached the owner, the energy stays too low,
 which affects only who is paused first. The workloads give OCPP vehicles no energy for that reason: the verifier could not know which order to expect.
+
+## What the simulation found
+
+59,000 schedules (2,250 simulated hours) passed after these fixes, and all 16 mutations violate P1, P3 or P5.
+
+- An edit that shortened the lease repeated the setup. A charger that failed those writes lost both profiles.
+- Current was released before the setup was stored, so a successor repeated the setup on a charger whose current had gone to others.
+- The limit that a long-dead connection had reported passed for the one in force.
+
+## Independent clients
+
+MicroOcpp 1.2.0 and libocpp 0.31.1 shared a 40 A circuit of `dev` over 1.6J, both `leased` for 30 s with a fallback of 6 A. MicroOcpp's limit drove a simulated
+vehicle, through a bridge to npm's `ws`. libocpp used its own TLS, and its figure is its composite schedule. Version 2.0.1 has met only `ocpp-rpc`.
+
+| Experiment | MicroOcpp | libocpp |
+|---|---|---|
+| Cuts after a gateway kill and after killing each controller | 32, 24, 22, 20 A, each `enforced` within 2.3 s | Stayed at 6 A, held by the increase interval |
+| Link lost for 72 s | 6 A after 22 s; the other rose after 59 s | 6 A after 19 s; the other rose after 56 s |
+| Link back | 20 A each after 2 s | Did not reconnect within 40 s; the test's proxy may have left its attempt open |
+| Process killed and restarted | **32 A for 0.3 s** | Kept its limit |
+| The same without a link | **32 A until the end, 35 s later** | 6 A |
+
+Outside those reboots and the first setup, the sum never exceeded the cap. MicroOcpp resumes a transaction with its clock in 1970, before the guard starts, so it breaks A3.
+That changed `charger qualify`: a `Reset` ends the transaction first and hides this, so the command asks for a power cut, withholds its replies, and reads the energy register.
+
+The runs also found two bugs in the gateway. libocpp fell silent after a call that preceded its `BootNotification`, which cost 15 s; the first call now waits 500 ms.
+MicroOcpp sent a status stamped 1970 after the current one, which paused its vehicle; such a status is now ignored.
+
+## Figures
+
+60,000 OCPP 1.6 chargers with 30 s leases, the peak workload for 25 s, three runs on 32 cores at `cb5512d` and `4c5271a`. None had a violation, an expiry or a failed write.
+
+| | Target | No delay | Cellular |
+|---|---|---|---|
+| Convergence, p99 | 30 ms; cellular 450 ms | 27, **62**, 15 ms | 445, **522**, **450.3** ms |
+| Servers | 10 cores | 8.0, 6.9, 6.3 | 9.1, 9.1, 8.1 |
+
+The gateways use about 60 KiB for each charger. The cause of the slow runs is not known.
+
+`slow-chargers` fails on a mixed fleet, without a broken promise. It delays each call by up to 14 s, where O2 allows 10 s, and a renewal is two calls in a row,
+which a 30 s lease cannot hold. With calls of up to 6 s, every charger converged in nine faults, and three leases expired.

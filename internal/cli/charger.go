@@ -31,8 +31,7 @@ func newChargerCommand() *cobra.Command {
 		Long: `Act as the server of one OCPP charger, test it, and print the settings for its model.
 
 Point the charger at wss://ADDRESS/CHARGER, reboot it, and charge one vehicle. The experiments
-take about five minutes. They replace its maximum profiles, let it draw up to 16 A and reset it.
-Start the vehicle again after the reset if it does not resume.
+take about ten minutes. They replace its maximum profiles, and ask you for one power cut.
 
 No cluster counts this current, so use a circuit that carries the charger's hardware maximum.`,
 		Example: "  ampgrant charger qualify bus-1 --listen :7443 --credentials gateway-1/credentials --ocpp-passwords ocpp-passwords",
@@ -60,7 +59,7 @@ func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
 	if err != nil {
 		return err
 	}
-	config := ocppserver.LinkConfig{ChargerID: chargerID, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+	config := ocppserver.LinkConfig{ChargerID: chargerID, Prompts: command.ErrOrStderr(), Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
 	if config.Credentials, err = pki.Load(o.credentialsPath); err != nil {
 		return fmt.Errorf("--credentials: %w", err)
 	}
@@ -97,8 +96,8 @@ func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
 
 func printQualification(output io.Writer, result ocpp.Qualification) error {
 	model := result.Model
-	_, err := fmt.Fprintf(output, `# The evidence is the charger's own meter and one vehicle. Not tested: a power cut, a
-# second connector and the clock's drift.
+	_, err := fmt.Fprintf(output, `# The evidence is the charger's own meter and one vehicle. Not tested: a second
+# connector and the clock's drift.
 protocol: ocpp
 settle_seconds: %d
 ocpp:

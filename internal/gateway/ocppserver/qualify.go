@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -25,6 +26,7 @@ type LinkConfig struct {
 	// Passwords is nil to accept only a client certificate.
 	Passwords *passwordfile.File
 	Logger    *slog.Logger
+	Prompts   io.Writer
 }
 
 // Link implements ocpp.Link for one charger, which authenticates as at a gateway.
@@ -101,6 +103,11 @@ func (l *Link) Send(message []byte) {
 	ctx, cancel := context.WithTimeout(l.ctx, ocpp.ReplyTimeout)
 	defer cancel()
 	_ = l.socket.Write(ctx, websocket.MessageText, message) // A failure closes the socket.
+}
+
+// RequestPowerCycle implements ocpp.Link.
+func (l *Link) RequestPowerCycle() {
+	fmt.Fprintln(l.config.Prompts, "Now switch the charger's supply off and on, and leave the vehicle plugged in. Start it again if it has not resumed after three minutes.")
 }
 
 // Disconnect implements ocpp.Link.

@@ -56,7 +56,7 @@ func Qualify(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report
 		{"accepts a lease and the guard", q.testSetup, ""},
 		{"follows a cut", q.testCut, ""},
 		{"keeps the limit under a higher default profile", q.testForeignProfile, ""},
-		{"keeps the limit through a reboot", q.testReboot, topology.TrustAcknowledged},
+		{"keeps the limit through a power cut", q.testReboot, topology.TrustAcknowledged},
 		{"falls back when the lease ends", q.testExpiry, ""},
 		{"ignores the time in a late Heartbeat reply", q.testLateReply, topology.TrustLeased},
 	}
@@ -172,23 +172,25 @@ func (q *qualifier) testForeignProfile() error {
 }
 
 // testReboot leaves the charger without a reply after its boot. The energy register shows
-// afterwards what it drew while its clock was unset (A3).
+// afterwards what it drew while its clock was unset (A3). A Reset would end the transaction first.
 func (q *qualifier) testReboot() error {
-	resetAt := q.link.Now()
-	startWh, maxWatts := q.readRegisters(), q.getLowWatts()
-	reply, err := q.callCharger("Reset", formatPayload(`{"type":%q}`, q.session.config.Version.choose("Hard", "Immediate")))
-	if err == nil && !reply.IsAccepted() {
-		return newFailure("Reset: %s", reply.GetStatus())
-	}
-	if err == nil {
+	sampledAt, startWh, maxWatts := q.link.Now(), q.readRegisters(), q.getLowWatts()
+	q.link.RequestPowerCycle()
+	_, err := q.waitForSample(sampledAt, rebootTimeout, func(amps int32) bool {
+		if amps > 0 {
+			sampledAt, startWh = time.UnixMicro(q.status.Ocpp.MeasuredAt), q.readRegisters()
+		}
+		return false
+	})
+	if errors.Is(err, ErrReplyTimeout) {
 		q.session = nil
 		_, err = q.waitUntil(rebootTimeout, func() bool { return false })
 	}
 	if !errors.Is(err, errReconnected) {
-		return cmp.Or(err, fmt.Errorf("the charger has not reconnected within %v of Reset", rebootTimeout))
+		return cmp.Or(err, fmt.Errorf("the charger has not reconnected within %v", rebootTimeout))
 	}
 	// The silence must outweigh the boot, in which nothing is drawn.
-	if err := q.withholdReplies(max(minSilence, 2*q.link.Now().Sub(resetAt))); err != nil {
+	if err := q.withholdReplies(max(minSilence, 2*q.link.Now().Sub(sampledAt))); err != nil {
 		return err
 	}
 	if err := q.waitForBoot(); err != nil {
@@ -197,7 +199,7 @@ func (q *qualifier) testReboot() error {
 	if err := q.checkLowDraw(q.link.Now()); err != nil {
 		return err
 	}
-	drawnWh, maxWh := q.readRegisters()-startWh, maxWatts*q.link.Now().Sub(resetAt).Hours()+1
+	drawnWh, maxWh := q.readRegisters()-startWh, maxWatts*q.link.Now().Sub(sampledAt).Hours()+1
 	switch {
 	case drawnWh <= 0:
 		return newFailure("its Energy.Active.Import.Register has not risen, so its draw during the reboot is unknown")

@@ -21,6 +21,8 @@ type Link interface {
 	Now() time.Time
 	// Send writes to the newest connection. A failure ends that connection.
 	Send(message []byte)
+	// RequestPowerCycle asks the user to switch the charger off and on. It does not wait.
+	RequestPowerCycle()
 	// Disconnect closes the newest connection.
 	Disconnect()
 	// Receive returns the next event, or the zero value at deadline.

@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 )
 
-// simulatedLink runs a simulated charger in simulated time, and executes Reset.
+// simulatedLink runs a simulated charger in simulated time.
 type simulatedLink struct {
 	t       *testing.T
 	now     time.Time
@@ -21,6 +21,7 @@ type simulatedLink struct {
 	forgetsProfiles bool
 	// unsetClockAmps is drawn from a reboot until the next reply.
 	unsetClockAmps int32
+	hasPowerCut    bool
 	isClockUnset   bool
 	energyWh       float64
 	vehicle        ocppcharger.Vehicle
@@ -42,13 +43,16 @@ func (l *simulatedLink) Disconnect() {
 }
 
 func (l *simulatedLink) Send(message []byte) {
-	frame, err := ocpp.ParseFrame(message)
-	require.NoError(l.t, err)
-	if l.isClockUnset = frame.Action == "Reset"; !l.isClockUnset {
-		require.NoError(l.t, l.charger.HandleMessage(l.now, message))
-		return
-	}
-	l.events = append(l.events, ocpp.LinkEvent{Message: ocpp.NewResult(frame.ID, []byte(`{"status":"Accepted"}`)).Encode()})
+	l.isClockUnset = false
+	require.NoError(l.t, l.charger.HandleMessage(l.now, message))
+}
+
+func (l *simulatedLink) RequestPowerCycle() {
+	l.hasPowerCut = true
+}
+
+func (l *simulatedLink) reboot() {
+	l.hasPowerCut, l.isClockUnset, l.events = false, true, nil
 	if l.charger.Reboot(); l.forgetsProfiles {
 		l.charger = ocppcharger.New(l.charger.Config)
 	}
@@ -56,6 +60,9 @@ func (l *simulatedLink) Send(message []byte) {
 }
 
 func (l *simulatedLink) Receive(deadline time.Time) (event ocpp.LinkEvent, err error) {
+	if l.hasPowerCut {
+		l.reboot()
+	}
 	for ; ; l.advance(50 * time.Millisecond) {
 		messages, _ := l.charger.Step(l.now)
 		for _, message := range messages {
