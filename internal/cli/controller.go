@@ -38,7 +38,7 @@ func newControllerCommand() *cobra.Command {
 	addStoresFlag(command, &config.StoreAddresses)
 	flags.StringVar(&config.HistoryDirectory, "history-dir", "", "`directory` in which to record a history for \"ampgrant verify\"")
 	flags.DurationVar(&config.Reconciler.Delivery.AcknowledgementTimeout, "acknowledgement-timeout", config.Reconciler.Delivery.AcknowledgementTimeout,
-		"time after which a charger that has not answered counts as a fixed load")
+		"time after which neighbours are lowered to cover for a charger whose limit is not in force")
 	requireFlags(command, "listen")
 	return command
 }

@@ -11,7 +11,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -19,7 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -92,12 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Node.SetReadinessCheck(s.replica.CheckReady)
 
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if err := grpcServer.Serve(config.Listener); !errors.Is(err, grpc.ErrServerStopped) {
-			return err
-		}
-		return nil
-	})
+	group.Go(func() error { return grpcServer.Serve(config.Listener) })
 	group.Go(func() error { s.followRevocations(groupCtx); return nil })
 	group.Go(func() error {
 		defer grpcServer.Stop()

@@ -79,3 +79,11 @@ func TestProfilesAreServedOnLoopbackOnly(t *testing.T) {
 		assert.Equal(t, expectedStatus, recorder.Code, listenIP)
 	}
 }
+
+func TestServeAfterStopIsNoError(t *testing.T) {
+	server := startNode(t, pkitest.New(t), pki.RoleController, Options{}).NewGRPCServer(pki.RoleAPI)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server.Stop()
+	require.NoError(t, server.Serve(listener))
+}

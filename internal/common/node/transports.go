@@ -28,9 +28,12 @@ func (s *Server) RegisterService(service *grpc.ServiceDesc, implementation any) 
 	s.streams.RegisterService(service, implementation)
 }
 
-// Serve is that of grpc.Server.
+// Serve returns nil after Stop, also if Stop came first.
 func (s *Server) Serve(listener net.Listener) error {
-	return s.calls.Serve(listener)
+	if err := s.calls.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
 }
 
 // Stop closes all connections and waits for running handlers.
