@@ -161,11 +161,11 @@ func (q *qualifier) testForeignProfile() error {
 	version := q.session.config.Version
 	encoding := &chargerpb.OcppEncoding{MilliwattsPerAmp: q.encoding.MilliwattsPerAmp, UsesTransactionDefault: true}
 	profile := Profile{ID: foreignProfileID, Level: leaseLevel + 1, Start: guardStart, Periods: []Period{{0, highAmps}}}
-	if _, err := q.callCharger(setProfileAction, profile.Encode(version, encoding)); err != nil {
+	if err := q.callCharger(setProfileAction, profile.Encode(version, encoding)); err != nil {
 		return err
 	}
 	failure := q.checkLowDraw(q.link.Now())
-	if _, err := q.callCharger(clearProfileAction, formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), foreignProfileID)); err != nil {
+	if err := q.callCharger(clearProfileAction, formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), foreignProfileID)); err != nil {
 		return err
 	}
 	return failure

@@ -163,11 +163,13 @@ func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool
 	return nil
 }
 
-func (q *qualifier) callCharger(action string, payload jsontext.Value) (reply Frame, err error) {
+// callCharger returns after any reply.
+func (q *qualifier) callCharger(action string, payload jsontext.Value) error {
+	isAnswered := false
 	q.session.background = append(q.session.background,
-		&call{action: action, payload: payload, handleReply: func(_ time.Time, frame Frame) { reply = frame }})
-	_, err = q.waitUntil(stepTimeout, func() bool { return reply.ID != "" })
-	return reply, err
+		&call{action: action, payload: payload, handleReply: func(time.Time, Frame) { isAnswered = true }})
+	_, err := q.waitUntil(stepTimeout, func() bool { return isAnswered })
+	return err
 }
 
 // waitForSample passes isDone each measurement that was taken after start.
