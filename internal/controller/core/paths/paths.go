@@ -65,7 +65,18 @@ type Charger[G Gateway] struct {
 	generation uint64
 	// unanswered is the latest frame, until a Status answers it.
 	unanswered Transmission[G]
+	// silentFrameCount counts the frames since the latest Status.
+	silentFrameCount int
+	// isConnectionPending is set from a frame on the connection until a Status on it.
+	isConnectionPending bool
+	// prefersStandby is set if only the standby session has delivered a Status meanwhile. A
+	// gateway that has lost its chargers' side would otherwise cost each frame a resend.
+	prefersStandby bool
 }
+
+// maxSilentFrameCount new frames without a Status count like a resend. In a busy depot
+// each one replaces the last before that is resent.
+const maxSilentFrameCount = 2
 
 // GetGeneration returns the value that stands for the charger's connection in the reconciler.
 func (c *Charger[G]) GetGeneration() uint64 {
@@ -100,6 +111,9 @@ func (c *Charger[G]) HandleStatus(path Path[G], isStandby bool, status *chargerp
 		c.generation++
 	}
 	*own = slot[G]{path, received}
+	c.silentFrameCount = 0
+	c.isConnectionPending = c.isConnectionPending && isStandby
+	c.prefersStandby = c.isConnectionPending
 	if isAnswer(status, c.unanswered.Frame) {
 		c.unanswered = Transmission[G]{}
 	}
@@ -126,9 +140,17 @@ func (c *Charger[G]) RemovePath(path Path[G]) (wasInUse bool) {
 // exist if the charger has none.
 func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink, isRepetition bool) Transmission[G] {
 	path := c.SelectPath()
-	if isRepetition && path == c.unanswered.Path && c.standby.path.isUsable() {
-		path = c.standby.path
+	if isOverdue := isRepetition || c.silentFrameCount >= maxSilentFrameCount; isOverdue && path == c.unanswered.Path {
+		other := c.standby.path
+		if path == other {
+			other = c.connection.path
+		}
+		if other.isUsable() {
+			path = other
+		}
 	}
+	c.silentFrameCount++
+	c.isConnectionPending = c.isConnectionPending || path == c.connection.path
 	c.unanswered = Transmission[G]{path, lane, frame}
 	return c.unanswered
 }
@@ -136,6 +158,8 @@ func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink, isRepe
 // SelectPath returns the path that a new frame takes.
 func (c *Charger[G]) SelectPath() Path[G] {
 	switch {
+	case c.prefersStandby && c.standby.path.isUsable():
+		return c.standby.path
 	case c.connection.path.isUsable():
 		return c.connection.path
 	case c.standby.path.isUsable() || !c.connection.path.Exists():

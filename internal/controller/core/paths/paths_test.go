@@ -34,10 +34,18 @@ func sendGrant(c *Charger[*testGateway], sequence uint64, amps int32) testPath {
 
 func TestResendsAlternateAndNewLimitsTakeTheConnection(t *testing.T) {
 	c, connection, standby := newCharger()
-	require.Equal(t, []testPath{connection, standby, connection, connection},
-		[]testPath{sendGrant(c, 1, 10), sendGrant(c, 2, 10), sendGrant(c, 3, 10), sendGrant(c, 4, 8)})
-	c.HandleStatus(connection, false, newStatus(3, 4))
-	require.Equal(t, connection, sendGrant(c, 5, 8), "a renewal is no resend")
+	require.Equal(t, []testPath{connection, standby, connection}, []testPath{sendGrant(c, 1, 10), sendGrant(c, 2, 10), sendGrant(c, 3, 10)})
+	c.HandleStatus(connection, false, newStatus(3, 3))
+	require.Equal(t, connection, sendGrant(c, 4, 10), "a renewal is no resend")
+}
+
+func TestFramesLeaveAConnectionThatDeliversNoStatus(t *testing.T) {
+	c, connection, standby := newCharger()
+	require.Equal(t, []testPath{connection, connection, standby}, []testPath{sendGrant(c, 1, 10), sendGrant(c, 2, 9), sendGrant(c, 3, 8)})
+	c.HandleStatus(standby, true, newStatus(3, 3))
+	require.Equal(t, []testPath{standby, connection}, []testPath{sendGrant(c, 4, 7), sendGrant(c, 4, 7)})
+	c.HandleStatus(connection, false, newStatus(4, 4))
+	require.Equal(t, connection, sendGrant(c, 5, 6))
 }
 
 func TestUnansweredFrameGoesAroundASilentGatewayOnce(t *testing.T) {
