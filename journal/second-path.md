@@ -25,7 +25,7 @@ Both use the same selection of paths (`controller/core/paths`, `charger.Paths`),
 | Gateway and simulator processes, at 20,000 open files each | 12 and 12 | 6 and 6 |
 | `peak`: server memory per charger | 61 KiB | **40 KiB** |
 | `peak`: server CPU | 6.2 cores | 6.1 cores |
-| `peak`: MB per charger per day | 6.9 | 9.1, see below |
+| `peak`: MB per charger per day | 6.9 | 9.1, with needless handshakes (see below) |
 | `outage`: convergence with a gateway frozen, cut off, killed | 149, 117, 118 ms | 175, 146, 260 ms |
 | `outage`: safety cut, the same | 39, 32, 35 ms | 35, 36, 36 ms |
 | `storm`: recovery | 2,263 and 1,900 ms | **1,317 and 1,594 ms** |
@@ -55,3 +55,38 @@ Datagrams as the only path would also remove the connections' memory. They would
 - **The path fed an overload.** On a machine that lost 4 to 5 cores to other tenants, a storm took 4.3 s to recover, against 2.7 s before the second path (with 2 cores lost), and
   changes in a rolling restart took 12 s. A timeout of 100 ms made chargers replace sessions that were only slow. Each lost path cost five frames at once,
   200,000 in a storm. And a draining gateway's chargers moved to the next one to drain. "Keep the second path from adding to an overload" changed all three together.
+- **Simulated chargers left home at start-up**, after a timeout in the simulator's own queue, and returned during the measurement. Every local figure here but the baseline's
+  includes those handshakes in its first 25 s. Without them, `peak` at 18,000 chargers fell from 12.3 to 5.2 MB per charger per day, in runs of 15 and 10 s.
+- **A busy depot never resends.** Each frame replaces the last one first, so with a gateway cut off from chargers only, changes waited 4.8 s. A third unanswered frame
+  now counts like a resend, and frames stay on the session until the connection delivers a Status.
+
+## Results
+
+60,000 chargers, 5,000 changes/s; convergence and safety cut in ms, as the p99 of the worst second. Each column is **one run**, and none had a violation of P1 to P5, a failed
+write or an expired lease. The 32-core machine lost 1 to 4 cores to other tenants. The 19 separate machines had a round trip of 2 ms.
+
+| Fault | `bf222f8` | `5f3157d` | The same on `cellular` | Separate machines |
+|---|---|---|---|---|
+| Gateway frozen | 6,903, 1,323 | 353, 49 | 397, 205 | 145, 39 |
+| Gateway cut off from controllers | 3,151, 1,108 | 142, 27 | 350, 162 | 440, 52 |
+| Gateway cut off from chargers; from all | | | | 449, 55; 201, 88 |
+| Gateway killed, or its power lost | 824, 334 | 167, 29 | 475, 140 | 393, 99 |
+| 30% loss at a gateway; 2% from all chargers | | | | 361, 45; 239, 231 |
+| Controller frozen | 765, 764 | **985, 899** | 909, **1,081** | 997, **860** |
+| Controller cut off from gateways | 3,687, 2,934 | **631**, 435 | 806, 584 | **1,006, 832**; again 709, **727** |
+| Controller killed, or its power lost | 551, 468 | 465, 433 | 814, **805** | **1,210, 976** |
+| Store frozen or cut off | 415, 342 | 486, 394 | 590, 475 | 561, **521** |
+| Api node frozen or cut off | 266, 274 | **619**, 473 | 712, 334 | 336, 372 |
+
+`storm` recovers in 1,152 and 1,235 ms (target 750), with cuts in 293 and 354 ms (target 250), in runs of 12 s. With 40,000 chargers and the whole test bed on six cores,
+the start and a storm expired no lease. A rolling restart on `cellular` converges in 0.85 s with 6,000 chargers, but in **2.9 s** with 60,000, where both
+controllers restart within a second; its stages have not been measured. Idle chargers use 1.85 MB a day, and the second path adds about 8 KiB of server memory for each.
+
+## What remains: the takeover
+
+The gateway's faults are met. Nearly every miss above includes a takeover of 30,000 chargers. In the history of one, on a starved machine, the first fence was answered 200 ms after
+a kill and 420 to 480 ms after a freeze or a partition. The fences then took 300 ms or more, at 100,000 a second at best. A fence and its answer cost about
+25 µs on each side, so even 32 idle cores need 50 ms, and 150 ms with the threads that the gateways and simulators have.
+
+Fences under a pending safety cap use the safety lane, with no gain that these runs show. The likely reason, not verified, is that the backlog is not in the lanes: it waits in the
+streams' buffers and at the simulators, in order. Untried: attaching and fencing depots with a pending cap first and pacing the rest, and a third controller, which makes each takeover smaller.
