@@ -188,9 +188,20 @@ from 32 to 16 A at each takeover.
 - **A takeover can expire the lease of a very slow charger** (1 in 500,000): 10.6 s to apply and a round trip of 2.5 s.
   The fence waits for the grant that is being applied, and the successor's grant takes as long again. Two such answers and an
   anchor that is 5 s old exceed 30 s. The stories exempt answers above 11 s, and above 1 s across a restart of the servers.
+- **A safety cut waits for the fence** of a charger that is still applying a predecessor's grant, up to 11 s (S11). The story
+  of cuts amid edits reports that once in 500,000 schedules, because it can begin before that grant is in force.
+- **A site that is deleted, and created again in a later edit** while its former id denotes another site, does not count
+  its draining chargers. A schedule with totals found this.
 - **After a silence** a charger's answer time includes the outage, so a step that is seconds ahead counts as imminent.
   The charger is lowered to it for one round trip, and then raised again.
 
 Three alarms were faults of the oracle. A rejected write passed for accepted when a rule started in the same entry.
 The current that a silent charger gives up can rightly admit a vehicle that displaces another. And a charger with
 a dead downlink gets one more renewal, so its current is held for up to 45 s.
+
+### The long run
+
+A million schedules take about 80 CPU minutes, which a machine with a load above 100 did not have. About 540,000
+from seeds 3,000,001 and 4,000,001 ran at `44a7cac`, after the last fix, and broke none of P1, P3, P5 and P8.
+Seed 4,171,996 is the fence above. Another 24 failed the check of the enforcement history; in the two that were
+examined, the owner's clock was frozen. All 69 mutations of the native protocol were caught, 55 at `c26208f` and the rest at `44a7cac`.
