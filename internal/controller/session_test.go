@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+)
+
+type recordingSessionStream struct {
+	storeclient.SessionStream
+	requests []*wire.SessionRequest
+}
+
+func (s *recordingSessionStream) Send(request *wire.SessionRequest) error {
+	s.requests = append(s.requests, request)
+	return nil
+}
+
+func TestAReplacedStreamTakesNoWrite(t *testing.T) {
+	localNode := nodetest.New(t, pkitest.New(t), pki.RoleController, "controller-1")
+	synctest.Test(t, func(t *testing.T) {
+		s := newController(Config{Node: localNode}, nil).session
+		var replaced, current recordingSessionStream
+		s.replaceSender(&replaced, &wire.SessionOpen{})
+		replacedSender := s.sender.Load()
+		s.replaceSender(&current, &wire.SessionOpen{})
+
+		for _, depotID := range []string{"north", "south"} {
+			s.queueWrite(&wire.DepotWrite{DepotId: depotID})
+			replacedSender.Flush()
+			s.flush()
+			synctest.Wait()
+		}
+
+		require.Empty(t, replaced.requests)
+		require.Len(t, current.requests, 2)
+		require.NotNil(t, current.requests[0].Open)
+		require.Equal(t, "north", current.requests[0].Writes[0].DepotId)
+		require.Nil(t, current.requests[1].Open)
+	})
+}
