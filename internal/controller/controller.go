@@ -39,6 +39,9 @@ const (
 	tickPeriod = 10 * time.Millisecond
 	// drainTimeout bounds the wait for other controllers to take the depots.
 	drainTimeout = 2 * time.Second
+	// handOverTimeout bounds the gradual part that precedes it, which also ends if no depot has left for handOverStepTimeout.
+	handOverTimeout     = 15 * time.Second
+	handOverStepTimeout = 500 * time.Millisecond
 	// readinessTimeout is the age of the latest confirmation at which the
 	// controller is no longer ready.
 	readinessTimeout = 2 * time.Second
@@ -146,11 +149,26 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 	c.config.Node.Logger.Info("controller started", "address", c.config.AdvertisedAddress)
 
 	<-ctx.Done()
+	c.handOverDepots()
 	c.drain()
 	stopLoops()
 	server.Stop()
 	defer c.eventWorkers.Wait()
 	return group.Wait()
+}
+
+// handOverDepots lets the store move the depots in steps. The fences of all chargers
+// at once would delay every change in them, as after a failure.
+func (c *Controller) handOverDepots() {
+	c.session.requestHandOver()
+	startedAt := c.readClock()
+	lowestCount, loweredAt := c.countDepots(), startedAt
+	for lowestCount > 0 && c.readClock() < min(startedAt+handOverTimeout, loweredAt+handOverStepTimeout) {
+		time.Sleep(tickPeriod)
+		if count := c.countDepots(); count < lowestCount {
+			lowestCount, loweredAt = count, c.readClock()
+		}
+	}
 }
 
 // drain waits until the store has moved the depots, which it cannot do for the

@@ -56,6 +56,7 @@ type session struct {
 	isHeartbeatDue         bool
 	confirmedAt            time.Duration
 	isDraining             bool
+	isHandingOver          bool
 	isIsolated             bool
 	// streamNumber is that of the first confirmation on the current stream, or 0.
 	streamNumber uint64
@@ -163,7 +164,7 @@ func (s *session) takeRequestLocked() *wire.SessionRequest {
 	if !confirms && len(s.writes) == 0 {
 		return nil
 	}
-	request := &wire.SessionRequest{Drain: s.isDraining || s.isIsolated, Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
+	request := &wire.SessionRequest{Drain: s.isDraining || s.isIsolated, HandOver: s.isHandingOver, Writes: make([]*wire.DepotWrite, 0, len(s.writes))}
 	request.Drain = request.Drain || s.controller.checkHealth() != nil
 	for _, write := range s.writes {
 		request.Writes = append(request.Writes, write)
@@ -253,6 +254,14 @@ func (s *session) requestConfirmation() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.needsConfirmation = true
+}
+
+func (s *session) requestHandOver() {
+	s.mutex.Lock()
+	s.isHandingOver = true
+	s.mutex.Unlock()
+	s.requestConfirmation()
+	s.flush()
 }
 
 func (s *session) requestDrain() {

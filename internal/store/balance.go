@@ -7,7 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-// A controller that joins gets its share in steps. Each moved charger needs a fence and a
+// A controller that joins or leaves moves its share in steps. Each moved charger needs a fence and a
 // renewal, and those of half a fleet at once delay cuts by some hundred milliseconds.
 const (
 	balanceStepChargerCount = 1000

@@ -42,8 +42,9 @@ type session struct {
 	attached               chan struct{}
 	requestedConfirmation  atomic.Uint64
 	hasConfirmationRequest chan struct{}
-	// proposedAction belongs to the receiver.
+	// proposedAction and handedOverAt belong to the receiver.
 	proposedAction wire.ControllerCommand_Action
+	handedOverAt   time.Time
 	// These belong to takeUpdate.
 	sentRevision    uint64
 	deferredUpdates []*wire.SessionUpdate
@@ -181,6 +182,10 @@ func (s *session) handleRequest(request *wire.SessionRequest) error {
 	if action != s.proposedAction {
 		s.proposedAction = action
 		return s.submitProposal(newControllerProposal(action, s.id))
+	}
+	if request.HandOver && time.Since(s.handedOverAt) >= balanceStepInterval {
+		s.handedOverAt = time.Now()
+		return s.submitProposal(newControllerProposal(wire.ControllerCommand_ACTION_HAND_OVER, s.id))
 	}
 	return nil
 }

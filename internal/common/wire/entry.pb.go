@@ -35,6 +35,8 @@ const (
 	ControllerCommand_ACTION_RESUME ControllerCommand_Action = 4
 	// Goes on with a balancing that max_moved_charger_count has cut short. It names no controller.
 	ControllerCommand_ACTION_BALANCE ControllerCommand_Action = 5
+	// Moves max_moved_charger_count of the controller's chargers to other controllers.
+	ControllerCommand_ACTION_HAND_OVER ControllerCommand_Action = 6
 )
 
 // Enum value maps for ControllerCommand_Action.
@@ -46,6 +48,7 @@ var (
 		3: "ACTION_EXPIRE",
 		4: "ACTION_RESUME",
 		5: "ACTION_BALANCE",
+		6: "ACTION_HAND_OVER",
 	}
 	ControllerCommand_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -54,6 +57,7 @@ var (
 		"ACTION_EXPIRE":      3,
 		"ACTION_RESUME":      4,
 		"ACTION_BALANCE":     5,
+		"ACTION_HAND_OVER":   6,
 	}
 )
 
@@ -642,20 +646,21 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x126\n" +
 	"\x17oldest_pending_sequence\x18\x04 \x01(\x04R\x15oldestPendingSequence\x12\x19\n" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
-	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\xe2\x02\n" +
+	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\xf8\x02\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x125\n" +
-	"\x17max_moved_charger_count\x18\x05 \x01(\rR\x14maxMovedChargerCount\"\x81\x01\n" +
+	"\x17max_moved_charger_count\x18\x05 \x01(\rR\x14maxMovedChargerCount\"\x97\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fACTION_REGISTER\x10\x01\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x02\x12\x11\n" +
 	"\rACTION_EXPIRE\x10\x03\x12\x11\n" +
 	"\rACTION_RESUME\x10\x04\x12\x12\n" +
-	"\x0eACTION_BALANCE\x10\x05\"P\n" +
+	"\x0eACTION_BALANCE\x10\x05\x12\x14\n" +
+	"\x10ACTION_HAND_OVER\x10\x06\"P\n" +
 	"\fExpectedNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

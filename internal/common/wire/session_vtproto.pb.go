@@ -27,6 +27,7 @@ func (m *SessionRequest) CloneVT() *SessionRequest {
 	r.Open = m.Open.CloneVT()
 	r.ConfirmationNumber = m.ConfirmationNumber
 	r.Drain = m.Drain
+	r.HandOver = m.HandOver
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*DepotWrite, len(rhs))
 		for k, v := range rhs {
@@ -377,6 +378,9 @@ func (this *SessionRequest) EqualVT(that *SessionRequest) bool {
 		}
 	}
 	if this.Drain != that.Drain {
+		return false
+	}
+	if this.HandOver != that.HandOver {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -930,6 +934,16 @@ func (m *SessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HandOver {
+		i--
+		if m.HandOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Drain {
 		i--
@@ -1806,6 +1820,9 @@ func (m *SessionRequest) SizeVT() (n int) {
 	if m.Drain {
 		n += 2
 	}
+	if m.HandOver {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2293,6 +2310,26 @@ func (m *SessionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Drain = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,12 @@ func (s *State) applyControllerCommand(command *wire.ControllerCommand) {
 	case command.Action == wire.ControllerCommand_ACTION_EXPIRE && registered != nil:
 		delete(s.controllers, id.Name)
 	case isBalanceStep && s.CanBalance():
+	case command.Action == wire.ControllerCommand_ACTION_HAND_OVER && registered != nil:
+		if plan := s.newAssignmentPlan(); plan.releaseDepots(registered, int(command.MaxMovedChargerCount)) {
+			plan.assignUnowned()
+			s.executePlan(plan)
+		}
+		return
 	default:
 		return
 	}
@@ -162,6 +168,25 @@ func (p *assignmentPlan) assignUnowned() {
 	for _, depot := range p.unowned {
 		p.assignDepot(depot, slices.MinFunc(p.loads, compareLoads))
 	}
+}
+
+// releaseDepots makes depots of source with about maxChargerCount chargers unowned, and source
+// ineligible. It reports false if source has no depot or no other controller is eligible.
+func (p *assignmentPlan) releaseDepots(source *controller, maxChargerCount int) (hasReleased bool) {
+	index := slices.IndexFunc(p.loads, func(load *controllerLoad) bool { return load.controller == source })
+	if index < 0 || len(p.loads) == 1 {
+		return false
+	}
+	chargerCount := 0
+	for _, depot := range p.loads[index].depots {
+		if chargerCount >= maxChargerCount {
+			break
+		}
+		chargerCount += len(depot.records)
+		p.unowned, hasReleased = append(p.unowned, depot), true
+	}
+	p.loads = slices.Delete(p.loads, index, index+1)
+	return hasReleased
 }
 
 // balanceLoads moves depots from the most to the least loaded controller while a

@@ -148,3 +148,25 @@ func TestBalancingInStepsEndsLikeOneInFull(t *testing.T) {
 	assert.InDelta(t, 450, a.countChargers(), 15)
 	assert.Equal(t, 900, a.countChargers()+b.countChargers())
 }
+
+func TestHandOverMovesDepotsInStepsAndNeedsASuccessor(t *testing.T) {
+	h := newHarness(t)
+	h.putDepots(newFleet(60, 30, 2, 13)...)
+	a := h.connectController("a", 1)
+	applyStep := func() (movedCount int) {
+		previousCount := a.countChargers()
+		h.applyEntry(&wire.Entry{ControllerCommands: []*wire.ControllerCommand{
+			{Action: wire.ControllerCommand_ACTION_HAND_OVER, Name: a.id.Name, Incarnation: a.id.Incarnation, MaxMovedChargerCount: 100},
+		}})
+		return previousCount - a.countChargers()
+	}
+	require.Zero(t, applyStep())
+
+	b := h.connectController("b", 1)
+	for a.countChargers() > 0 {
+		movedCount := applyStep()
+		require.Positive(t, movedCount)
+		require.Less(t, movedCount, 100+30)
+	}
+	assert.Equal(t, 900, b.countChargers())
+}
