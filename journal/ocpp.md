@@ -58,14 +58,15 @@ vehicle, through a bridge to npm's `ws`. libocpp used its own TLS, and its figur
 
 | Experiment | MicroOcpp | libocpp |
 |---|---|---|
-| Cuts after a gateway kill and after killing each controller | 32, 24, 22, 20 A, each `enforced` within 2.3 s | Stayed at 6 A, held by the increase interval |
-| Link lost for 72 s | 6 A after 22 s; the other rose after 59 s | 6 A after 19 s; the other rose after 56 s |
-| Link back | 20 A each after 2 s | Did not reconnect within 40 s; the test's proxy may have left its attempt open |
-| Process killed and restarted | **32 A for 0.3 s** | Kept its limit |
-| The same without a link | **32 A until the end, 35 s later** | 6 A |
+| Cuts, also after killing a gateway and each controller | Followed; each was `enforced` within 1.7 s | Followed |
+| Link lost for 72 s | 6 A after 19 s; the other rose after 56 s | 6 A after 16 s; the other rose after 53 s |
+| Link back | 20 A each after 3 s | Its example program did not reconnect after its own pong timeout |
+| Process killed and restarted | **32 A for 0.3 s** under a lower limit, in one of two runs | Kept its limit |
+| The same without a link | **32 A, and a sum of 52 A** | Kept its limit |
 
 Outside those reboots and the first setup, the sum never exceeded the cap. MicroOcpp resumes a transaction with its clock in 1970, before the guard starts, so it breaks A3.
 That changed `charger qualify`: a `Reset` ends the transaction first and hides this, so the command asks for a power cut, withholds its replies, and reads the energy register.
+It gives MicroOcpp `uncontrolled` (251 Wh where 75 Wh were allowed), and `leased` once the firmware draws nothing with an unset clock.
 
 The runs also found two bugs in the gateway. libocpp fell silent after a call that preceded its `BootNotification`, which cost 15 s; the first call now waits 500 ms.
 MicroOcpp sent a status stamped 1970 after the current one, which paused its vehicle; such a status is now ignored.
@@ -81,5 +82,9 @@ MicroOcpp sent a status stamped 1970 after the current one, which paused its veh
 
 The gateways use about 60 KiB for each charger. The cause of the slow runs is not known.
 
-`slow-chargers` fails on a mixed fleet, without a broken promise. It delays each call by up to 14 s, where O2 allows 10 s, and a renewal is two calls in a row,
-which a 30 s lease cannot hold. With calls of up to 6 s, every charger converged in nine faults, and three leases expired.
+Seven runs of `chaos --protocol mixed --scale 0.02` injected 350 faults on a machine with a load of 60 to 180. None violated P1, P2, P3 or P5. Five failed, for three reasons, all open:
+
+- `slow-chargers` (seeds 11, 12, 22 and 24) delays each call by up to 14 s. O2 allows 10 s, and a renewal is two calls in a row, which a 30 s lease cannot hold.
+  With calls of up to 6 s, every charger converged in nine faults, and three leases expired.
+- P4's p99 was 3.1 s in seed 23. Its slow changes coincide with the waits for scheduled caps, probably because O4 takes a step early and the verifier does not allow for that.
+- `restart-all` expired three leases in seed 24, after 9 s without servers. A 30 s OCPP lease has less in reserve than a native one.
