@@ -56,3 +56,20 @@ earlier end until the ledger fits the caps without that reading. Without this, t
 - Renewals were timed by the owner's clock. A gateway hands a new owner a `Status` that may be 5 s old, so the step came that
   much earlier, and before its renewal (seed 4,163). They now follow the charger's clock.
 - A cap read `enforced` without the worst-case check while a lower cap left the chargers 0 A either way (seed 22,319).
+
+## Cost at peak
+
+`ampgrant bench --duration 15s` with and without `--meters`, alternately, on seeds 71 to 73 and an idle 32-core AMD EPYC. Latencies are p99.
+
+| | Without | With 400 readings a second |
+|---|---|---|
+| Convergence (ms) | 21.0, 11.8, 11.0 | 13.0, 11.2, 10.9 |
+| Safety cut (ms) | 12.7, 7.4, 6.6 | 12.5, 7.6, 7.3 |
+| Reading to limit (ms) | | 10.3, 9.0, 8.5 |
+| CPU of all servers (cores) | 7.3, 7.0, 6.6 | 7.2, 6.8, 6.7 |
+| Renewals a second | 2,609, 2,682, 2,720 | 8,543, 9,308, 8,359 |
+| Vehicles stopped | 3,163, 4,748, 2,512 | 9,128, 13,093, 10,113 |
+
+The host took CPU from the first run without meters. The loads differ a little: beside a base load, 72% of the changes have no effect, and not 68%.
+Stops rise threefold or more, presumably because a jump of the base load pauses vehicles at their minimum. Readings are
+not smoothed; `min_pause_seconds` bounds how often one vehicle restarts.

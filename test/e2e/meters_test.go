@@ -50,7 +50,7 @@ func (c *testCluster) startShellyFeed() *atomic.Pointer[[3]string] {
 	feed := exec.Command("sh", "-c", string(script))
 	feed.Env = append(os.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "METER_URL="+mock.URL,
 		"AMPGRANT_API_URL="+c.APIURL, "AMPGRANT_TOKEN_FILE="+c.GetTokenPath(token.RoleMeter))
-	feed.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	feed.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	require.NoError(c.t, feed.Start())
 	c.t.Cleanup(func() {
 		assert.NoError(c.t, syscall.Kill(-feed.Process.Pid, syscall.SIGKILL))
