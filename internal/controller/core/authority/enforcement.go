@@ -21,6 +21,9 @@ type capTracker struct {
 	// pending lists the caps that are below their bounds.
 	pending   []pendingCap
 	isPending []bool
+	// presumedSums is nil unless the predecessor stored no enforced revision. It then has
+	// the sums of its stored targets, and Unlimited for a counter whose cap has since held.
+	presumedSums layout.Counters
 	// revision is that of the rules which bounds reflects.
 	revision unit.Revision
 	// hasNewEnforcement is set if a pending cap was enforced since the latest write.
@@ -77,6 +80,47 @@ func (a *Authority) inheritEnforcement(now unit.Instant, start Epoch) {
 		}
 	}
 	a.HandleRuleChange(now, start.Revision, true)
+	if assignment.EnforcedRevision == 0 && !a.isUnconfirmed {
+		a.presumeEnforcement()
+	}
+}
+
+// presumeEnforcement covers the upgrade from version 1, whose owners stored no enforced
+// revision, and ceilings that may add up to more than a rating. A cap that their targets
+// fit most likely holds, so no vehicle is paused for it while the chargers reconnect (P8).
+// It is still reported as pending, and still withholds increases.
+func (a *Authority) presumeEnforcement() {
+	a.caps.presumedSums = a.layout.NewCounters()
+	for index := range a.chargers {
+		config, goal := &a.layout.Chargers[index], &a.chargers[index].goal
+		amps := goal.TargetAmps
+		switch {
+		case a.IsOverdrawing(index) || config.OCPP != nil:
+			// Such a charger also resets the enforced revision, and may ignore its target.
+			amps = a.GetExposure(index)
+		case !goal.IsResponsive:
+			// In a second takeover, the others' stored targets leave it only its fallback.
+			amps = min(amps, a.GetFallbackExposure(index))
+		}
+		a.caps.presumedSums.Add(config, amps)
+	}
+	for counter := range a.caps.presumedSums {
+		if !a.caps.isPending[counter] {
+			a.caps.endPresumption(counter)
+		}
+	}
+}
+
+func (t *capTracker) endPresumption(position int) {
+	if position < len(t.presumedSums) {
+		t.presumedSums[position] = unit.Unlimited
+	}
+}
+
+// needsCuts reports whether the counter's cap is pending, and not presumed to hold.
+func (a *Authority) needsCuts(counter int32) bool {
+	t := &a.caps
+	return t.isPending[counter] && (t.presumedSums == nil || t.presumedSums[counter] > a.policy.Caps[counter])
 }
 
 // HandleRuleChange records that the policy has the rules of revision.
@@ -129,6 +173,7 @@ func (a *Authority) withdrawEnforcement(now unit.Instant, index int) {
 	}
 	for _, position := range positions {
 		a.caps.bounds[position] = unit.Unlimited
+		a.caps.endPresumption(position)
 		a.updateBound(now, position, a.getSum(position))
 	}
 	for index := range a.caps.pending {
@@ -142,7 +187,10 @@ func (a *Authority) UpdateEnforcement() {
 	t.pending = slices.DeleteFunc(t.pending, func(p pendingCap) bool {
 		a.updateBound(p.since, p.position, a.getSum(p.position))
 		t.isPending[p.position] = t.bounds[p.position] > getCap(a.policy, p.position)
-		t.hasNewEnforcement = t.hasNewEnforcement || !t.isPending[p.position]
+		if !t.isPending[p.position] {
+			t.hasNewEnforcement = true
+			t.endPresumption(p.position)
+		}
 		return !t.isPending[p.position]
 	})
 }
@@ -161,15 +209,16 @@ func (a *Authority) HasPendingCap() bool {
 	return len(a.caps.pending) > 0
 }
 
-// IsUnderPendingCap reports whether a circuit above the charger has a cap that is not yet enforced.
+// IsUnderPendingCap reports whether a circuit above the charger has a cap that is neither
+// enforced nor presumed to hold.
 func (a *Authority) IsUnderPendingCap(index int) bool {
-	return a.HasPendingCap() && slices.ContainsFunc(a.layout.Chargers[index].Counters, func(counter int32) bool { return a.caps.isPending[counter] })
+	return a.HasPendingCap() && slices.ContainsFunc(a.layout.Chargers[index].Counters, a.needsCuts)
 }
 
 // IsUnderPendingSafetyCap is IsUnderPendingCap for ratings and the safety tier.
 func (a *Authority) IsUnderPendingSafetyCap(index int) bool {
 	return a.HasPendingCap() && slices.ContainsFunc(a.layout.Chargers[index].Counters, func(counter int32) bool {
-		return a.caps.isPending[counter] && a.caps.bounds[counter] > a.policy.SafetyCaps[counter]
+		return a.needsCuts(counter) && a.caps.bounds[counter] > a.policy.SafetyCaps[counter]
 	})
 }
 
