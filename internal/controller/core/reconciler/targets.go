@@ -93,6 +93,9 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 		if c.condition == silent {
 			// Current from which a vehicle is settling is certain to become free.
 			l.fixedAmps = a.GetStandingLimit(index)
+			if a.IsOverdrawing(index) {
+				l.fixedAmps = l.exposureAmps
+			}
 			// An unfenced charger's exposure is only a predecessor's ceiling. Under enforced caps the
 			// grants below it fitted, so it withholds increases and is no reason for a cut (P8).
 			if !a.IsFenced(index) && !l.isUnderPendingCap {
