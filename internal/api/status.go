@@ -103,8 +103,8 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 }
 
 var conditionsBySeverity = []client.Condition{
-	client.ConditionNoOwner, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored, client.ConditionUnresponsive,
-	client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
+	client.ConditionNoOwner, client.ConditionStopped, client.ConditionUnconfirmed, client.ConditionOverCap, client.ConditionRestored,
+	client.ConditionUnresponsive, client.ConditionDraining, client.ConditionPaused, client.ConditionOK,
 }
 
 func compareSeverity(a, b client.DepotSummary) int {
@@ -119,6 +119,8 @@ func compareSeverity(a, b client.DepotSummary) int {
 
 func classifyDepot(summary *wire.DepotSummary) client.Condition {
 	switch {
+	case summary.AssertionFailure != "":
+		return client.ConditionStopped
 	case summary.ConfirmationAgeMs > maxConfirmationAge.Milliseconds():
 		return client.ConditionUnconfirmed
 	case summary.OverCapCount > 0:

@@ -27,6 +27,10 @@ func TestDepotsAreSortedBySeverityAndSurviveAPausedOwner(t *testing.T) {
 	assert.Equal(t, []string{"north no_owner", "south no_owner"}, listConditions(t, f.admin))
 }
 
+func TestDepotWithAFailedAssertionIsStopped(t *testing.T) {
+	assert.Equal(t, client.ConditionStopped, classifyDepot(&wire.DepotSummary{AssertionFailure: "exposure exceeds the rating"}))
+}
+
 func TestDepotWithoutOwnerHasNoFigures(t *testing.T) {
 	f := newFixture(t)
 	body := f.send("viewer", "GET /v1/depots?charger=s1", "").body

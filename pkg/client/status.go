@@ -14,6 +14,8 @@ type Condition string
 const (
 	// ConditionNoOwner means that no controller answered for the depot.
 	ConditionNoOwner Condition = "no_owner"
+	// ConditionStopped means that a failed assertion has stopped the grants. The figures are from that time.
+	ConditionStopped Condition = "stopped"
 	// ConditionUnconfirmed means that the owner has lost the store and cannot renew leases.
 	ConditionUnconfirmed Condition = "unconfirmed"
 	// ConditionOverCap means that a lowered cap is not yet enforced.
@@ -62,7 +64,7 @@ func (s *DepotSummary) HasFigures() bool {
 type DepotHeader struct {
 	ID        string            `json:"id"`
 	Labels    map[string]string `json:"labels,omitempty"`
-	Condition Condition         `json:"condition" enum:"no_owner,unconfirmed,over_cap,restored,unresponsive,draining,paused,ok,min_pause,increase_interval,usage"`
+	Condition Condition         `json:"condition" enum:"no_owner,stopped,unconfirmed,over_cap,restored,unresponsive,draining,paused,ok"`
 	// Owner is the name of the controller.
 	Owner string `json:"owner,omitempty"`
 	Epoch uint64 `json:"epoch"`

@@ -111,6 +111,9 @@ func (r *report) addDepots(depots []client.DepotSummary) {
 			fmt.Sprintf("%d/%d", depot.ConnectedCount, depot.ChargerCount), depot.PluggedCount, formatChargingCount(&depot), depot.PausedCount, depot.WaitingCount, depot.Owner)
 	}
 	for _, depot := range depots {
+		if depot.Condition == client.ConditionStopped {
+			r.addLine("An assertion failed, so %s gets no grants and its figures are stale. Save the log of %s, and restart it.", depot.ID, depot.Owner)
+		}
 		if depot.UncontrolledCount > 0 || depot.FaultyCount > 0 {
 			r.addLine("Chargers of %s: %d uncontrolled and counted at their hardware maximum, %d faulty.", depot.ID, depot.UncontrolledCount, depot.FaultyCount)
 		}

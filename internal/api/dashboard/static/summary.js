@@ -7,6 +7,10 @@ import { renderTotals } from "./table.js";
 /** @type {Record<DepotSummary["condition"], {severity: Severity, name: string, explanation: string}>} */
 export const conditions = {
   no_owner: { severity: "critical", name: "no controller", explanation: "" },
+  stopped: {
+    severity: "critical", name: "controller fault",
+    explanation: "This depot's controller has stopped serving it after an internal error, so the figures are old and chargers fall to their offline current. Restart that controller.",
+  },
   unconfirmed: {
     severity: "critical", name: "store unreachable",
     explanation: "This depot's controller cannot reach the store, so no rule can change and chargers fall to their offline current when their leases end.",
