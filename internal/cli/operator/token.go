@@ -22,7 +22,7 @@ func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create ID --role ROLE",
 		Short: "Create a token, and print it this once",
-		Example: `  ampgrant token create north-ops --role operator --depots north > north-ops.token
+		Example: `  (umask 077; ampgrant token create north-ops --role operator --depots north > north-ops.token)
   ampgrant token create grid-east --role utility --labels region=east --valid-for 2160h`,
 		Args: cobra.ExactArgs(1),
 	}
