@@ -99,7 +99,7 @@ func (a *allocation) addAmps(c *candidate, amps int32) {
 }
 
 func (a *allocation) admitVehicles() {
-	order := slices.Clone(a.candidates)
+	order := slices.DeleteFunc(slices.Clone(a.candidates), func(c *candidate) bool { return c.demand.maxAmps == 0 })
 	slices.SortStableFunc(order, func(x, y *candidate) int {
 		return cmp.Or(cmp.Compare(y.priority, x.priority), cmp.Compare(x.demand.energyWh/energyStepWh, y.demand.energyWh/energyStepWh))
 	})

@@ -59,7 +59,7 @@ func (c *capChecker) handleResponse(x *exchange) {
 	if x.Kind == kindDepotStatus && x.response.isSuccess() {
 		for _, status := range x.response.Circuits {
 			if id := (circuitID{x.response.DepotID, status.ID}); status.ExposureAmps <= status.RatingAmps {
-				c.reportedIndexes[id] = max(c.reportedIndexes[id], c.findTopologyIndex(x.response.Epoch))
+				c.reportedIndexes[id] = max(c.reportedIndexes[id], c.findTopologyIndex(x.response.RuleVersion))
 			}
 		}
 		c.checkDepot(x.response.DepotID)

@@ -39,13 +39,13 @@ func newTopology(w *write) *topology {
 	return t
 }
 
-// findTopologyIndex returns the index of the topology under which an epoch runs. Epochs
-// and versions are both store revisions, and a change of a depot starts a new epoch.
-func (h *history) findTopologyIndex(epoch uint64) int {
-	return max(0, sort.Search(len(h.topologies), func(i int) bool { return h.topologies[i].version > epoch })-1)
+// findTopologyIndex returns the index of the newest topology at a store revision, such as a
+// grant's rule version. The epoch does not identify a topology, because an edit keeps it.
+func (h *history) findTopologyIndex(revision uint64) int {
+	return max(0, sort.Search(len(h.topologies), func(i int) bool { return h.topologies[i].version > revision })-1)
 }
 
-// lease is a received grant, in the recorder's time and at the position of its epoch.
+// lease is a received grant, in the recorder's time and at the position of its rule version.
 type lease struct {
 	*chargerpb.Grant
 	expiryTime time.Duration
@@ -163,7 +163,7 @@ func (c *deviceChecker) handleGrant(s *deviceState, grant *chargerpb.Grant) *lea
 	isEchoSent := s.sentClocks[[2]int64{int64(grant.BootId), grant.SeenClock}]
 	c.require(isEchoSent && grant.ExpiresAt <= grant.SeenClock+grantDurationMicros, checkLease, c.now,
 		"%v got a lease that does not end within 29.7 s of a Status that it sent: %v", s.id, grant)
-	l := &lease{grant, s.convertClock(grant.ExpiresAt), c.topologies[c.findTopologyIndex(grant.Epoch)].positions[s.id.Charger]}
+	l := &lease{grant, s.convertClock(grant.ExpiresAt), c.topologies[c.findTopologyIndex(grant.RuleVersion)].positions[s.id.Charger]}
 	c.checkConfiguration(s, l)
 	if grant.BootId != s.boot.ID {
 		return nil

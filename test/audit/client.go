@@ -62,17 +62,17 @@ type response struct {
 	Detail     string `json:"detail,omitempty"`
 	RetryAfter string `json:"retry_after,omitempty"`
 
-	Version   uint64       `json:"version,omitempty"`
-	Status    string       `json:"status,omitempty"`
-	Rule      *rule        `json:"rule,omitempty"`
-	Rules     []rule       `json:"rules,omitempty"`
-	Revision  uint64       `json:"revision,omitempty"`
-	Entries   []auditEntry `json:"entries,omitempty"`
-	Before    uint64       `json:"next_before,omitempty"`
-	DepotID   string       `json:"id,omitempty"`
-	Epoch     uint64       `json:"epoch,omitempty"`
-	Condition string       `json:"condition,omitempty"`
-	Circuits  []struct {
+	Version     uint64       `json:"version,omitempty"`
+	Status      string       `json:"status,omitempty"`
+	Rule        *rule        `json:"rule,omitempty"`
+	Rules       []rule       `json:"rules,omitempty"`
+	Revision    uint64       `json:"revision,omitempty"`
+	Entries     []auditEntry `json:"entries,omitempty"`
+	Before      uint64       `json:"next_before,omitempty"`
+	DepotID     string       `json:"id,omitempty"`
+	RuleVersion uint64       `json:"rule_version,omitempty"`
+	Condition   string       `json:"condition,omitempty"`
+	Circuits    []struct {
 		ID           string `json:"id"`
 		RatingAmps   int32  `json:"rating_amps"`
 		ExposureAmps int32  `json:"exposure_amps"`
