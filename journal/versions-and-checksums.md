@@ -35,3 +35,30 @@ to stop would turn a suspicion into an outage. A diverged leader can serve for u
 etcd's checksum covers a record's data and not its type. Changed from 3 to 2, a hard state (term, vote, commit) reads as an entry (type, term, index)
 without data, which replaces the committed one. A checksum of our own would not protect the logs that exist. The contents of the types are
 disjoint, however, so each record's content is now checked against its type. A test flips every bit of a log.
+
+## The upgrade under load
+
+`f5d0639` ran three stores, two controllers, two gateways, an api node and a simulator with 1,295 chargers, of which 1,110 were charging. Half of the
+depots had fallbacks of 0 A. Four clients wrote new charger caps with retries. After a backup, all servers got SIGTERM and were started with the new
+binary, while the old simulator kept running. Stops and ratings come from the simulator's history, and enforced caps from a poll about every 0.13 s.
+
+| Links | From SIGTERM to the start | Acknowledged writes | Lost | Excesses, lease expiries | Stops before the fix | After |
+|---|---|---|---|---|---|---|
+| No delay | 2.1 s (4.9 s before the fix) | 6,119 | 0 | 0 | 109 | 0 |
+| No delay | 9.6 s | 6,026 | 0 | 0 | 95 | 0 |
+| Cellular | 9.5 s | 6,100 | 0 | 0 | 99 | 0 |
+
+All chargers were connected again about 2 s after the start. The old CLI worked against the new api. The old binary's backup restored with the new
+binary, and then with the old one, each time with every write that preceded it.
+
+A restart of the new build stopped no vehicle, so the stops came from the upgrade. Version 1 stores no enforced revision, and its ceilings add up to
+more than a rating. Its successor took each rating for a pending safety cap, and paused the first chargers to reconnect for the ceilings of the others.
+
+| Option | Result |
+|---|---|
+| Count all caps as enforced when the version rises | Not built: it reports a pending cap as enforced. |
+| Pause nobody for some seconds after the upgrade | Not built: it delays a new safety cap. |
+| Presume that a cap holds if the stored targets fit it | Chosen. It is still reported as pending, and still withholds increases. A cap that was really pending at the stop may wait a lease for a silent charger. |
+
+The first version failed at a second takeover, as when the controllers start one after the other: the stored targets of the connected chargers
+include the shares of the silent ones. Those now count at their fallbacks.
