@@ -658,7 +658,9 @@ type ChargerRecord struct {
 	// When a paused vehicle may start again, by the store leader's clock.
 	PausedUntilUnixMicros int64 `protobuf:"varint,14,opt,name=paused_until_unix_micros,json=pausedUntilUnixMicros,proto3" json:"paused_until_unix_micros,omitempty"`
 	// If not 0, the bound of a vehicle that keeps drawing far less than its limit.
-	UsageAmps     int32 `protobuf:"varint,15,opt,name=usage_amps,json=usageAmps,proto3" json:"usage_amps,omitempty"`
+	UsageAmps int32 `protobuf:"varint,15,opt,name=usage_amps,json=usageAmps,proto3" json:"usage_amps,omitempty"`
+	// How much later than their starts step_ceilings may hold, because the store's clock has jumped.
+	StepDelayMs   uint32 `protobuf:"varint,16,opt,name=step_delay_ms,json=stepDelayMs,proto3" json:"step_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *ChargerRecord) GetPausedUntilUnixMicros() int64 {
 func (x *ChargerRecord) GetUsageAmps() int32 {
 	if x != nil {
 		return x.UsageAmps
+	}
+	return 0
+}
+
+func (x *ChargerRecord) GetStepDelayMs() uint32 {
+	if x != nil {
+		return x.StepDelayMs
 	}
 	return 0
 }
@@ -1096,7 +1105,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\x90\x05\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xb4\x05\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1118,7 +1127,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x0eis_overdrawing\x18\r \x01(\bR\risOverdrawing\x127\n" +
 	"\x18paused_until_unix_micros\x18\x0e \x01(\x03R\x15pausedUntilUnixMicros\x12\x1d\n" +
 	"\n" +
-	"usage_amps\x18\x0f \x01(\x05R\tusageAmps\"M\n" +
+	"usage_amps\x18\x0f \x01(\x05R\tusageAmps\x12\"\n" +
+	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMs\"M\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xa1\x03\n" +

@@ -240,6 +240,7 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.IsOverdrawing = m.IsOverdrawing
 	r.PausedUntilUnixMicros = m.PausedUntilUnixMicros
 	r.UsageAmps = m.UsageAmps
+	r.StepDelayMs = m.StepDelayMs
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -774,6 +775,9 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		return false
 	}
 	if this.UsageAmps != that.UsageAmps {
+		return false
+	}
+	if this.StepDelayMs != that.StepDelayMs {
 		return false
 	}
 	if this.IsConfigured != that.IsConfigured {
@@ -1497,6 +1501,13 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.StepDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StepDelayMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.UsageAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsageAmps))
 		i--
@@ -2080,6 +2091,9 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	}
 	if m.UsageAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsageAmps))
+	}
+	if m.StepDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepDelayMs))
 	}
 	if m.IsConfigured {
 		n += 3
@@ -3919,6 +3933,25 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsageAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepDelayMs", wireType)
+			}
+			m.StepDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StepDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -313,6 +313,8 @@ type StoredDepot struct {
 	Records []*ChargerRecord `protobuf:"bytes,10,rep,name=records,proto3" json:"records,omitempty"`
 	// The chargers that edits have taken out of config while others drain.
 	DepartedChargerIds []string `protobuf:"bytes,30,rep,name=departed_charger_ids,json=departedChargerIds,proto3" json:"departed_charger_ids,omitempty"`
+	// The id may denote another site than the one in which the draining chargers are wired.
+	MayHaveChangedSite bool `protobuf:"varint,31,opt,name=may_have_changed_site,json=mayHaveChangedSite,proto3" json:"may_have_changed_site,omitempty"`
 	// These three are as in an Assignment.
 	EditRevision     uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
 	EnforcedRevision uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
@@ -430,6 +432,13 @@ func (x *StoredDepot) GetDepartedChargerIds() []string {
 		return x.DepartedChargerIds
 	}
 	return nil
+}
+
+func (x *StoredDepot) GetMayHaveChangedSite() bool {
+	if x != nil {
+		return x.MayHaveChangedSite
+	}
+	return false
 }
 
 func (x *StoredDepot) GetEditRevision() uint64 {
@@ -619,7 +628,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
 	"\vcap_records\x18H \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\n" +
 	"capRecords\x126\n" +
-	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xaf\x05\n" +
+	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xe2\x05\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -632,7 +641,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x14retiring_charger_ids\x18\t \x03(\tR\x12retiringChargerIds\x129\n" +
 	"\arecords\x18\n" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
-	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x12#\n" +
+	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x121\n" +
+	"\x15may_have_changed_site\x18\x1f \x01(\bR\x12mayHaveChangedSite\x12#\n" +
 	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12+\n" +
 	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12/\n" +

@@ -184,6 +184,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.Epoch = m.Epoch
 	r.Revision = m.Revision
 	r.WriteNumber = m.WriteNumber
+	r.MayHaveChangedSite = m.MayHaveChangedSite
 	r.EditRevision = m.EditRevision
 	r.EnforcedRevision = m.EnforcedRevision
 	r.ActivationRevision = m.ActivationRevision
@@ -688,6 +689,9 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 			return false
 		}
 	}
+	if this.MayHaveChangedSite != that.MayHaveChangedSite {
+		return false
+	}
 	if !this.Demand.EqualVT(that.Demand) {
 		return false
 	}
@@ -1169,6 +1173,18 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.MayHaveChangedSite {
+		i--
+		if m.MayHaveChangedSite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.DepartedChargerIds) > 0 {
 		for iNdEx := len(m.DepartedChargerIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DepartedChargerIds[iNdEx])
@@ -1610,6 +1626,9 @@ func (m *StoredDepot) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayHaveChangedSite {
+		n += 3
 	}
 	if m.Demand != nil {
 		l = m.Demand.SizeVT()
@@ -3049,6 +3068,26 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DepartedChargerIds = append(m.DepartedChargerIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveChangedSite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveChangedSite = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)

@@ -16,6 +16,9 @@ type depot struct {
 	// departedChargerIDs lists the chargers that have left the config while others
 	// drain. A depot that gains one of them may be this depot under another id.
 	departedChargerIDs []string
+	// mayHaveChangedSite is set from an edit that keeps none of the depot's chargers until
+	// no charger drains. Their site may get another id at any time until then.
+	mayHaveChangedSite bool
 
 	// records is parallel to the layout's slots, of which the first activeCount are
 	// not draining. A snapshot may hold it if isRecordsShared.
@@ -49,7 +52,7 @@ type record struct {
 	isOverdrawing                                     bool
 	usageAmps                                         int32
 	pausedUntilUnixMicros                             int64
-	holdMillis                                        uint32
+	holdMillis, stepDelayMillis                       uint32
 	steps                                             stepCeilings
 }
 
@@ -71,6 +74,7 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		isConfigured:          encoded.IsConfigured,
 		sessionEnergyWh:       encoded.SessionEnergyWh,
 		holdMillis:            encoded.HoldMs,
+		stepDelayMillis:       encoded.StepDelayMs,
 		isOverdrawing:         encoded.IsOverdrawing,
 		usageAmps:             encoded.UsageAmps,
 		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
@@ -86,6 +90,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
 	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
 	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
+	encoded.StepDelayMs = record.stepDelayMillis
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
 }
 

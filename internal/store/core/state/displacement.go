@@ -67,6 +67,9 @@ func (s *State) displaceChargers(plan *topologyPlan) *wire.Refusal {
 	}
 	for _, edit := range plan.edits {
 		edit.recordDepartures()
+		if d.isUnidentified(edit) && d.isVacated(edit.layout.depot) {
+			edit.layout.mayHaveChangedSite = true
+		}
 	}
 	return nil
 }

@@ -104,7 +104,8 @@ func (d *displacer) findPredecessors() map[*depotEdit][]*depot {
 	}
 	var vacated []*depot
 	for _, depot := range d.state.sortedDepots {
-		if d.isVacated(depot) && !isContinued[depot] {
+		// If an earlier edit gave the id to another site, it is that site which is continued.
+		if depot.mayHaveChangedSite || d.isVacated(depot) && !isContinued[depot] {
 			vacated = append(vacated, depot)
 		}
 	}

@@ -20,8 +20,9 @@ type depotLayout struct {
 	slots []slot
 	// foreignAdditions become slots at the next rebuild.
 	foreignAdditions []foreignAddition
-	// departedChargerIDs is depot.departedChargerIDs.
+	// These two are as in depot.
 	departedChargerIDs []string
+	mayHaveChangedSite bool
 }
 
 // slot is where a charger counts.
@@ -51,7 +52,7 @@ func (d *depot) decodeLayout() *depotLayout {
 
 func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 	layout := &depotLayout{depot: depot, slots: make([]slot, 0, len(stored.ActiveIndexes)+len(stored.Draining))}
-	layout.departedChargerIDs = stored.DepartedChargerIds
+	layout.departedChargerIDs, layout.mayHaveChangedSite = stored.DepartedChargerIds, stored.MayHaveChangedSite
 	layout.setConfig(stored.Config)
 	for _, index := range stored.ActiveIndexes {
 		layout.addActiveSlot(stored.Config.Chargers[index])
@@ -111,9 +112,9 @@ func (l *depotLayout) saveLayout() {
 		stored.ActiveIndexes = append(stored.ActiveIndexes, uint32(configIndex))
 	}
 	if len(stored.Draining) > 0 {
-		stored.DepartedChargerIds = l.departedChargerIDs
+		stored.DepartedChargerIds, stored.MayHaveChangedSite = l.departedChargerIDs, l.mayHaveChangedSite
 	}
-	l.depot.departedChargerIDs = stored.DepartedChargerIds
+	l.depot.departedChargerIDs, l.depot.mayHaveChangedSite = stored.DepartedChargerIds, stored.MayHaveChangedSite
 	l.depot.layout, l.depot.activeCount = appendMessage(nil, stored), len(stored.ActiveIndexes)
 	l.depot.summary, l.depot.loads = summarizeConfig(l.config), l.summarizeLoads()
 }
