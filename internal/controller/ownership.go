@@ -81,9 +81,10 @@ func (c *Controller) applyDepotUpdate(change *wire.DepotUpdate, wide *policy.Wid
 
 // applyConfirmation counts for every depot that the stream has not revoked (S6).
 func (c *Controller) applyConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) {
+	now := c.readInstant()
 	c.stepDepots(slices.DeleteFunc(c.listDepots(), func(d *depot) bool {
 		needsStep := false
-		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(startedAt, storeTime) })
+		isApplied := c.submitEvent(d, false, func(r *reconciler.Reconciler) { needsStep = r.HandleConfirmation(now, startedAt, storeTime) })
 		return !isApplied || !needsStep
 	}))
 }

@@ -153,8 +153,7 @@ func (o *oracle) needsReport(c *capacity, owner *controller, depot *ownedDepot) 
 	switch {
 	case depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID:
 		return false
-	case c.rule != nil && o.store.hasClockJumped:
-		// By a clock that is ahead, an owner takes steps for passed. Only ratings must hold then.
+	case c.isScheduled() && o.store.hasClockJumped, c.rule != nil && o.mayHaveMissedJump(depot):
 		return false
 	case c.isScheduled() && owner.storeUnixMicros < c.phaseStartMicros:
 		return false // The report may be on an earlier window.

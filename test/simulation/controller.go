@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -35,9 +36,11 @@ type controller struct {
 	timeline meter.Timeline
 	// confirmationStarts is indexed by confirmation number - 1.
 	confirmationStarts []unit.Instant
-	confirmedCount     int
-	needsConfirmation  bool
-	lastProgressAt     unit.Instant
+	// confirmationTrueStarts is the same in true time.
+	confirmationTrueStarts []time.Duration
+	confirmedCount         int
+	needsConfirmation      bool
+	lastProgressAt         unit.Instant
 	// storeUnixMicros is from the latest confirmation.
 	storeUnixMicros int64
 }
@@ -52,6 +55,7 @@ type ownedDepot struct {
 	needsStep      bool
 	// rootExposureAmps is the ledger's sum after the latest step.
 	rootExposureAmps unit.Amps
+	jumpObservation
 }
 
 type attachment struct {
@@ -126,7 +130,7 @@ func (c *controller) sendRequest(request *wire.SessionRequest) {
 
 func (c *controller) requestConfirmation() {
 	c.needsConfirmation = false
-	c.confirmationStarts = append(c.confirmationStarts, c.readClock())
+	c.confirmationStarts, c.confirmationTrueStarts = append(c.confirmationStarts, c.readClock()), append(c.confirmationTrueStarts, c.now)
 	c.sendRequest(&wire.SessionRequest{ConfirmationNumber: uint64(len(c.confirmationStarts))})
 }
 
@@ -159,7 +163,8 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 		c.confirmedCount, c.lastProgressAt, c.storeUnixMicros = number, c.readClock(), update.UnixMicros
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
-			depot.needsStep = depot.reconciler.HandleConfirmation(c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
+			c.oracle.observeClockReading(depot, c.confirmationTrueStarts[number-1])
+			depot.needsStep = depot.reconciler.HandleConfirmation(c.readClock(), c.confirmationStarts[number-1], unit.StoreTime(update.UnixMicros)) || depot.needsStep
 		}
 	}
 	c.stepDepots()

@@ -237,6 +237,9 @@ var mutations = []mutation{
 		}
 		return a.ledger.Expire(a.clock.ConfirmedAt)`},
 	}},
+	{"S14 step passes although the store's clock has jumped", []edit{
+		{clockFile, "a.clock.jumpSum + jump,", "a.clock.jumpSum + 0*jump,"},
+	}},
 	{"S15 limit rises before a restore is confirmed", []edit{
 		{grantFile, "headroomAmps < 0 || a.isUnconfirmed", "headroomAmps < 0"},
 		removeAssertions,

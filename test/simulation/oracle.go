@@ -50,6 +50,8 @@ func (v *Violation) Error() string {
 // oracle checks a schedule by what the devices command, store and are sent. Only
 // checkAdmission takes an exposure from a reconciler.
 type oracle struct {
+	// hasMissedJump is set once mayHaveMissedJump was true for any owner.
+	hasMissedJump bool
 	*world
 	caps            []*capacity
 	totals          []*total

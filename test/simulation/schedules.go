@@ -98,6 +98,7 @@ func (w *world) setStoreClock(time.Duration) {
 
 func (s *store) setClockError(clockError time.Duration) {
 	s.logf(s, "has a clock error of %v", clockError)
+	s.clockJumps = append(s.clockJumps, clockJump{s.now, (clockError - s.clockError).Abs()})
 	s.clockError, s.hasClockJumped = clockError, true
 	s.oracle.forgetSchedules()
 	s.scheduleNextBoundary()

@@ -37,6 +37,7 @@ type store struct {
 	bootUnixMicros int64
 	clockError     time.Duration
 	hasClockJumped bool
+	clockJumps     []clockJump
 }
 
 // session is one stream between a controller process and the store.

@@ -132,8 +132,10 @@ func (s *store) readTotal(ruleID string) *wire.TotalStatus {
 // pollTotal takes the store's word, once the store is in the same phase as the oracle.
 func (o *oracle) pollTotal(t *total) {
 	isReported := t.isActive && t.enforcedAmps == t.savedAmps || t.isSecured
-	// By a wrong clock, an owner takes steps for passed that its chargers have not reached.
-	if isReported || o.store.hasClockJumped || hasSchedule(t.rule) && o.store.state.GetUnixMicros() < t.phaseStartMicros {
+	if isReported || o.mayAnyOwnerHaveMissedJump() {
+		return
+	}
+	if hasSchedule(t.rule) && (o.store.hasClockJumped || o.store.state.GetUnixMicros() < t.phaseStartMicros) {
 		return
 	}
 	switch status := o.store.readTotal(t.rule.Id); {

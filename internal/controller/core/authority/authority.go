@@ -132,7 +132,10 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 	reservation := ledger.Reservation{
 		LimitAmps: inherited.limitAmps, FallbackAmps: inherited.fallbackAmps, HeldUntil: min(inherited.heldUntil, now.Add(hold)),
 	}
-	reservation.MayBeMetered = a.metering.hasInheritedReadings
+	reservation.MayBeMetered, reservation.JumpSum = a.metering.hasInheritedReadings, -inherited.stepDelay
+	if inherited.stepDelay == maxStepDelay {
+		reservation.JumpSum = time.Duration(unit.DistantPast)
+	}
 	for _, step := range inherited.steps {
 		// The predecessor's clock is unknown, so these steps never release current.
 		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: unit.DistantFuture})

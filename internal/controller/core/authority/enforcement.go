@@ -145,8 +145,7 @@ func (a *Authority) updateBound(now unit.Instant, position int, sumAmps unit.Amp
 
 // ApplyPassedSteps lowers the bounds of the pending caps by the steps whose time has come.
 func (a *Authority) ApplyPassedSteps() {
-	hasSteps := func(r recordState) bool { return len(r.highest.steps) > 0 }
-	if len(a.caps.pending) == 0 || !slices.ContainsFunc(a.writer.records, hasSteps) {
+	if len(a.caps.pending) == 0 || !a.HasSteps() {
 		return
 	}
 	sums := a.layout.NewCounters()
@@ -158,11 +157,6 @@ func (a *Authority) ApplyPassedSteps() {
 	for _, p := range a.caps.pending {
 		a.updateBound(p.since, p.position, sums[p.position])
 	}
-}
-
-// GetExposureAfterSteps returns the exposure less the steps that have passed by the store's clock.
-func (a *Authority) GetExposureAfterSteps(index int) unit.Amps {
-	return a.ledger.GetExposureAt(index, a.clock.passedTime, unit.DistantPast)
 }
 
 // withdrawEnforcement forgets the bounds above a charger that holds more than the ledger knew.

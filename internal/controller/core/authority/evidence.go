@@ -54,9 +54,10 @@ func (a *Authority) adoptReport(now unit.Instant, index int, report Report, step
 	if report.LimitAmps > max(a.ledger.GetFallbackExposure(index), report.FallbackAmps) {
 		heldUntil = min(heldUntil, a.GetHoldEnd(index))
 	}
+	jumpSum := a.clock.jumpSum - a.ledger.GetStepDelay(index, a.clock.jumpSum)
 	a.ledger.Supersede(index, math.MaxUint64, a.getSettledAt(now, index))
 	a.ledger.Reserve(index, ledger.Reservation{
-		LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps, HeldUntil: heldUntil, Steps: steps,
+		LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps, HeldUntil: heldUntil, Steps: steps, JumpSum: jumpSum,
 		Metering: ledger.Metering{MayBeMetered: a.metering.hasInheritedReadings},
 	})
 	if a.ledger.GetExposure(index) > previousAmps {

@@ -121,7 +121,7 @@ func (a *Authority) Issue(index int, grant ledger.Reservation, anchoredAt unit.I
 	a.checkGrant(index, &grant, anchoredAt)
 	c, previousAmps, previousWorstCaseAmps := &a.chargers[index], a.ledger.GetExposure(index), a.ledger.GetWorstCaseExposure(index)
 	c.sequence++
-	grant.Sequence = c.sequence
+	grant.Sequence, grant.JumpSum = c.sequence, a.clock.jumpSum
 	a.ledger.Reserve(index, grant)
 	if a.ledger.GetExposure(index) > previousAmps {
 		a.checkIncrease(index)

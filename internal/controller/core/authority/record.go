@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,7 +43,12 @@ type record struct {
 	isConfigured  bool
 	isOverdrawing bool
 	vehicle       VehicleState
+	// stepDelay is how much later than their starts the steps may hold.
+	stepDelay time.Duration
 }
+
+// maxStepDelay is the most that a record holds, and stands for any longer delay.
+const maxStepDelay = math.MaxUint32 * time.Millisecond
 
 // GetGoal returns the charger's latest goal, which at first is the stored one.
 func (a *Authority) GetGoal(index int) Goal {
@@ -70,7 +76,10 @@ func (a *Authority) buildRecord(index int) (result record, required ceiling) {
 			a.writer.awaitingHeadroom.Add(index)
 		}
 	}
-	result = record{required, c.goal.TargetAmps, c.goal.Demand, c.goal.IsResponsive, len(c.binding.deviceID) > 0, c.isConfigured, c.isOverdrawing, c.goal.VehicleState}
+	result = record{required, c.goal.TargetAmps, c.goal.Demand, c.goal.IsResponsive, len(c.binding.deviceID) > 0, c.isConfigured, c.isOverdrawing, c.goal.VehicleState, 0}
+	if len(required.steps) > 0 {
+		result.stepDelay = a.getStepDelay(index)
+	}
 	switch {
 	case c.goal.IsResponsive && c.isFenced:
 		// An unfenced charger gets no slack: its exposure is the previous ceiling,
@@ -84,6 +93,12 @@ func (a *Authority) buildRecord(index int) (result record, required ceiling) {
 		}
 	}
 	return result, required
+}
+
+// getStepDelay rounds up to the milliseconds of a record.
+func (a *Authority) getStepDelay(index int) time.Duration {
+	delay := min(a.ledger.GetStepDelay(index, a.clock.jumpSum), maxStepDelay)
+	return (delay + time.Millisecond - 1).Truncate(time.Millisecond)
 }
 
 // getExpectedLimit returns the highest limit that the charger is likely to need soon.
@@ -108,8 +123,8 @@ func (a *Authority) Review(now unit.Instant, index int) {
 	written := &w.records[index].written
 	hasSameInputs := current.demand.IsEquivalent(written.demand) &&
 		current.isResponsive == written.isResponsive && current.isBound == written.isBound && current.isConfigured == written.isConfigured &&
-		current.isOverdrawing == written.isOverdrawing && current.vehicle == written.vehicle
-	isUnchanged := current.isEqual(&written.ceiling) && current.targetAmps == written.targetAmps
+		current.isOverdrawing == written.isOverdrawing && current.vehicle == written.vehicle && current.stepDelay <= written.stepDelay
+	isUnchanged := current.isEqual(&written.ceiling) && current.targetAmps == written.targetAmps && current.stepDelay == written.stepDelay
 	switch {
 	case !hasSameInputs || !isUnchanged && (a.layout.Chargers[index].Draining || !isSufficient(&written.ceiling, &required)):
 		w.urgent.Add(index)
@@ -140,6 +155,7 @@ func decodeRecord(now unit.Instant, stored *wire.ChargerRecord) record {
 		vehicle:       VehicleState{unit.StoreTime(stored.PausedUntilUnixMicros), unit.Amps(stored.UsageAmps)},
 		isBound:       len(stored.DeviceId) > 0,
 		isConfigured:  stored.IsConfigured,
+		stepDelay:     time.Duration(stored.StepDelayMs) * time.Millisecond,
 	}
 	if stored.HoldMs > 0 {
 		result.heldUntil = now.Add(time.Duration(stored.HoldMs) * time.Millisecond)
@@ -159,7 +175,7 @@ func (a *Authority) encodeRecord(now unit.Instant, index int, encoded *wire.Char
 	encoded.SessionEnergyWh = written.demand.EnergyWh
 	encoded.Responsive, encoded.IsConfigured = written.isResponsive, written.isConfigured
 	encoded.IsOverdrawing, encoded.UsageAmps = written.isOverdrawing, int32(written.vehicle.UsageAmps)
-	encoded.PausedUntilUnixMicros = int64(written.vehicle.PausedUntil)
+	encoded.PausedUntilUnixMicros, encoded.StepDelayMs = int64(written.vehicle.PausedUntil), uint32(written.stepDelay.Milliseconds())
 	if written.heldUntil != unit.DistantFuture {
 		encoded.HoldMs = uint32(max(written.heldUntil.Sub(now).Milliseconds(), 0) + 1)
 	}

@@ -8,6 +8,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -110,6 +111,25 @@ func (l *Ledger) GetExposureAt(charger int, startsAt unit.StoreTime, earliest un
 		amps = max(amps, l.accounts[charger].entries[index].GetExposureAt(startsAt, earliest))
 	}
 	return amps
+}
+
+// GetExposureAfterSteps returns the charger's exposure less the steps that have passed at
+// storeTime, when the jumps of the store's clock add up to jumpSum.
+func (l *Ledger) GetExposureAfterSteps(charger int, storeTime unit.StoreTime, jumpSum time.Duration) (amps unit.Amps) {
+	amps = l.accounts[charger].floorAmps
+	for index := range l.accounts[charger].entries {
+		e := &l.accounts[charger].entries[index]
+		amps = max(amps, e.GetExposureAt(storeTime.Add(e.JumpSum-jumpSum), unit.DistantPast))
+	}
+	return amps
+}
+
+// GetStepDelay returns the sum of the jumps since the charger's oldest reservation.
+func (l *Ledger) GetStepDelay(charger int, jumpSum time.Duration) (delay time.Duration) {
+	for index := range l.accounts[charger].entries {
+		delay = max(delay, jumpSum-l.accounts[charger].entries[index].JumpSum)
+	}
+	return delay
 }
 
 // GetHoldEnd returns when the charger's exposure is at most amps at the latest, or

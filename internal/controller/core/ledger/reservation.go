@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -31,6 +32,9 @@ type Reservation struct {
 	HeldUntil unit.Instant
 	// Steps is in time order. It is shared, and so never modified.
 	Steps []HeldStep
+	// JumpSum is the sum of the jumps of the store's clock that preceded the timing of
+	// Steps. It is negative for jumps that an earlier owner has detected since.
+	JumpSum time.Duration
 	Metering
 }
 

@@ -28,6 +28,7 @@ var (
 // fixture connects a reconciler to reference chargers and to a model of the
 // store. Messages take one step unless a link is delayed, and each link can be switched off.
 type fixture struct {
+	storeClockError time.Duration
 	// usesFleetRules gives every rule the fleet as its scope.
 	usesFleetRules bool
 	wide           *policy.WideRules
@@ -106,7 +107,7 @@ func (f *fixture) readClock() int64 {
 }
 
 func (f *fixture) readStoreClock() unit.StoreTime {
-	return unit.StoreTime(startTime.UnixMicro() + f.readClock())
+	return unit.StoreTime(startTime.UnixMicro() + f.readClock()).Add(f.storeClockError)
 }
 
 func (f *fixture) buildAssignmentUpdate(epoch uint64) *wire.DepotUpdate {
@@ -252,7 +253,7 @@ func (f *fixture) advance(duration time.Duration) {
 	if !f.dropsConfirmations {
 		f.startDueRules()
 		f.timeline.RecordConfirmation(f.now, unit.Revision(f.revision))
-		f.owner.HandleConfirmation(f.now, f.readStoreClock())
+		f.owner.HandleConfirmation(f.now, f.now, f.readStoreClock())
 	}
 	f.repeatReading()
 	output := f.owner.Step(f.now)

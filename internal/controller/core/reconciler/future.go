@@ -52,7 +52,7 @@ func (f *future) getCalendar() schedule.Calendar {
 }
 
 // updateFuture follows an update that removes deletedIDs from the active rules.
-func (r *Reconciler) updateFuture(update *wire.DepotUpdate, deletedIDs []string) {
+func (r *Reconciler) updateFuture(now unit.Instant, update *wire.DepotUpdate, deletedIDs []string) {
 	f := &r.future
 	f.hasNewSafetyRule = f.hasNewSafetyRule || slices.ContainsFunc(update.ScheduledRules, (*wire.Rule).IsSafety)
 	if update.ReplaceRules {
@@ -65,7 +65,7 @@ func (r *Reconciler) updateFuture(update *wire.DepotUpdate, deletedIDs []string)
 		return
 	}
 	for _, rule := range started {
-		r.handleRuleStart(rule)
+		r.handleRuleStart(now, rule)
 	}
 	if f.plan.IsNear() {
 		mayEnd := func(rule *wire.Rule) bool { return rule.EndUnixMicros != nil || rule.Daily != nil }
@@ -75,10 +75,25 @@ func (r *Reconciler) updateFuture(update *wire.DepotUpdate, deletedIDs []string)
 }
 
 // handleRuleStart follows the activation of a scheduled rule by the store.
-func (r *Reconciler) handleRuleStart(rule *wire.Rule) {
+func (r *Reconciler) handleRuleStart(now unit.Instant, rule *wire.Rule) {
 	storeTime := r.authority.GetClock().GetPassedTime()
 	if startsAt, exists := r.future.getCalendar().FindStart(rule, storeTime); exists && startsAt.Sub(storeTime) < time.Minute {
-		r.authority.HandleActivation(startsAt)
+		r.authority.HandleActivation(now, startsAt)
+	}
+}
+
+// reviewStepDelays stores for a successor how far jumps of the store's clock have delayed the steps.
+// A clock that is being slewed jumps at every confirmation, so this is no more frequent than other writes.
+func (r *Reconciler) reviewStepDelays(now unit.Instant) {
+	jumpSum := r.authority.GetClock().GetJumpSum()
+	if jumpSum == r.reviewedJumpSum || now < r.nextJumpReviewAt {
+		return
+	}
+	r.reviewedJumpSum, r.nextJumpReviewAt = jumpSum, now.Add(r.config.Authority.WriteBehindDelay)
+	if r.authority.HasSteps() {
+		for index := range r.chargers {
+			r.dirty.Add(index)
+		}
 	}
 }
 

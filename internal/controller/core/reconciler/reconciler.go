@@ -83,6 +83,9 @@ type Reconciler struct {
 	scanAt   unit.Instant
 	probedAt unit.Instant
 	history  capHistory
+	// reviewedJumpSum is the clock's sum of jumps at the latest reviewStepDelays, and nextJumpReviewAt when the next may run.
+	reviewedJumpSum  time.Duration
+	nextJumpReviewAt unit.Instant
 	layoutState
 }
 
@@ -121,6 +124,7 @@ type layoutState struct {
 // after the update was received.
 func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) *Reconciler {
 	r := &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, probedAt: unit.DistantPast}
+	r.nextJumpReviewAt = now
 	r.shared = delivery.Depot{
 		Config: config.Delivery, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
@@ -171,14 +175,14 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 }
 
 func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
-	haveWideCapsChanged := r.applyWideRules(wide)
+	haveWideCapsChanged := r.applyWideRules(now, wide)
 	deletedIDs := update.DeletedRuleIds
 	if update.ReplaceRules {
 		deletedIDs = listRuleIDs(nil, r.policy.ListRules())
 	} else if len(update.ScheduledRules) > 0 {
 		deletedIDs = listRuleIDs(deletedIDs[:len(deletedIDs):len(deletedIDs)], update.ScheduledRules)
 	}
-	r.updateFuture(update, deletedIDs)
+	r.updateFuture(now, update, deletedIDs)
 	r.totals.addBudgets(update)
 	hasChanged := r.policy.Apply(update.PutRules, deletedIDs) || haveWideCapsChanged
 	r.watchRules(update.PutRules, deletedIDs)
@@ -202,14 +206,18 @@ func listRuleIDs(ids []string, rules []*wire.Rule) []string {
 	return ids
 }
 
-// HandleConfirmation records that a confirmation requested at startedAt has succeeded,
+// HandleConfirmation records that a confirmation requested at startedAt has succeeded by now,
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
-func (r *Reconciler) HandleConfirmation(startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
+func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
 	isFirst := !r.authority.GetClock().IsKnown()
-	r.authority.HandleConfirmation(startedAt, storeTime)
-	if isFirst {
+	r.authority.HandleConfirmation(now, startedAt, storeTime)
+	r.reviewStepDelays(now)
+	// A step that a jump has delayed passes later than the start of its rule.
+	if isFirst || r.authority.HasDelayedSteps() {
 		r.authority.ApplyPassedSteps()
+	}
+	if isFirst {
 		r.inheritPauses()
 	}
 	for _, index := range r.shared.Unanchored.Indexes {

@@ -124,6 +124,8 @@ func (s *scenario) runCommand(c command) {
 		for _, d := range s.devices {
 			d.dropsDownlink = true
 		}
+	case "jump":
+		s.storeClockError += s.parseDuration(c.arguments[0])
 	case "restore":
 		s.restore()
 	case "confirm":

@@ -11,7 +11,7 @@ import (
 const sharedPlanIntervalPerRule = planIntervalPerRule / 4
 
 // applyWideRules reports whether the policy changed.
-func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
+func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (hasChanged bool) {
 	if wide == r.wide {
 		return false
 	}
@@ -34,7 +34,7 @@ func (r *Reconciler) applyWideRules(wide *policy.WideRules) (hasChanged bool) {
 	f.hasNewSafetyRule = f.hasNewSafetyRule || selection.GetScheduledSafetyVersion() > previous.GetScheduledSafetyVersion()
 	if f.hasHorizons() {
 		if started := selection.FindStartedRule(previous); started != nil {
-			r.handleRuleStart(started)
+			r.handleRuleStart(now, started)
 		}
 	}
 	return hasChanged

@@ -1,0 +1,52 @@
+package simulation
+
+import "time"
+
+// clockJump is a step of the store's clock. size is not negative.
+type clockJump struct {
+	at, size time.Duration
+}
+
+// jumpObservation is what one epoch can know of the jumps of the store's clock.
+type jumpObservation struct {
+	isConfirmed bool
+	// confirmedAt is the true time at which the latest confirmation was requested.
+	confirmedAt time.Duration
+	// hasMissedJump stays set, because the owner may have taken steps for passed since.
+	hasMissedJump bool
+}
+
+func (o *oracle) observeClockReading(depot *ownedDepot, startedAt time.Duration) {
+	o.mayHaveMissedJump(depot)
+	depot.isConfirmed, depot.confirmedAt = true, startedAt
+}
+
+// mayHaveMissedJump is false if each jump lay alone between two of the owner's confirmations,
+// and was too large for the time between them. Its reports of enforcement must then be true.
+func (o *oracle) mayHaveMissedJump(depot *ownedDepot) bool {
+	recentCount := 0
+	for _, jump := range o.store.clockJumps {
+		if jump.at < depot.confirmedAt {
+			continue
+		}
+		recentCount++
+		interval := o.now - depot.confirmedAt
+		if !depot.isConfirmed || recentCount > 1 || jump.size <= interval+interval/25 {
+			depot.hasMissedJump, o.hasMissedJump = true, true
+		}
+	}
+	return depot.hasMissedJump
+}
+
+// mayAnyOwnerHaveMissedJump includes the former owners, whose reports on totals the store keeps.
+func (o *oracle) mayAnyOwnerHaveMissedJump() bool {
+	if len(o.store.clockJumps) == 0 {
+		return false
+	}
+	for _, c := range o.controllers {
+		for _, depot := range c.owned {
+			o.mayHaveMissedJump(depot)
+		}
+	}
+	return o.hasMissedJump
+}
