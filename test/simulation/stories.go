@@ -271,19 +271,32 @@ func (w *world) runRepeatedEditsOrTakeovers() {
 	w.runUntil(end)
 }
 
-// runCutAmidEdits requires that 40 edits a second do not delay a safety cut.
+// runCutAmidEdits requires that 40 edits a second do not delay a safety cut. Its second starts
+// late only for a charger that is still applying a predecessor's grant, and so cannot answer the fence (S11).
 func (w *world) runCutAmidEdits() {
 	const editPeriod = 25 * time.Millisecond
 	d := w.drawDevice()
 	w.changeLabel()
 	w.saveRule(&wire.Rule{Id: "stop", Tier: "safety", Scope: &wire.Scope{Charger: d.slot.id}, MaxAmps: new(int32(0))})
+	fenceDeadline := w.now + d.applyDelay
 	for deadline := w.now + time.Second + d.linkDelay; d.commandAmps > 0 && w.oracle.violation == nil; {
+		if w.now < fenceDeadline && !w.isFenced(d) {
+			deadline = w.now + time.Second + 2*d.linkDelay // The answer travels too.
+		}
 		if w.now > deadline {
 			w.oracle.reportViolation(PropertyConvergence, "%v still has %d A, 1 s after a safety cap of 0 A", d, d.commandAmps)
 		}
 		w.changeLabel()
 		w.runUntil(w.now + editPeriod)
 	}
+}
+
+// isFenced reports whether no owner of the device's depot has a higher epoch than the device has in force.
+func (w *world) isFenced(d *device) bool {
+	return !slices.ContainsFunc(w.controllers[:], func(c *controller) bool {
+		depot := c.findDepot(d.slot.depotID)
+		return depot != nil && uint64(depot.reconciler.GetEpoch()) > d.logic.GetLimit().Epoch
+	})
 }
 
 // runLateStatus delivers one Status when a lease from it has nearly ended. Soon after the
