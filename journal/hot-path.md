@@ -22,7 +22,7 @@ The three hand-offs stay because a slow disk or a large entry must not delay a h
 Six virtual machines of 8 cores each ran `bench --scale 0.1 --rate 5000 --duration 6s`, with the variants in rotating order and new
 seeds. That is the full write load of `peak` with a tenth of its connections. The machines had noisy hosts: CPU repeats within about 0.15 cores,
 except for some quiet runs that needed a fifth less. The convergence p99 of one build ranged from 9 to 41 ms, so only medians of latency are used.
-Figures are medians of 3 to 6 runs, on this one shape of workload.
+Figures are medians of 3 to 6 runs, on this one shape of workload. None is from the full fleet or from 50,000 changes/s.
 
 ## Roofline
 
@@ -104,5 +104,7 @@ parallel, as does `topology export` by depot. The start of `dev` has both ends o
 - **Decoding through YAML nodes and validating twice matter.** Decoding with validation is 6 to 8 µs of a request's 120 to 200. Typed decoding would need
   a second set of rules and errors, for at most 3% of the api. The store validates again because it does not trust an api node's build.
 - **The api's timer saves messages.** The rule that batches grow with the unanswered ones already did.
+- **The applier has time to send.** With 600,000 chargers on 16 machines it was saturated, and spent 1.6 of its 9.2 s on sending. More than eight messages now
+  go to another goroutine. That change has not been measured.
 - **A rewritten function is the one that was read.** `58a9a4f` replaced the session's sender after a rebase, and dropped the updates of fleet and label
   rules for five minutes. Only end-to-end tests noticed.

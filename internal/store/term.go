@@ -20,6 +20,10 @@ import (
 // timerInterval is the resolution of schedules and of controller timeouts.
 const timerInterval = 10 * time.Millisecond
 
+// maxInlineFlushCount messages take about 0.2 ms to send. More are worth waking another
+// thread, because the applier limits the store's throughput.
+const maxInlineFlushCount = 8
+
 var errNotLeader = status.Error(codes.Unavailable, "this store member is not the leader")
 
 type termConfig struct {
@@ -132,13 +136,21 @@ func (t *leaderTerm) sendEffects() {
 	t.mutex.Lock()
 	sessions := slices.Collect(maps.Values(t.sessions))
 	t.mutex.Unlock()
-	for _, session := range sessions {
-		session.sender.Flush()
+	replySenders := t.replySenders
+	t.replySenders = nil
+	send := func() {
+		for _, session := range sessions {
+			session.sender.Flush()
+		}
+		for _, sender := range replySenders {
+			sender.Flush()
+		}
 	}
-	for _, sender := range t.replySenders {
-		sender.Flush()
+	if len(sessions)+len(replySenders) > maxInlineFlushCount {
+		go send()
+	} else {
+		send()
 	}
-	t.replySenders = slices.Delete(t.replySenders, 0, len(t.replySenders))
 }
 
 // runTimers proposes what time alone causes, until the term ends.
