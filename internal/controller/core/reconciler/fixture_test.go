@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -28,7 +29,6 @@ var (
 // fixture connects a reconciler to reference chargers and to a model of the
 // store. Messages take one step unless a link is delayed, and each link can be switched off.
 type fixture struct {
-	storeClockError time.Duration
 	// usesFleetRules gives every rule the fleet as its scope.
 	usesFleetRules bool
 	wide           *policy.WideRules
@@ -50,6 +50,10 @@ type fixture struct {
 	dropsWrites        bool
 	writeCount         int
 	deliveries         []delivery.Delivery
+
+	storeClockError time.Duration
+	// capReport is the latest that was committed.
+	capReport *wire.CapReport
 }
 
 type message struct {
@@ -307,6 +311,7 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 }
 
 func (f *fixture) commit(write *wire.DepotWrite) {
+	f.capReport = cmp.Or(write.CapReport, f.capReport)
 	if isHeartbeat := write.CapReport != nil && len(write.Records) == 0; !isHeartbeat {
 		f.writeCount++
 	}

@@ -45,11 +45,14 @@ type capHistory struct {
 
 // observeConfirmation reports whether a heartbeat is due. All depots have theirs at the
 // same multiples of the store's clock, so they share log entries.
-func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bool) {
+// jump is how far that clock has gained on the owner's since the previous confirmation.
+func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime, jump time.Duration) (needsStep bool) {
 	h := &r.history
 	if r.failure != nil {
 		return false
 	}
+	// An owner whose clock missed most of the interval may have dated the end of an excess too early.
+	h.isInterrupted = h.isInterrupted || jump > 0 && 2*jump > storeTime.Sub(h.observedUntil)
 	if h.observedUntil == 0 {
 		h.restartObservation(storeTime, wire.CapGap_CAUSE_NO_OWNER)
 	} else if h.isInterrupted || storeTime.Sub(h.observedUntil).Abs() > caphistory.MaxConfirmationInterval {

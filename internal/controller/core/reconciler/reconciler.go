@@ -210,7 +210,8 @@ func listRuleIDs(ids []string, rules []*wire.Rule) []string {
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
 func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
-	isFirst := !r.authority.GetClock().IsKnown()
+	clock := r.authority.GetClock()
+	isFirst, previousJumpSum := !clock.IsKnown(), clock.GetJumpSum()
 	r.authority.HandleConfirmation(now, startedAt, storeTime)
 	r.reviewStepDelays(now)
 	// A step that a jump has delayed passes later than the start of its rule.
@@ -224,7 +225,7 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
-	isReportDue := r.observeConfirmation(storeTime)
+	isReportDue := r.observeConfirmation(storeTime, clock.GetJumpSum()-previousJumpSum)
 	// Waiting increases may need the current that a step or a settled vehicle has freed.
 	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || len(r.waiting.Indexes) > 0 && r.authority.HasExpiry()
 }

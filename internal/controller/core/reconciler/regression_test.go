@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -95,4 +96,19 @@ func TestNewOwnerDoesNotReportAnUnknownFallbackAsZero(t *testing.T) {
 	f.takeOver()
 	f.run(time.Second)
 	require.EqualValues(t, 6, f.getReport("a").FallbackAmps)
+}
+
+// An owner whose clock stands still dates the end of an excess by its latest confirmation.
+func TestHistoryHasAGapWhileTheOwnersClockStalls(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a")
+	f.takeOver()
+	f.run(2 * time.Second)
+
+	f.storeClockError += caphistory.MaxConfirmationInterval / 2
+	expectedFrom := f.readStoreClock()
+	f.owner.HandleConfirmation(f.now, f.now, expectedFrom)
+	f.owner.Step(f.now)
+	f.run(2 * caphistory.HeartbeatPeriod)
+	require.EqualValues(t, expectedFrom, f.capReport.GetObservedFrom())
 }
