@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,6 +75,40 @@ func TestDarkDepotWithholdsOnlyWhatItHolds(t *testing.T) {
 	assert.Contains(t, c.runRefusedCLI(setRule+" 64"), "raises total_max_amps from 5 to 64")
 	c.setLinkLoss("w1", 0)
 	assert.Contains(t, c.runCLI("rule status feeder --wait --wait-timeout 2m"), "enforced")
+}
+
+func TestTotalGivesNoOtherDepotWhatAReadingFrees(t *testing.T) {
+	t.Parallel()
+	metered := newFeederDepot("east", "e1")
+	metered.Circuits[0].MaxBaseLoadAmps = 20
+	c := startUnverifiedCluster(t, metered, newFeederDepot("west", "w1"))
+	ctx := t.Context()
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			// A missed reading shows in the limits below.
+			_ = exec.CommandContext(ctx, binary, "meter", "report", "east", "main", "0", "0", "0",
+				"--api-url", c.APIURL, "--token-file", c.GetTokenPath(token.RoleMeter)).Run()
+		}
+	})
+	c.plug("e1", "w1")
+	const setRule = "rule set feeder --tier utility --labels feeder=f7 --total-max-amps"
+	c.runCLI(setRule + " 40")
+	// Both get 10 A beside the worst case, and only e1 gets the 20 A that its meter frees.
+	c.waitForLimits(limits{"e1": 30, "w1": 10})
+
+	c.patchCharger("e1", object{"demand_max_amps": 0})
+	c.waitForLimits(limits{"w1": 20})
+	c.holdLimits(limits{"w1": 20}, 2*time.Second)
+
+	// w1 keeps 20 A, so the reading leaves no room for a vehicle at e1.
+	c.setLinkLoss("w1", 1)
+	c.runCLI(setRule + " 24")
+	c.waitForOutput("rule status feeder", `east +0 A +20 A`)
+	c.plug("e1")
+	c.waitForLimits(limits{"e1": 0})
+	c.holdLimits(limits{"e1": 0}, 2*time.Second)
 }
 
 func TestScheduledTotalHoldsFromItsStartWithoutServers(t *testing.T) {

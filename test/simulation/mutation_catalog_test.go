@@ -274,7 +274,7 @@ var mutations = []mutation{
 		{totalsFile, "usage.Version < budget.RaisedVersion || ", ""},
 	}},
 	{"S16 owner reports a budget that it has only applied", []edit{
-		{budgetReportFile, "max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold(unit.Amps(*budget.MaxAmps)))", "unit.Amps(*budget.MaxAmps) + 0*bounds[0]"},
+		{budgetReportFile, "max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold())", "unit.Amps(*budget.MaxAmps) + 0*bounds[0]"},
 	}},
 	{"S16 scheduled budget is free before its steps are confirmed", []edit{
 		{budgetReportFile, "max(usage.HeldAmps, int32(boundAmps))", "usage.HeldAmps + 0*int32(boundAmps)"},

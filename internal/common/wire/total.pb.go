@@ -187,11 +187,14 @@ type BudgetUsage struct {
 	HeldAmps int32 `protobuf:"varint,3,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
 	// 0 for an active budget, and the start of a scheduled one.
 	HeldFromUnixMicros int64 `protobuf:"varint,4,opt,name=held_from_unix_micros,json=heldFromUnixMicros,proto3" json:"held_from_unix_micros,omitempty"`
-	// The part that the owner cannot cut: the base load and the silent chargers.
-	FixedAmps     int32 `protobuf:"varint,5,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
-	BaseLoadAmps  int32 `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The part that the owner cannot cut: the silent chargers and the base load, which
+	// counts at no less than max_base_load_amps here and in held_amps.
+	FixedAmps    int32 `protobuf:"varint,5,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
+	BaseLoadAmps int32 `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	// The base load without readings.
+	MaxBaseLoadAmps int32 `protobuf:"varint,7,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BudgetUsage) Reset() {
@@ -266,6 +269,13 @@ func (x *BudgetUsage) GetBaseLoadAmps() int32 {
 	return 0
 }
 
+func (x *BudgetUsage) GetMaxBaseLoadAmps() int32 {
+	if x != nil {
+		return x.MaxBaseLoadAmps
+	}
+	return 0
+}
+
 // Budget is a depot's part of one total.
 type Budget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -283,6 +293,7 @@ type Budget struct {
 	HeldFromUnixMicros int64 `protobuf:"varint,7,opt,name=held_from_unix_micros,json=heldFromUnixMicros,proto3" json:"held_from_unix_micros,omitempty"`
 	FixedAmps          int32 `protobuf:"varint,8,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
 	BaseLoadAmps       int32 `protobuf:"varint,11,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	MaxBaseLoadAmps    int32 `protobuf:"varint,12,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
 	IsScheduled        bool  `protobuf:"varint,9,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
 	// It was lowered while the total was exceeded, and not only to serve another depot.
 	IsEnforcing   bool `protobuf:"varint,10,opt,name=is_enforcing,json=isEnforcing,proto3" json:"is_enforcing,omitempty"`
@@ -379,6 +390,13 @@ func (x *Budget) GetFixedAmps() int32 {
 func (x *Budget) GetBaseLoadAmps() int32 {
 	if x != nil {
 		return x.BaseLoadAmps
+	}
+	return 0
+}
+
+func (x *Budget) GetMaxBaseLoadAmps() int32 {
+	if x != nil {
+		return x.MaxBaseLoadAmps
 	}
 	return 0
 }
@@ -590,7 +608,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfallback_amps\x18\x04 \x01(\x05R\ffallbackAmps\x12*\n" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
-	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xd5\x01\n" +
+	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\x82\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -598,7 +616,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x15held_from_unix_micros\x18\x04 \x01(\x03R\x12heldFromUnixMicros\x12\x1d\n" +
 	"\n" +
 	"fixed_amps\x18\x05 \x01(\x05R\tfixedAmps\x12$\n" +
-	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\"\xfe\x02\n" +
+	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
+	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\"\xab\x03\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -609,7 +628,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x15held_from_unix_micros\x18\a \x01(\x03R\x12heldFromUnixMicros\x12\x1d\n" +
 	"\n" +
 	"fixed_amps\x18\b \x01(\x05R\tfixedAmps\x12$\n" +
-	"\x0ebase_load_amps\x18\v \x01(\x05R\fbaseLoadAmps\x12!\n" +
+	"\x0ebase_load_amps\x18\v \x01(\x05R\fbaseLoadAmps\x12+\n" +
+	"\x12max_base_load_amps\x18\f \x01(\x05R\x0fmaxBaseLoadAmps\x12!\n" +
 	"\fis_scheduled\x18\t \x01(\bR\visScheduled\x12!\n" +
 	"\fis_enforcing\x18\n" +
 	" \x01(\bR\visEnforcing\"\x9d\x01\n" +

@@ -77,6 +77,7 @@ func (m *BudgetUsage) CloneVT() *BudgetUsage {
 	r.HeldFromUnixMicros = m.HeldFromUnixMicros
 	r.FixedAmps = m.FixedAmps
 	r.BaseLoadAmps = m.BaseLoadAmps
+	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -102,6 +103,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.HeldFromUnixMicros = m.HeldFromUnixMicros
 	r.FixedAmps = m.FixedAmps
 	r.BaseLoadAmps = m.BaseLoadAmps
+	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	r.IsScheduled = m.IsScheduled
 	r.IsEnforcing = m.IsEnforcing
 	if len(m.unknownFields) > 0 {
@@ -286,6 +288,9 @@ func (this *BudgetUsage) EqualVT(that *BudgetUsage) bool {
 	if this.BaseLoadAmps != that.BaseLoadAmps {
 		return false
 	}
+	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -333,6 +338,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.BaseLoadAmps != that.BaseLoadAmps {
+		return false
+	}
+	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -612,6 +620,11 @@ func (m *BudgetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxBaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.BaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
 		i--
@@ -676,6 +689,11 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxBaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.BaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
@@ -995,6 +1013,9 @@ func (m *BudgetUsage) SizeVT() (n int) {
 	if m.BaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
 	}
+	if m.MaxBaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1038,6 +1059,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.BaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
+	}
+	if m.MaxBaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1568,6 +1592,25 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBaseLoadAmps", wireType)
+			}
+			m.MaxBaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1839,6 +1882,25 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBaseLoadAmps", wireType)
+			}
+			m.MaxBaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBaseLoadAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

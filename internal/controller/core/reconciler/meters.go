@@ -249,16 +249,11 @@ func (s *Snapshot) allocatePreview(p *planner, limits *policy.Policy) {
 	p.allocate(p.allocateWorstCase(limits, s.demands, s.loads, isFast), s.demands, s.loads)
 }
 
-// getWorstCaseHold returns what the depot would draw after its readings end if the chargers
-// would then exceed budgetAmps, and otherwise 0. A lower budget releases nothing before that.
-func (r *Reconciler) getWorstCaseHold(budgetAmps unit.Amps) unit.Amps {
+// getWorstCaseHold returns what the depot may draw after its low readings end, or 0 without any.
+// No other depot may get that current, because its grants would not end with these readings.
+func (r *Reconciler) getWorstCaseHold() unit.Amps {
 	if !r.policy.HasLowReading() {
 		return 0
 	}
-	baseLoad := r.layout.SumMaxBaseLoad()
-	baseLoadAmps, amps := r.layout.GetPhases(baseLoad, r.layout.Root)[0], r.getRootAmps(baseLoad, r.authority.GetWorstCaseSums())
-	if amps <= max(budgetAmps, baseLoadAmps) {
-		return 0
-	}
-	return amps
+	return r.getRootAmps(r.layout.SumMaxBaseLoad(), r.authority.GetWorstCaseSums())
 }

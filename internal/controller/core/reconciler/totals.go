@@ -75,12 +75,15 @@ func (r *Reconciler) reportBudgets(now unit.Instant) {
 // measureUsage returns nil for a scheduled budget that the horizons do not reflect yet.
 func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 	a, f := r.authority, &r.future
+	maxBaseLoad := r.layout.SumMaxBaseLoad()
+	maxBaseLoadAmps := int32(slices.Max(r.layout.GetPhases(maxBaseLoad, r.layout.Root)))
 	if budget := r.policy.GetRule(budgetID); budget != nil {
 		bounds, _ := a.GetBounds()
 		baseLoad := r.policy.BaseLoad
 		return &wire.BudgetUsage{
-			Version: budget.Version, HeldAmps: int32(max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold(unit.Amps(*budget.MaxAmps)))),
-			FixedAmps: int32(r.sumFixed(baseLoad, a.GetExposureAfterSteps)), BaseLoadAmps: int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root))),
+			Version: budget.Version, HeldAmps: int32(max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold())),
+			FixedAmps:    int32(max(r.sumFixed(baseLoad, a.GetExposureAfterSteps), r.sumFixed(maxBaseLoad, a.GetExposureAfterSteps))),
+			BaseLoadAmps: int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root))), MaxBaseLoadAmps: maxBaseLoadAmps,
 		}
 	}
 	budget, storeTime := f.rules.GetRule(budgetID), a.GetClock().GetPassedTime()
@@ -92,14 +95,13 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 	if !exists || startsAt.Sub(storeTime) > schedule.Lookahead {
 		return usage
 	}
-	baseLoad := r.layout.SumMaxBaseLoad()
-	usage.HeldFromUnixMicros, usage.BaseLoadAmps = int64(startsAt), int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root)))
-	usage.FixedAmps = int32(r.sumFixed(baseLoad, func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) }))
+	usage.HeldFromUnixMicros, usage.BaseLoadAmps, usage.MaxBaseLoadAmps = int64(startsAt), maxBaseLoadAmps, maxBaseLoadAmps
+	usage.FixedAmps = int32(r.sumFixed(maxBaseLoad, func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) }))
 	// The latest horizon up to the start has the budget's cap, or a lower one. Without any, the rating is within the budget.
 	boundAmps := r.layout.Circuits[r.layout.Root].RatingAmps
 	for position, h := range f.plan.Horizons {
 		if h.StartsAt <= startsAt {
-			boundAmps = r.getRootAmps(baseLoad, a.GetHorizonSums(position))
+			boundAmps = r.getRootAmps(maxBaseLoad, a.GetHorizonSums(position))
 		}
 	}
 	usage.HeldAmps = max(usage.HeldAmps, int32(boundAmps))

@@ -246,11 +246,12 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 	// Only a restore, chargers of another depot on these wires, or a base load can add to them.
 	mayHoldMore := budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
 	if !mayHoldMore {
-		heldAmps = min(heldAmps, budget.HeldAmps+max(usage.BaseLoadAmps-budget.BaseLoadAmps, 0))
+		addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
+		heldAmps = min(heldAmps, budget.HeldAmps+addedAmps)
 	}
 	hasChanged = heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion
 	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
-	budget.ReportedVersion, budget.BaseLoadAmps = usage.Version, usage.BaseLoadAmps
+	budget.ReportedVersion, budget.BaseLoadAmps, budget.MaxBaseLoadAmps = usage.Version, usage.BaseLoadAmps, usage.MaxBaseLoadAmps
 	return hasChanged
 }
 

@@ -96,6 +96,11 @@ func (p *budgetPlan) checkNearStart(nowMicros, startMicros int64) (isNear bool) 
 // setGoal adds a part of spareAmps to the share, so that an arriving vehicle rarely waits
 // for a division. Within a margin the budget stays, or each arrival would change all of them.
 func (e *budgetEntry) setGoal(spareAmps int32) {
+	// The fixed currents exceed the total, and a low reading would pass this share on to chargers.
+	if e.budget.MaxBaseLoadAmps > 0 && e.claim.ShareAmps < e.claim.StageAmps[division.StageFixed] {
+		e.goalAmps = 0
+		return
+	}
 	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, topology.MaxCircuitAmps) }
 	e.goalAmps = e.budget.Amps
 	if e.goalAmps < addSpare(spareAmps/2) || e.goalAmps > addSpare(spareAmps) {
