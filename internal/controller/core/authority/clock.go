@@ -40,9 +40,14 @@ func (c *Clock) GetPassedTime() unit.StoreTime {
 	return c.passedTime
 }
 
-// GetStoreTime returns an upper bound of the store's clock at an instant near the confirmation.
+// GetStoreTime returns an upper bound of the store's clock at an instant, if the two clocks run alike.
 func (c *Clock) GetStoreTime(instant unit.Instant) unit.StoreTime {
 	return c.storeTime.Add(instant.Sub(c.ConfirmedAt))
+}
+
+// GetLatestStoreTime is GetStoreTime for an owner's clock that may be 1% slow.
+func (c *Clock) GetLatestStoreTime(now unit.Instant) unit.StoreTime {
+	return c.storeTime.Add(c.getMaxAdvance(now))
 }
 
 // GetEarliest returns a lower bound of the instant at which the store's clock shows storeTime.
@@ -111,7 +116,7 @@ func (a *Authority) HandleActivation(now unit.Instant, startsAt unit.StoreTime) 
 	c := &a.clock
 	c.passedTime = max(c.passedTime, startsAt)
 	// An activation that a jump has caused precedes the confirmation that shows the jump.
-	if startsAt.Sub(c.storeTime) <= c.getMaxAdvance(now) {
+	if startsAt <= c.GetLatestStoreTime(now) {
 		c.steadyTime = max(c.steadyTime, startsAt)
 	}
 }

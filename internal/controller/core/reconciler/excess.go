@@ -99,7 +99,8 @@ func (r *Reconciler) updateExcesses(now unit.Instant) (isComplete bool) {
 		r.scanAt = min(r.scanAt, w.nextSearchAt)
 		return true
 	}
-	storeTime := int64(r.authority.GetClock().GetStoreTime(now))
+	// An end that is dated too early would show an exceeded cap as enforced.
+	storeTime := int64(r.authority.GetClock().GetLatestStoreTime(now))
 	for position, excess := range h.open {
 		h.open[position] = r.continueExcess(excess, storeTime)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -111,4 +112,29 @@ func TestHistoryHasAGapWhileTheOwnersClockStalls(t *testing.T) {
 	f.owner.Step(f.now)
 	f.run(2 * caphistory.HeartbeatPeriod)
 	require.EqualValues(t, expectedFrom, f.capReport.GetObservedFrom())
+}
+
+func TestEndOfAnExcessAllowsForASlowClock(t *testing.T) {
+	const elapsed = 990 * time.Millisecond
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a")
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.run(2 * time.Second)
+	f.devices["a"].dropsDownlink = true
+	f.putRule(&wire.Rule{Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(10))})
+	f.run(100 * time.Millisecond)
+
+	// The owner's clock counts elapsed in one true second, and no confirmation corrects it.
+	trueEnd := f.readStoreClock().Add(time.Second)
+	f.now = f.now.Add(elapsed)
+	f.deleteRule("cap")
+	f.owner.Step(f.now)
+	for range 2 * caphistory.HeartbeatPeriod / stepDuration {
+		if f.advance(stepDuration); len(f.capReport.GetEndedExcesses()) > 0 {
+			break
+		}
+	}
+	require.Len(t, f.capReport.GetEndedExcesses(), 1)
+	require.GreaterOrEqual(t, f.capReport.EndedExcesses[0].End, int64(trueEnd))
 }
