@@ -90,11 +90,11 @@ func (b *depotBatch) reset() {
 	b.depots = slices.Delete(b.depots, 0, len(b.depots))
 }
 
-// stepDepotsSoon leaves a large batch to runTimers, so that the caller can
-// receive its next message, which may hold a safety rule.
-func (c *Controller) stepDepotsSoon(depots []*depot) {
-	if len(depots) < parallelStepCount {
-		for deadline := c.readClock() + maxInlineStepDuration; len(depots) > 0 && c.readClock() < deadline; depots = depots[1:] {
+// stepDepotsSoon leaves a large batch, and what exceeds inlineBudget, to runTimers, so that
+// the caller can receive its next message, which may hold a safety rule.
+func (c *Controller) stepDepotsSoon(depots []*depot, inlineBudget time.Duration) {
+	if len(depots) < parallelStepCount && inlineBudget > 0 {
+		for deadline := c.readClock() + inlineBudget; len(depots) > 0 && c.readClock() < deadline; depots = depots[1:] {
 			c.stepDepot(depots[0])
 		}
 		c.flushOutput()

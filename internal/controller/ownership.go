@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
@@ -10,8 +11,8 @@ import (
 )
 
 // applyUpdate applies the depots' part of an update from the store. Depots with
-// a new safety rule or reading are stepped first.
-func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch) {
+// a new safety rule or reading are stepped first, and the others for at most inlineBudget.
+func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *depotBatch, inlineBudget time.Duration) {
 	if update.Complete {
 		c.releaseUnlisted(update.Depots)
 	}
@@ -43,7 +44,7 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 		}
 	}
 	c.stepDepots(urgent.depots)
-	c.stepDepotsSoon(routine.depots)
+	c.stepDepotsSoon(routine.depots, inlineBudget)
 	urgent.reset()
 	routine.reset()
 }

@@ -200,11 +200,14 @@ func (s *session) getStreamNumber() uint64 {
 func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *time.Timer) error {
 	var urgent, routine depotBatch
 	var assembler wire.SessionAssembler
+	var load receiverLoad
 	for {
+		load.startWaiting(s.controller.readClock())
 		message, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		inlineBudget := load.startWorking(s.controller.readClock())
 		update, err := assembler.AddMessage(message)
 		if err != nil {
 			return err
@@ -216,7 +219,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 		s.controller.timeline.RecordAges(s.openedAt, update.RevisionAges)
-		s.controller.applyUpdate(update, &urgent, &routine)
+		s.controller.applyUpdate(update, &urgent, &routine, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
 			watchdog.Reset(streamTimeout)
