@@ -40,11 +40,25 @@ const readingAction = "GetCompositeSchedule"
 // many models compute it wrongly.
 func (s *Session) newReadingCall(now time.Time) *call {
 	payload := formatPayload(`{%q:0,"duration":1}`, s.config.Version.choose("connectorId", "evseId"))
-	period := time.Duration(s.grants.encoding.GetReadingPeriodSeconds()) * time.Second
-	s.clock.readingDueAt = now.Add(cmp.Or(period, defaultReadingPeriod))
+	s.clock.readingDueAt = now.Add(s.getNextReadingDelay(now))
 	return &call{action: readingAction, payload: payload, handleReply: func(arrival time.Time, reply Frame) {
 		s.handleReading(now, arrival, reply)
 	}}
+}
+
+func (s *Session) getReadingPeriod() time.Duration {
+	return cmp.Or(time.Duration(s.grants.encoding.GetReadingPeriodSeconds())*time.Second, defaultReadingPeriod)
+}
+
+// getNextReadingDelay counts the period from the anchor of the latest grant. A probe's
+// reading that is too early for a renewal would otherwise postpone it by a whole period.
+func (s *Session) getNextReadingDelay(now time.Time) time.Duration {
+	period := s.getReadingPeriod()
+	anchorAge := now.Unix() - s.grants.highest.GetOcpp().GetAnchor()
+	if anchorAge > 0 && anchorAge < int64(period/time.Second) {
+		return period - time.Duration(anchorAge)*time.Second
+	}
+	return period
 }
 
 func (s *Session) handleReading(sentAt, now time.Time, reply Frame) {

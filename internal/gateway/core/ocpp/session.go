@@ -20,8 +20,11 @@ import (
 )
 
 const (
-	// ReplyTimeout is the time without a reply after which the connection is closed (O2).
+	// ReplyTimeout is the least time without a reply after which the connection is closed (O2).
 	ReplyTimeout = 10 * time.Second
+	// InitialReplyTimeout suits the longest lease. It applies until the first grant, because
+	// a charger that is too slow for it would never get one.
+	InitialReplyTimeout = 30 * time.Second
 	// MaxMessagesPerSecond and maxBytesPerSecond bound what a peer sends unasked. A
 	// charger that empties its queue after an outage waits for each reply.
 	MaxMessagesPerSecond = 200
@@ -161,7 +164,19 @@ func (s *Session) getReplyDeadline() time.Time {
 	if s.outstanding.isUpstream && s.grants.unsent != nil {
 		return s.outstanding.sentAt.Add(upstreamCallPreemption)
 	}
-	return s.outstanding.sentAt.Add(ReplyTimeout)
+	return s.outstanding.sentAt.Add(s.getReplyTimeout())
+}
+
+// getReplyTimeout follows the lease. Safety does not depend on it: it frees a connection
+// on which a call was lost, early enough for the next one to renew the lease.
+func (s *Session) getReplyTimeout() time.Duration {
+	switch {
+	case s.outstanding.isUpstream:
+		return ReplyTimeout
+	case s.grants.encoding == nil:
+		return InitialReplyTimeout
+	}
+	return max(ReplyTimeout, s.getReadingPeriod())
 }
 
 func (s *Session) expireCall(now time.Time) {
@@ -170,7 +185,7 @@ func (s *Session) expireCall(now time.Time) {
 	case expired.isUpstream:
 		s.outstanding, s.proxy.abandoned = nil, expired
 	default:
-		s.output.Failure = fmt.Errorf("%w to %s within %v", ErrReplyTimeout, expired.action, ReplyTimeout)
+		s.output.Failure = fmt.Errorf("%w to %s within %v", ErrReplyTimeout, expired.action, s.getReplyTimeout())
 	}
 }
 

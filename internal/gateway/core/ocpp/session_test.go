@@ -258,3 +258,36 @@ func TestFirstCallWaitsForABootNotification(t *testing.T) {
 	require.Empty(t, output.ToCharger)
 	require.Len(t, session.Step(output.Deadline).ToCharger, 1)
 }
+
+func TestReplyTimeoutFollowsTheLease(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ReadingPeriodSeconds = 30 })
+	h.isStalled = true
+	h.sendGrant(20, 6)
+	h.advance(29 * time.Second)
+	require.NoError(t, h.failure)
+	h.advance(time.Second)
+	require.ErrorIs(t, h.failure, ocpp.ErrReplyTimeout)
+}
+
+func TestFirstReadingMayTakeLongerThanTheShortestLeaseAllows(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.isStalled = true
+	h.connect()
+	h.advance(14 * time.Second)
+	h.isStalled = false
+	h.exchange()
+	require.NoError(t, h.failure)
+	require.NotNil(t, h.status)
+}
+
+func TestProbeDoesNotPostponeTheReadingForARenewal(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	grant := h.newGrant(20, 6)
+	h.session.HandleGrant(h.now, grant)
+	h.advance(7 * time.Second)
+	h.session.HandleGrant(h.now, grant)
+	h.exchange()
+	require.Equal(t, grant.Ocpp.Anchor+7, h.status.Ocpp.Anchor)
+	h.advance(3 * time.Second)
+	require.Equal(t, grant.Ocpp.Anchor+10, h.status.Ocpp.Anchor)
+}
