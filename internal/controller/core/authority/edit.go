@@ -53,7 +53,10 @@ func (a *Authority) continuesCharger(index int, old *Authority, previous int) bo
 func (a *Authority) copyCharger(index int, old *Authority, previous int) {
 	c, known := &a.chargers[index], &old.chargers[previous]
 	c.epoch, c.sequence, c.isFenced, c.goal = known.epoch, known.sequence, known.isFenced, known.goal
-	c.binding.deviceID, c.isConfigured = known.binding.deviceID, known.isConfigured
+	c.binding.deviceID = known.binding.deviceID
+	if !known.isConfigured {
+		a.withdrawSetup(index)
+	}
 	a.ledger.CopyAccount(index, old.ledger, previous)
 	// A stored hold runs from its write, which was before now.
 	if r := &a.writer.records[index]; r.usable.heldUntil != unit.DistantFuture {

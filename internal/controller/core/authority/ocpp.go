@@ -27,7 +27,7 @@ func getHighestFallback(config *layout.Charger) unit.Amps {
 func (a *Authority) inheritSetup(index int) {
 	config := &a.layout.Chargers[index]
 	if config.OCPP != nil && config.OCPP.Trust == topology.TrustUncontrolled {
-		a.chargers[index].isConfigured = false
+		a.withdrawSetup(index)
 	}
 	// A draining charger's ceilings cover it, and an isolated one must stay at 0 A.
 	if !config.Draining {
@@ -58,7 +58,7 @@ func (a *Authority) countUnlessTrusted(index int) {
 // CountAtHardwareMax records that an OCPP charger's profiles cannot be relied on until its next setup.
 func (a *Authority) CountAtHardwareMax(now unit.Instant, index int) {
 	previousAmps := a.ledger.GetExposure(index)
-	a.chargers[index].isConfigured = false
+	a.withdrawSetup(index)
 	if a.countUnlessTrusted(index); a.ledger.GetExposure(index) > previousAmps {
 		a.withdrawEnforcement(now, index)
 	}
@@ -66,8 +66,24 @@ func (a *Authority) CountAtHardwareMax(now unit.Instant, index int) {
 
 // RecordSetup records that the charger holds the guard, and no profile above its lease.
 func (a *Authority) RecordSetup(index int) {
-	a.chargers[index].isConfigured, a.chargers[index].setupWriteNumber = true, a.writer.lastNumber+1
+	a.setConfigured(index, true)
+}
+
+func (a *Authority) withdrawSetup(index int) {
+	if a.chargers[index].isConfigured {
+		a.setConfigured(index, false)
+	}
+}
+
+func (a *Authority) setConfigured(index int, isConfigured bool) {
+	a.chargers[index].isConfigured, a.chargers[index].setupWriteNumber = isConfigured, a.writer.lastNumber+1
 	a.writer.urgent.Add(index)
+}
+
+// AllowsSetup reports whether the store, too, has no setup of the charger. A failed write of
+// the guard deletes it, and a successor must not rely on it then (O6).
+func (a *Authority) AllowsSetup(index int) bool {
+	return !a.chargers[index].isConfigured && a.chargers[index].setupWriteNumber == 0
 }
 
 // resolveSetup follows the commit of a write with the charger's record.

@@ -67,7 +67,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	granted := o.lease.terms.ApplySteps(o.getImminentTime(now))
 	// Only a cut goes to a charger that has just refused a grant.
 	hasChanged := !terms.IsEqual(granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
-	needsSetup := !a.IsConfigured(o.Index) && !o.lease.isSetup
+	needsSetup := a.AllowsSetup(o.Index) && !o.lease.isSetup
 	mayRelease := a.IsTrusted(o.Index) && !o.lease.isTrusted
 	isDue := o.needsGrant || hasChanged || (needsSetup || mayRelease) && o.retryAt == unit.DistantFuture
 	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
@@ -171,7 +171,7 @@ func (o *ocpp) buildGrant(terms authority.Terms, from anchor) (*chargerpb.Grant,
 		Ocpp: &chargerpb.OcppGrant{
 			Encoding:         o.encoding,
 			Anchor:           time.UnixMicro(from.clock).Unix(),
-			IsSetup:          !a.IsConfigured(o.Index),
+			IsSetup:          a.AllowsSetup(o.Index),
 			AcceptedEpoch:    o.accepted.GetEpoch(),
 			AcceptedSequence: o.accepted.GetSequence(),
 		},
