@@ -108,9 +108,22 @@ func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) au
 // getImminentTime returns the store time up to which steps count as taken. A step is
 // early by its hold, and by the margin for drift since the renewal before.
 func (o *ocpp) getImminentTime(now unit.Instant) unit.StoreTime {
-	config := o.getConfig()
-	lead := getPeriodHold(config, 2*clockResolution) + getLeaseDuration(config)/50 + o.answerTime
-	return o.depot.Authority.GetClock().GetStoreTime(now.Add(lead))
+	return o.depot.Authority.GetClock().GetStoreTime(now.Add(getStepLead(o.getConfig()) + o.answerTime))
+}
+
+func getStepLead(config *layout.Charger) time.Duration {
+	return getPeriodHold(config, 2*clockResolution) + getLeaseDuration(config)/50
+}
+
+// GetLongestStepLead returns how long before a scheduled cap the first of the depot's
+// OCPP chargers steps down, or 0 if it has none.
+func GetLongestStepLead(depot *layout.Layout) (lead time.Duration) {
+	for index := range depot.Chargers {
+		if config := &depot.Chargers[index]; config.OCPP != nil {
+			lead = max(lead, getStepLead(config))
+		}
+	}
+	return lead
 }
 
 // needsRenewal is true from a third of the lease on. A constant limit is never renewed,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -23,6 +24,9 @@ const (
 	// nearDuration is the time before a start from which budgets follow demand. It
 	// exceeds a lease, so before it only fallbacks can reach the start.
 	nearDuration = 45 * time.Second
+	// stepNotice extends it for OCPP chargers, which step down early. They would otherwise
+	// go to their fallbacks before even the mildest cap. It allows for a slow charger's grant.
+	stepNotice = 30 * time.Second
 	// activationTimeout is how long a horizon outlives its start while the store has
 	// not yet activated its rules.
 	activationTimeout = 5 * time.Second
@@ -103,7 +107,7 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 
 func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy, started []*wire.Rule, calendar Calendar, now unit.StoreTime) {
 	h.Caps, h.ChargerCaps = caps.build()
-	nearFrom := h.StartsAt.Add(-nearDuration)
+	nearFrom := h.StartsAt.Add(-max(nearDuration, delivery.GetLongestStepLead(p.layout)+stepNotice))
 	if h.IsNear = now >= nearFrom; !h.IsNear {
 		p.ValidUntil = min(p.ValidUntil, nearFrom)
 		return
