@@ -99,11 +99,18 @@ func (c *depotChecker) hadNotice(node int, savedAt, startsAt int64) bool {
 	excluded := slices.Clone(c.run.unhealthy)
 	for _, index := range c.depot.nodes[node].chargers {
 		events := &c.chargers[index]
-		// The history does not show whether an OCPP charger follows steps.
-		if events.charger.ocpp != nil || len(events.states) == 0 {
+		model, settle := events.charger.ocpp, events.charger.settle
+		if len(events.states) == 0 || model != nil && model.isUncontrolled {
 			return false
 		}
-		excluded = append(excluded, interval{0, events.states[0].time}, interval{startsAt - events.charger.settle, never})
+		if model != nil {
+			settle = model.settle
+		}
+		excluded = append(excluded, interval{0, events.states[0].time}, interval{startsAt - settle, never})
+		if model != nil && !model.isLeased {
+			// Its clock is not trusted to take a step, so it must be reachable at the end.
+			excluded = append(excluded, interval{0, startsAt - settle - minNotice})
+		}
 		states := events.listStates(window)
 		for i := range states {
 			if i+1 < len(states) && !states[i].isReachable() {

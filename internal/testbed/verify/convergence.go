@@ -63,6 +63,7 @@ type referenceReplay struct {
 	tracked    []referenceCharger
 	cutTracker *cutTracker
 	baseLoads  []baseLoadChange
+	early      earlySteps
 	// slow is nil in a depot without slow chargers.
 	slow *slowTracker
 }
@@ -74,7 +75,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 		depotChecker: c, rules: rules, allocator: newAllocator(rules),
 		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot), baseLoads: c.listReferenceBaseLoads(),
 	}
-	r.slow = c.newSlowTracker(rules)
+	r.slow, r.early = c.newSlowTracker(rules), newEarlySteps(c.depot)
 	bounds := c.listBounds()
 	for index := range r.tracked {
 		r.tracked[index].boundAmps = noBound
@@ -87,14 +88,14 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 				r.applyBound(bounds[0])
 				bounds = bounds[1:]
 			case len(steps) > 0 && steps[0].time <= until && (len(exposures) == 0 || steps[0].time <= exposures[0].time):
-				r.applyBaseLoads(steps[0].time)
+				r.advanceTo(steps[0].time)
 				steps = r.applySteps(steps)
 			case len(exposures) > 0 && exposures[0].time <= until:
-				r.applyBaseLoads(exposures[0].time)
+				r.advanceTo(exposures[0].time)
 				r.applyExposure(exposures[0])
 				exposures = exposures[1:]
 			default:
-				r.applyBaseLoads(until)
+				r.advanceTo(until)
 				return
 			}
 		}
@@ -153,6 +154,7 @@ func (r *referenceReplay) applySteps(steps []ruleStep) []ruleStep {
 	}
 	for _, step := range steps[:count] {
 		r.rules.applyStep(step)
+		r.trackSchedule(step)
 		r.cutTracker.applyStep(step)
 	}
 	r.updateTargets(first.time, cause)
@@ -214,6 +216,7 @@ func (r *referenceReplay) applyState(s *state) {
 // updateTargets recomputes the reference after cause, which may be nil.
 func (r *referenceReplay) updateTargets(now int64, cause *change) {
 	r.allocator.computeTargets()
+	r.lowerTargetsEarly(now)
 	for index, target := range r.allocator.targets {
 		tracked := &r.tracked[index]
 		if target == tracked.target {

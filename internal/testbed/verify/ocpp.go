@@ -12,6 +12,8 @@ const (
 	defaultOCPPLeaseSeconds        = 300
 	defaultOCPPSettleSeconds       = 15
 	defaultOCPPReplyTimeoutSeconds = 60
+	// A reply takes at most a third of the lease, and maxOCPPReplyDelay (O2).
+	maxOCPPReplyDelay = int64(30 * time.Second)
 	// minClockStep is the least change of a clock that counts as a step.
 	minClockStep = int64(100 * time.Millisecond)
 )
@@ -34,6 +36,8 @@ type ocppModel struct {
 	lease, settle            int64
 	// hold bounds how long an owner counts a grant after sending it.
 	hold int64
+	// stepLead is how long before a scheduled cap the charger steps down (O4).
+	stepLead int64
 }
 
 // newOCPPModel returns nil for a native charger.
@@ -52,8 +56,10 @@ func newOCPPModel(source chargerJSON) *ocppModel {
 	if source.SettleSeconds != nil {
 		model.settle = int64(*source.SettleSeconds) * int64(time.Second)
 	}
+	replyTimeout := cmp.Or(source.OCPP.ReplyTimeoutSeconds, defaultOCPPReplyTimeoutSeconds) * int64(time.Second)
+	model.stepLead = (model.settle + replyTimeout + int64(3*time.Second)) * 103 / 100
 	if model.isLeased {
-		model.hold = (model.lease + (cmp.Or(source.OCPP.ReplyTimeoutSeconds, defaultOCPPReplyTimeoutSeconds)+1)*int64(time.Second)) * 104 / 100
+		model.hold = (model.lease + replyTimeout + int64(time.Second)) * 104 / 100
 	}
 	return model
 }
@@ -117,8 +123,7 @@ func (e *chargerEvents) getReservedOCPPAmps(index int) (amps int32) {
 		if g.time-earlier.time < model.hold {
 			amps = max(amps, earlier.limitAmps)
 		}
-		// A reply takes at most 10 s.
-		isSettling := model.settle > 0 && g.time-earlier.time < model.settle+int64(10*time.Second)
+		isSettling := model.settle > 0 && g.time-earlier.time < model.settle+min(model.lease/3, maxOCPPReplyDelay)
 		if earlier.key.compare(g.acceptedKey) <= 0 && !isSettling {
 			break
 		}
