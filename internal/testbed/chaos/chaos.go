@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	r.config.Workload.UseProtocol(config.Cluster.Protocol)
 	r.labelFeederDepots()
+	r.lengthenOCPPLeases()
 	// Writes must keep reaching the cluster while a fault stalls earlier ones.
 	r.config.ConnectionCount = min(minConnectionCount+connectionsPerDepot*len(r.getBusyDepots()), maxConnectionCount)
 	if err := r.runOnCluster(ctx, config.Cluster); err != nil {

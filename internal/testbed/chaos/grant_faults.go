@@ -79,15 +79,22 @@ func (i *injection) cutOffAcrossStart(ctx context.Context) error {
 // slowChargersDown uses an idle depot, whose targets stay the same for long enough to be reached.
 func (i *injection) slowChargersDown(ctx context.Context) error {
 	depot := drawElement(i.getIdleDepots(), i.random)
+	if i.hasOCPP && i.record.Number%2 == 1 {
+		depot = i.getLongLeaseDepot()
+	}
 	var ids []string
 	for _, charger := range depot.Chargers {
 		ids = append(ids, charger.ID)
 	}
+	remaining := depot.Chargers
 	drawMs := func(longest time.Duration) *float64 {
-		return new(float64(drawElement([]time.Duration{0, i.drawDuration(0, longest)}, i.random).Milliseconds()))
+		delay := drawElement([]time.Duration{0, i.drawDuration(0, longest)}, i.random)
+		return new(getDelayFactor(&remaining[0]) * float64(delay.Milliseconds()))
 	}
 	repair, err := i.patchChargers(ctx, ids, func() sim.ChargerPatch {
-		return sim.ChargerPatch{ApplyDelayMs: drawMs(maxApplyDelay), DelayMs: drawMs(maxLinkDelay)}
+		patch := sim.ChargerPatch{ApplyDelayMs: drawMs(maxApplyDelay), DelayMs: drawMs(maxLinkDelay)}
+		remaining = remaining[1:]
+		return patch
 	})
 	if err != nil {
 		return err

@@ -125,9 +125,14 @@ func (i *injection) waitUntilWritable(ctx context.Context) error {
 }
 
 func (i *injection) checkFleetIsAtFallbacks(ctx context.Context) error {
+	// The verifier checks these against their own leases.
+	hasLongLease := map[string]bool{}
+	for _, charger := range i.getLongLeaseDepot().Chargers {
+		hasLongLease[charger.ID] = charger.OCPP != nil
+	}
 	chargers, err := i.generator.ListChargers(ctx)
 	for _, charger := range chargers {
-		if charger.ActiveAmps != charger.FallbackAmps {
+		if charger.ActiveAmps != charger.FallbackAmps && !hasLongLease[charger.ID] {
 			return fmt.Errorf("charger %s is at %d A, expected its fallback of %d A", charger.ID, charger.ActiveAmps, charger.FallbackAmps)
 		}
 	}
