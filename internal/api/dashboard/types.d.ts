@@ -69,6 +69,8 @@ interface ChargerStatus {
   responsive: boolean;
   draining: boolean;
   pending_increase?: object;
+  uncontrolled_reason?: string;
+  fault?: string;
   explanation: string;
 }
 

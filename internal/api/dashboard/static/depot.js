@@ -12,6 +12,8 @@ import { conditions, createConditionBadge, renderDepotTotals } from "./summary.j
 import { renderTable } from "./table.js";
 
 const capScopeNotes = { own: "", each_depot: " (each depot)", total: " (this depot's part of a total)" };
+// A fault's text may differ for every charger. The table has them all.
+const maxCalloutCount = 5;
 
 /** @typedef {CircuitStatus & {path: string[]}} CircuitRow The path has the ids from the root to the circuit. */
 
@@ -72,9 +74,9 @@ function hasReported(charger) {
   return charger.connected || charger.rule_version > 0;
 }
 
-/** @param {ChargerStatus} charger @returns {Content} Of a charger that does not answer, only a bound is known. */
+/** @param {ChargerStatus} charger @returns {Content} Of a charger that does not answer or is uncontrolled, only a bound is known. */
 function formatLimit(charger) {
-  const isKnown = (charger.connected && charger.responsive) || charger.exposure_amps === 0;
+  const isKnown = (charger.connected && charger.responsive && !charger.uncontrolled_reason) || charger.exposure_amps === 0;
   return isKnown ? charger.limit_amps : `up to ${charger.exposure_amps}`;
 }
 
@@ -82,10 +84,22 @@ function formatLimit(charger) {
 function getChargerState(charger) {
   if (charger.draining) return ["warning", "draining"];
   if (!charger.connected) return ["critical", "disconnected"];
+  if (charger.uncontrolled_reason) return [charger.fault ? "critical" : "warning", "uncontrolled"];
+  if (charger.fault) return ["critical", "faulty"];
   if (!charger.responsive) return ["critical", "unresponsive"];
   if (charger.demand_max_amps === 0) return ["muted", "idle"];
   if (charger.limit_amps >= Math.max(charger.demand_min_amps, 1)) return ["ok", "charging"];
   return ["warning", charger.pending_increase ? "waiting" : "paused"];
+}
+
+/** @param {ChargerStatus[]} chargers @returns {Content[]} One callout for each kind of problem, the faults first. */
+function createChargerCallouts(chargers) {
+  const faulty = Map.groupBy(chargers.filter((charger) => charger.fault), (charger) => `${charger.fault}`);
+  const uncontrolled = Map.groupBy(chargers.filter((charger) => charger.uncontrolled_reason && !charger.fault), (charger) => `is uncontrolled, because ${charger.uncontrolled_reason}`);
+  /** @type {(severity: Severity, groups: Map<string, ChargerStatus[]>) => Content[]} */
+  const createCallouts = (severity, groups) => [...groups].slice(0, maxCalloutCount).map(([problem, [first, ...others]]) =>
+    createElement("p", { class: `callout ${severity}` }, `${first?.id} ${problem}.${others.length > 0 ? ` The same applies to ${others.length} more.` : ""}`));
+  return [...createCallouts("critical", faulty), ...createCallouts("warning", uncontrolled)];
 }
 
 /** @param {CircuitStatus[]} circuits @returns {CircuitRow[]} The circuits in depth-first order. */
@@ -105,6 +119,7 @@ function renderOverview(context, isStale) {
   renderContent("#title", context.id, isKnown ? createConditionBadge(depot) : createBadge("muted", "unknown"));
   renderContent("#labels", formatLabels(depot?.labels));
   renderContent("#condition", condition?.explanation ? createElement("p", { class: `callout ${condition.severity}` }, condition.explanation) : "");
+  renderContent("#charger-problems", ...createChargerCallouts(isKnown ? depot.chargers : []));
   renderDepotTotals(depot && [depot]);
   renderContent("#plot", depot ? createExposurePlot(depot, getElement("#plot", HTMLElement).clientWidth, isStale) : createElement("p", { class: "muted" }, "Not known yet."));
   renderTable("#circuits", { columns: listCircuitColumns(context), getKey: (circuit) => circuit.id, emptyText: "No circuits." }, depot && flattenTree(depot.circuits));
