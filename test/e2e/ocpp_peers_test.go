@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"encoding/pem"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +13,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -20,7 +24,7 @@ import (
 
 const peersDirectory = "../ocpp-rpc"
 
-// peer is a script of peersDirectory.
+// peer is a process whose output goes to a file, such as a script of peersDirectory.
 type peer struct {
 	t          *testing.T
 	outputPath string
@@ -121,4 +125,54 @@ func TestProxyKeepsItsLimitsAndLosesNoBillingMessage(t *testing.T) {
 	csms.waitForOutput(`(?s)received StartTransaction from peer.*MeterValues.*StopTransaction.*` +
 		`maximum Rejected\nreused-id Rejected\nclear-all Unknown\nlower Accepted`)
 	require.Regexp(t, `limit 12\n([^l].*\n)*limit 8\n`, charger.waitForLimit(8))
+}
+
+func TestProxyAuthenticatesToACSMSOverTLS(t *testing.T) {
+	t.Parallel()
+	const password = "password-at-the-csms"
+	csms := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		user, secret, _ := r.BasicAuth()
+		if !assert.Equal(t, []string{"/csms/van", "van", password}, []string{r.URL.Path, user, secret}) {
+			return
+		}
+		socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{string(ocpp.Version16)}})
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer socket.CloseNow() //nolint:errcheck // The gateway may have closed it.
+		for _, message, err := socket.Read(t.Context()); err == nil; _, message, err = socket.Read(t.Context()) {
+			if frame, _ := ocpp.ParseFrame(message); frame.Action == "Authorize" {
+				reply := ocpp.Frame{Type: ocpp.TypeResult, ID: frame.ID, Payload: []byte(`{"idTagInfo":{"status":"Blocked"}}`)}
+				assert.NoError(t, socket.Write(t.Context(), websocket.MessageText, reply.Encode()))
+			}
+		}
+	}))
+	t.Cleanup(csms.Close)
+	caPath, passwordsPath := filepath.Join(t.TempDir(), "ca.crt"), filepath.Join(t.TempDir(), "passwords")
+	require.NoError(t, os.WriteFile(caPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: csms.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(passwordsPath, []byte("other wrong\nvan "+password+"\n"), 0o600))
+
+	c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
+	chargerPassword := c.createPassword("van")
+	gateway := c.GetNodes(localcluster.RoleGateway)[0]
+	require.NoError(t, gateway.Terminate())
+	gateway.Command = append(gateway.Command, "--csms", "wss://"+csms.Listener.Addr().String()+"/csms", "--csms-ca", caPath, "--csms-passwords", passwordsPath)
+	require.NoError(t, gateway.Start())
+	require.NoError(t, gateway.WaitUntilReady(newWaitContext(t)))
+	depot := newDepot("north", 40, "native", "van")
+	useOCPP(depot, 1, leased)
+	require.NoError(t, c.call(http.MethodPut, "/v1/topology", topology.Fleet{Depots: []topology.Depot{depot}}, nil))
+
+	socket := c.waitForOCPPConnection("van", chargerPassword)
+	defer socket.CloseNow() //nolint:errcheck // The test has ended.
+	require.NoError(t, socket.Write(t.Context(), websocket.MessageText, []byte(`[2,"1","Authorize",{"idTag":"driver"}]`)))
+	for {
+		_, message, err := socket.Read(newWaitContext(t))
+		require.NoError(t, err)
+		if frame, _ := ocpp.ParseFrame(message); frame.Type == ocpp.TypeResult {
+			// Without the CSMS, the gateway would accept the tag.
+			require.JSONEq(t, `{"idTagInfo":{"status":"Blocked"}}`, string(frame.Payload))
+			return
+		}
+	}
 }

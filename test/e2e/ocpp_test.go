@@ -114,14 +114,28 @@ func (c *testCluster) createPassword(chargerID string) string {
 	return strings.TrimSpace(c.runCLI("init charger-password "+chargerID+" --output-dir", string(c.GetFiles())))
 }
 
-// dialOCPP returns the status of a refused upgrade, or a connection.
 func (c *testCluster) dialOCPP(chargerID, password string) (*websocket.Conn, int) {
+	return c.dialOCPPAt(c.GetNodes(localcluster.RoleGateway)[0].OCPPAddress, chargerID, password)
+}
+
+func (c *testCluster) waitForOCPPConnection(chargerID, password string) (socket *websocket.Conn) {
+	waitUntil(c.t, func() error {
+		if socket, _ = c.dialOCPP(chargerID, password); socket == nil {
+			return errors.New("the gateway refuses the upgrade")
+		}
+		return nil
+	})
+	return socket
+}
+
+// dialOCPPAt returns the status of a refused upgrade, or a connection.
+func (c *testCluster) dialOCPPAt(address, chargerID, password string) (*websocket.Conn, int) {
 	issuer, err := pki.LoadChargerIssuer(c.GetFiles().GetChargerIssuerPath())
 	require.NoError(c.t, err)
 	request := http.Request{Header: http.Header{}}
 	request.SetBasicAuth(chargerID, password)
 	//nolint:bodyclose // Dial closes the body.
-	socket, response, err := websocket.Dial(c.t.Context(), "wss://"+c.GetNodes(localcluster.RoleGateway)[0].OCPPAddress+"/"+chargerID, &websocket.DialOptions{
+	socket, response, err := websocket.Dial(c.t.Context(), "wss://"+address+"/"+chargerID, &websocket.DialOptions{
 		HTTPClient:   &http.Client{Transport: &http.Transport{TLSClientConfig: issuer.OCPPClientConfig()}},
 		HTTPHeader:   request.Header,
 		Subprotocols: []string{string(ocpp.Version16)},
@@ -153,13 +167,7 @@ func TestBadOCPPPeerClosesOnlyItself(t *testing.T) {
 		{append(bytes.Repeat([]byte(" "), ocpp.MaxMessageBytes), heartbeat...), 1, "read limited"},
 		{heartbeat, 20 * ocpp.MaxMessagesPerSecond, "rate_limit"},
 	} {
-		var socket *websocket.Conn
-		waitUntil(t, func() error {
-			if socket, _ = c.dialOCPP("bad", password); socket == nil {
-				return errors.New("the gateway refuses the upgrade")
-			}
-			return nil
-		})
+		socket := c.waitForOCPPConnection("bad", password)
 		go func() {
 			for index := 0; index < test.count && socket.Write(t.Context(), websocket.MessageText, test.message) == nil; {
 				index++
@@ -173,4 +181,63 @@ func TestBadOCPPPeerClosesOnlyItself(t *testing.T) {
 	}
 	c.putRule("cap", newDepotCap("north", 10))
 	c.waitForLimits(limits{"healthy": 10})
+}
+
+func TestOCPPChargerStepsEarlyToItsShareOfAScheduledCap(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 64, "ocpp", "native")
+	useOCPP(depot, 0, leased).OCPP.ReplyTimeoutSeconds = 60
+	c := startCluster(t, depot)
+	c.plug("ocpp", "native")
+	c.waitForLimits(limits{"ocpp": 32, "native": 32})
+	rule, start := newDepotCap("north", 40), time.Now().Add(64*time.Second)
+	rule["start_time"] = start
+	c.putRule("cap", rule)
+	c.waitForLimits(limits{"ocpp": 20, "native": 32})
+	require.Greater(t, time.Until(start), 45*time.Second, "the charger was at its fallback until 45 s before the cap")
+}
+
+func TestExplainSaysWhenALimitMayRiseAgain(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 40, "ocpp")
+	useOCPP(depot, 0, leased).MinIncreaseIntervalSeconds = new(int32(120))
+	c := startUnverifiedCluster(t, depot)
+	c.waitForLimits(limits{"ocpp": fallbackAmps})
+	c.plug("ocpp")
+	c.waitForOutput("explain ocpp", `its limit has just risen, and may rise again in \d+ s`)
+	require.NoError(t, c.checkLimits(limits{"ocpp": fallbackAmps}))
+}
+
+func TestDashboardNamesUncontrolledAndFaultyChargers(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	depot := newDepot("north", 140, "default", "rejecting", "ignoring", "native")
+	useOCPP(depot, 0, topology.OCPPModel{}).HardwareMaxAmps = 40
+	useOCPP(depot, 1, leased)
+	useOCPP(depot, 2, leased)
+	c := startUnverifiedCluster(t, depot)
+	c.patchCharger("ignoring", object{"meter_period_ms": 500})
+	c.plug("default", "rejecting", "ignoring", "native")
+	c.waitForLimits(limits{"rejecting": 32, "ignoring": 32})
+	c.patchCharger("rejecting", object{"profile_fault": "reject"})
+	c.patchCharger("ignoring", object{"profile_fault": "ignore"})
+	c.putRule("first", newChargerCap("rejecting", 10))
+	c.putRule("second", newChargerCap("ignoring", 10))
+
+	b.openDashboard(c, c.APIURL)
+	b.click(getRowSelector("depots", "north") + " a")
+	for _, test := range []struct{ chargerID, expectedState, expectedText string }{
+		{"default", "uncontrolled up to 40", "default is uncontrolled"},
+		{"rejecting", "faulty", "rejecting rejects profiles (SetChargingProfile: Rejected)."},
+		{"ignoring", "uncontrolled up to 32", "ignoring draws more than its limit."},
+	} {
+		b.waitForText("#charger-problems", test.expectedText)
+		b.waitForText(getRowSelector("chargers", test.chargerID), test.chargerID+" "+test.expectedState)
+		b.waitForText(getRowSelector("chargers", test.chargerID)+" .explanation", test.expectedText)
+	}
+	require.NotContains(t, b.getText("#charger-problems"), "native")
+
+	c.patchCharger("rejecting", object{"profile_fault": "none"})
+	b.waitForText(getRowSelector("chargers", "rejecting"), "rejecting charging 10")
+	require.NotContains(t, b.getText("#charger-problems"), "rejects")
 }
