@@ -21,7 +21,8 @@
 //   - P1 enforced_caps: From a 200 to ?wait=enforced until the next write of that rule is sent, the
 //     exposure is within the cap.
 //   - P1 scheduled_caps: The same from a scheduled start, if the cap's chargers were reachable for 5 s
-//     outside faults since it was saved, within 24 h.
+//     outside faults since it was saved, within 24 h. For an acknowledged OCPP charger those must be the
+//     last 5 s before it has to settle, and an uncontrolled one promises nothing.
 //   - P1 totals: Both of those for the sum over a total's depots. The history does not show budgets, so
 //     P4 and P8 skip these depots.
 //   - P1 restore_increases: No grant raises an exposure between the markers restore and

@@ -43,7 +43,7 @@ function listCircuitColumns(context) {
     { title: "Cap (A)", className: "number", render: (circuit) => circuit.cap_amps },
     { title: "Rating (A)", className: "number", render: (circuit) => circuit.rating_amps },
     { title: "Capped by", className: "text", render: (circuit) => (circuit.cap_rule ?? "") + capScopeNotes[circuit.cap_scope ?? "own"] },
-    ...(context.status?.circuits.some((circuit) => circuit.base_load) ? [{ title: "Base load (A)", className: "text", render: formatBaseLoad }] : []),
+    ...(context.status?.circuits.some((circuit) => circuit.base_load) ? [{ title: "Base load (A)", className: /** @type {const} */ ("text"), render: formatBaseLoad }] : []),
     { title: "Actions", className: "actions", render: ({ id }) => createActions(context, [{ text: "Cap", defaults: {} }], id, { depot: context.id, circuit: id }) },
   ];
 }
