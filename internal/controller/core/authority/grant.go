@@ -87,7 +87,12 @@ func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant
 func (a *Authority) offerSteps(index int, terms Terms, heldUntil unit.Instant) (steps []ledger.Step) {
 	bounds := slices.Clone(a.writer.records[index].usable.steps)
 	for _, h := range a.horizons {
-		bounds = append(bounds, ledger.Step{StartsAt: h.StartsAt, Amps: h.Budgets[index]})
+		budgetAmps := h.Budgets[index]
+		// Without a step ceiling for this start, nothing else keeps the grant out of the ceilings' slack.
+		if h.IsNear && a.getHorizonHeadroom(index, h) < 0 {
+			budgetAmps = min(budgetAmps, a.getAllowedStep(index, h))
+		}
+		bounds = append(bounds, ledger.Step{StartsAt: h.StartsAt, Amps: budgetAmps})
 	}
 	slices.SortFunc(bounds, compareSteps)
 	amps := terms.LimitAmps

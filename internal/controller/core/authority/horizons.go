@@ -16,6 +16,8 @@ type Horizon struct {
 	StartsAt unit.StoreTime
 	// Caps bounds each circuit and phase from StartsAt on.
 	Caps layout.Counters
+	// ChargerCaps is like Caps for each charger. Both include the earlier horizons' caps.
+	ChargerCaps []unit.Amps
 	// IsNear is set if a lease that is granted now may last until StartsAt.
 	IsNear bool
 	// Budgets has the current that each charger should keep from StartsAt on. The
@@ -90,7 +92,7 @@ func (a *Authority) chooseStepCeilings(index int) (steps []ledger.Step, lacksHea
 		hasStep := len(storedSteps) > 0 && storedSteps[0].StartsAt <= h.StartsAt
 		headroomAmps := a.getHorizonHeadroom(index, h)
 		if hasStep || !keepsFallback {
-			allowedAmps := a.GetStepCeiling(index, h.StartsAt) + max(headroomAmps, 0)
+			allowedAmps := a.getAllowedStep(index, h)
 			lacksHeadroom = lacksHeadroom || allowedAmps < amps
 			amps = min(amps, allowedAmps)
 		}
@@ -118,6 +120,14 @@ func (a *Authority) appendReplacedSteps(steps, storedSteps []ledger.Step, positi
 		}
 	}
 	return steps
+}
+
+// getAllowedStep returns the most that the charger may be given from the horizon on. While
+// the ceilings exceed a cap, it may not use their slack: the exposures may still fit a cap
+// that was secured without a horizon, under a rating that has been raised since.
+func (a *Authority) getAllowedStep(index int, h horizon) unit.Amps {
+	amps := min(a.GetStepCeiling(index, h.StartsAt)+a.getHorizonHeadroom(index, h), h.ChargerCaps[index])
+	return max(a.GetExposureAt(index, h.StartsAt), amps)
 }
 
 // getHorizonHeadroom is negative while the ceilings exceed a cap above the charger.

@@ -124,6 +124,9 @@ func (s *scenario) runCommand(c command) {
 		for _, d := range s.devices {
 			d.dropsDownlink = true
 		}
+	case "rating":
+		s.assignment.Depot.Circuits[0].RatingAmps = s.parseAmps(c.arguments[0])
+		s.publishEdit()
 	case "jump":
 		s.storeClockError += s.parseDuration(c.arguments[0])
 	case "restore":
@@ -214,6 +217,9 @@ func (s *scenario) restore() {
 
 func (s *scenario) saveCap(c command) {
 	rule := &wire.Rule{Id: c.arguments[0], Tier: c.arguments[1], Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(s.parseAmps(c.arguments[2]))}
+	if c.options["each"] == "yes" {
+		rule.MaxAmps, rule.ChargerMaxAmps = nil, rule.MaxAmps
+	}
 	if delay := s.parseDuration(c.options["in"]); delay > 0 {
 		rule.StartUnixMicros = new(int64(s.readStoreClock().Add(delay)))
 	}

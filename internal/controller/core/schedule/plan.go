@@ -50,8 +50,6 @@ func (c Calendar) FindStart(rule *wire.Rule, now unit.StoreTime) (startsAt unit.
 // Horizon adds to the authority's view what budgets are computed from.
 type Horizon struct {
 	authority.Horizon
-	// ChargerCaps is like Caps for each charger. Both include the earlier horizons' caps.
-	ChargerCaps []unit.Amps
 	// policy has the rules that will be active at the start, if that is near.
 	policy *policy.Policy
 }
