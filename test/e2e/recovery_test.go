@@ -9,11 +9,13 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -178,4 +180,23 @@ func TestRestoreRaisesNothingAndTrustsNoTokenUntilItIsConfirmed(t *testing.T) {
 	c.waitWithinRating(limits{"a": 10, "b": 22}, load)
 	c.runCLI("rule delete hot --loosen-safety")
 	c.runRefusedCLI("status --token-file", leakedFile)
+}
+
+// The backup has the ceiling of an idle charger, whose limit outlasts any lease at this trust level.
+func TestRestoreCountsAnAcknowledgedOCPPChargerAtItsMaximum(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 64, "ocpp")
+	useOCPP(depot, 0, topology.OCPPModel{Trust: topology.TrustAcknowledged})
+	c := startUnverifiedCluster(t, depot)
+	c.waitForLimits(limits{"ocpp": fallbackAmps})
+	time.Sleep(storedStateDelay)
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	c.runCLI("cluster backup", backupFile)
+	c.plug("ocpp")
+	c.waitForLimits(limits{"ocpp": 32})
+
+	c.recoverStores("cluster restore", backupFile, c.GetNodes(localcluster.RoleStore))
+	c.waitForOutput("status", `north +restored`)
+	c.runCLI("rule set hot --tier safety --depot north --max-amps 20")
+	c.waitForLimits(limits{"ocpp": 20})
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -100,6 +101,10 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 func (r *record) assumeLostGrants(config *wire.Charger) {
 	r.limitCeilingAmps = max(r.limitCeilingAmps, config.MaxAmps)
 	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.FallbackAmps)
+	// No lease of such a charger is trusted to end, so its limit is also its fallback.
+	if config.Ocpp != nil && topology.Trust(config.Ocpp.Trust) != topology.TrustLeased {
+		r.fallbackCeilingAmps = r.limitCeilingAmps
+	}
 	r.holdMillis, r.steps = 0, stepCeilings{}
 }
 
