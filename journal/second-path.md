@@ -90,3 +90,20 @@ a kill and 420 to 480 ms after a freeze or a partition. The fences then took 300
 
 Fences under a pending safety cap use the safety lane, with no gain that these runs show. The likely reason, not verified, is that the backlog is not in the lanes: it waits in the
 streams' buffers and at the simulators, in order. Untried: attaching and fencing depots with a pending cap first and pacing the rest, and a third controller, which makes each takeover smaller.
+
+## A third controller
+
+One run each of `outage`, at 60,000 chargers, on a host that withheld 5 to 10 of its 32 cores. A frozen controller, convergence and safety cut in ms:
+
+| Variant | Fences answered within | Worst second |
+|---|---|---|
+| Two controllers | More than 800 ms | 2,367, 1,714 |
+| Two, with the first renewals 0.5 to 1.5 s after the takeover | 500 ms | 1,019, 911 |
+| Three controllers | 250 ms | 519, 334 |
+
+No renewal was sent until nearly all fences were answered, in any variant, so the guess that renewals delay the fences was wrong. One successor is the limit:
+with three controllers each of two gets 10,000 chargers instead of one 30,000. At `peak` the third costs 0.16 cores (6.78 against 6.94, one pair), so the deployment guide
+now asks for it above 40,000 chargers. One `storm` recovered in 1,077 ms with two and 1,870 ms with three, where a tail of replaced standby sessions decided.
+
+A controller that is stopped now hands its depots over in steps of 1,000 chargers, as a returning one takes them. In a rolling restart the last controller owned most of
+the fleet and gave it up at once.

@@ -59,7 +59,7 @@ func addLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config, his
 // addNodeCountAndNetworkFlags adds the flags that dev, bench and chaos share.
 func addNodeCountAndNetworkFlags(flags *pflag.FlagSet, config *localcluster.Config) {
 	flags.IntVar(&config.StoreCount, "stores", 0, "`count` of store nodes: 1, 3 or 5 (default 3; a resumed cluster keeps its count)")
-	flags.IntVar(&config.ControllerCount, "controllers", 2, "`count` of controllers")
+	flags.IntVar(&config.ControllerCount, "controllers", 0, "`count` of controllers (default: 2, or 3 above 40,000 chargers)")
 	flags.IntVar(&config.GatewayCount, "gateways", 0, "`count` of gateways (default: by fleet size, at least 2)")
 	flags.IntVar(&config.APICount, "apis", 0, "`count` of api nodes (default: 1 for dev, 2 for chaos, by workload and rate for bench)")
 	flags.IntVar(&config.SimulatorCount, "sims", 0, "`count` of simulators (default: one for each 10,000 chargers)")

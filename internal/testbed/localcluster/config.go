@@ -33,6 +33,8 @@ const (
 	chargersPerProcess = 10_000
 	// chargersPerDegradedGateway bounds the load after one gateway has failed.
 	chargersPerDegradedGateway = 15_000
+	// chargersPerController is the load above which the deployment guide asks for a third controller.
+	chargersPerController = 20_000
 	// maxChargersPerProcess leaves a margin below a limit of 20,000 open files.
 	maxChargersPerProcess = 19_000
 	maxNodesPerRole       = 64
@@ -56,7 +58,7 @@ type Config struct {
 	// is 0, a new cluster reserves a free range and a resumed one keeps its ports.
 	BasePort int
 
-	// A count of 0 selects the default: 3 stores, 2 controllers, 1 api node, and
+	// A count of 0 selects the default: 3 stores, 2 or 3 controllers, 1 api node, and
 	// enough gateways and simulators for Fleet, with capacity to lose one
 	// gateway. A resumed cluster keeps its stores and simulators.
 	StoreCount, ControllerCount, GatewayCount, APICount, SimulatorCount int
@@ -96,7 +98,7 @@ func (c *Config) applyDefaults(previous layout) error {
 	chargerCount := countChargers(c.Fleet)
 	c.BasePort = cmp.Or(c.BasePort, previous.BasePort)
 	c.StoreCount = cmp.Or(c.StoreCount, len(previous.StorePorts), 3)
-	c.ControllerCount = cmp.Or(c.ControllerCount, 2)
+	c.ControllerCount = cmp.Or(c.ControllerCount, min(max(divideRoundingUp(chargerCount, chargersPerController), 2), 3))
 	c.APICount = cmp.Or(c.APICount, 1)
 	c.GatewayCount = cmp.Or(c.GatewayCount, getDefaultGatewayCount(chargerCount))
 	c.SimulatorCount = cmp.Or(c.SimulatorCount, previous.SimulatorCount, max(1, divideRoundingUp(chargerCount, chargersPerProcess)))
