@@ -1,6 +1,10 @@
 package simulation
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
 
 // clockJump is a step of the store's clock. size is not negative.
 type clockJump struct {
@@ -49,4 +53,25 @@ func (o *oracle) mayAnyOwnerHaveMissedJump() bool {
 		}
 	}
 	return o.hasMissedJump
+}
+
+// runClockJumpPastStart cuts off chargers that have a step, and moves the store's clock to
+// before or after its start. The cap that follows must not pass for enforced by that step.
+func (w *world) runClockJumpPastStart() {
+	amps, delay := w.random.Int32N(12), w.drawDuration(10*time.Second, 90*time.Second)
+	end := w.now + delay + 5*time.Second
+	rule := &wire.Rule{Id: "after-jump", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps}
+	scheduled := rule.CloneVT()
+	scheduled.Id, scheduled.StartUnixMicros = "before-jump", new(w.store.readWallClock()+delay.Microseconds())
+	w.saveRule(scheduled)
+	w.runUntil(w.now + 3*time.Second)
+	for _, d := range w.devices {
+		if w.drawBool(0.7) {
+			d.cutOff(end)
+		}
+	}
+	w.store.setClockError(w.store.clockError + w.drawDuration(time.Second, 2*delay))
+	w.runUntil(w.now + w.drawLogDuration(time.Millisecond, 5*time.Second))
+	w.saveRule(rule)
+	w.runUntil(end)
 }

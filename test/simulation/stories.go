@@ -24,6 +24,7 @@ var stories = []story{
 	{"repeated edits or takeovers", (*world).runRepeatedEditsOrTakeovers},
 	{"cut amid edits", (*world).runCutAmidEdits},
 	{"late Status", (*world).runLateStatus},
+	{"clock jump past a start", (*world).runClockJumpPastStart},
 }
 
 const (
