@@ -110,6 +110,9 @@ func (r *Reconciler) updateExcesses(now unit.Instant) (isComplete bool) {
 		// would leave a time between the gap and the excess that looks enforced.
 		storeTime = int64(h.observedFrom)
 		for position, excess := range h.open {
+			if excess.IsContinuation {
+				continue // Its earlier part, which may be larger, lasts until its start.
+			}
 			h.open[position] = excess.CloneVT()
 			h.open[position].Start = min(excess.Start, storeTime)
 		}

@@ -138,3 +138,27 @@ func TestEndOfAnExcessAllowsForASlowClock(t *testing.T) {
 	require.Len(t, f.capReport.GetEndedExcesses(), 1)
 	require.GreaterOrEqual(t, f.capReport.EndedExcesses[0].End, int64(trueEnd))
 }
+
+func TestSmallerExcessAfterAGapDoesNotOverlapItsEarlierPart(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a")
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.run(2 * time.Second)
+	f.devices["a"].dropsDownlink = true
+	saveCap := func(amps int32) {
+		f.putRule(&wire.Rule{Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps})
+	}
+	saveCap(10)
+	f.run(caphistory.MinLastingExcess)
+
+	f.now = f.now.Add(2 * caphistory.MaxConfirmationInterval)
+	f.owner.HandleConfirmation(f.now, f.now, f.readStoreClock())
+	f.now = f.now.Add(100 * time.Millisecond)
+	expectedStart := f.readStoreClock()
+	saveCap(20)
+	f.owner.Step(f.now)
+	f.run(2 * caphistory.HeartbeatPeriod)
+	require.Len(t, f.capReport.GetOpenExcesses(), 1)
+	require.GreaterOrEqual(t, f.capReport.OpenExcesses[0].Start, int64(expectedStart))
+}
