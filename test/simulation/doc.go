@@ -28,7 +28,7 @@
 //   - P1 (every event): On each circuit and phase, exposure is within the rating. A lowered rating or
 //     cap counts from when any owner, even a deposed one, reports it as enforced, and a secured cap
 //     from its start. Nothing rises after a restore. After a jump of the store's clock, this holds for
-//     ratings, and for the unscheduled caps of owners that can have detected it.
+//     ratings, and for the caps and totals without schedules whose owners can have detected it.
 //   - P3 (every event): A device's rule version never decreases, across reboots too.
 //   - P5 (every event): 30 s after its last delivered Status or the store's last confirmation, a device
 //     is at its fallback. No reboot raises a limit.

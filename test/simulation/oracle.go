@@ -52,6 +52,8 @@ func (v *Violation) Error() string {
 type oracle struct {
 	// hasMissedJump is set once mayHaveMissedJump was true for any owner.
 	hasMissedJump bool
+	// hasScheduledTotal is set once any total has had a schedule.
+	hasScheduledTotal bool
 	*world
 	caps            []*capacity
 	totals          []*total

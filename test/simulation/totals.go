@@ -132,10 +132,12 @@ func (s *store) readTotal(ruleID string) *wire.TotalStatus {
 // pollTotal takes the store's word, once the store is in the same phase as the oracle.
 func (o *oracle) pollTotal(t *total) {
 	isReported := t.isActive && t.enforcedAmps == t.savedAmps || t.isSecured
-	if isReported || o.mayAnyOwnerHaveMissedJump() {
+	// The store starts a secured total by its own clock, and later versions continue its budgets.
+	o.hasScheduledTotal = o.hasScheduledTotal || hasSchedule(t.rule)
+	if isReported || o.mayAnyOwnerHaveMissedJump() || o.hasScheduledTotal && o.store.hasClockJumped {
 		return
 	}
-	if hasSchedule(t.rule) && (o.store.hasClockJumped || o.store.state.GetUnixMicros() < t.phaseStartMicros) {
+	if hasSchedule(t.rule) && o.store.state.GetUnixMicros() < t.phaseStartMicros {
 		return
 	}
 	switch status := o.store.readTotal(t.rule.Id); {

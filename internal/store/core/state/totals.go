@@ -245,6 +245,10 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 	// A new owner reports its inherited ceilings, though the grants below them have fitted.
 	// Only a restore, chargers of another depot on these wires, or a base load can add to them.
 	mayHoldMore := budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
+	// A scheduled budget counted as held from its start, which a jump of the clock may have brought forward.
+	if !mayHoldMore && heldAmps > budget.HeldAmps {
+		mayHoldMore = slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
+	}
 	if !mayHoldMore {
 		addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
 		heldAmps = min(heldAmps, budget.HeldAmps+addedAmps)

@@ -165,3 +165,14 @@ func BenchmarkDivision(b *testing.B) {
 		})
 	}
 }
+
+func TestDepotWithDelayedStepsMayHoldMoreThanWasCounted(t *testing.T) {
+	h := newTotalHarness(t)
+	depot := h.getDepot("north")
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+		DepotId: "north", Epoch: depot.epoch, Number: depot.writeNumber + 1, LayoutRevision: depot.assignment.EditRevision,
+		Records: []*wire.ChargerRecord{{LimitCeilingAmps: 32, StepDelayMs: 60_000}},
+	}}})
+	h.reportUsage("north", 0, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 38, FixedAmps: 38})
+	require.False(t, h.readTotal().IsEnforced)
+}
