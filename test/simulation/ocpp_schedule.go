@@ -53,9 +53,21 @@ func (w *world) runOCPPSchedule() {
 	w.createOCPPSite()
 	w.runUntil(w.drawDuration(0, 10*time.Second))
 	available := slices.DeleteFunc(slices.Clone(actions), func(a action) bool { return slices.Contains(wiringActionNames, a.name) })
+	if w.options.HasOCPPRestores {
+		available = append(available, action{"restore beside OCPP chargers", 20, newAdminAction((*world).restoreBesideStations)})
+	}
 	w.injectFaults(append(available, ocppActions...), w.now+drawOne(w.scheduler, 20*time.Second, 90*time.Second, 180*time.Second))
 	w.endFaults()
 	w.checkConvergence(w.getConvergenceTimeout()+ocppConvergenceTimeout, drawOne(w.scheduler, settlingDuration, steadyDuration))
+}
+
+// restoreBesideStations exempts the stations from the check of S15, because the oracle does
+// not record what they had before a restore. All other checks cover them.
+func (w *world) restoreBesideStations() {
+	w.takeOrRestoreBackup()
+	for _, s := range w.stations {
+		s.observation.allowAfterRestore(ocppMaxAmps, ocppFallbackAmps)
+	}
 }
 
 // createOCPPSite gives each circuit room for the chargers' hardware maximums, which they draw before their setup.

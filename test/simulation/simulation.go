@@ -24,6 +24,8 @@ type Options struct {
 	HasTotals bool
 	// HasOCPP selects a schedule with OCPP chargers.
 	HasOCPP bool
+	// HasOCPPRestores adds backups and restores to that schedule.
+	HasOCPPRestores bool
 }
 
 // Statistics show what schedules have exercised.

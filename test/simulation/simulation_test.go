@@ -67,7 +67,7 @@ func runSchedules(firstSeed, count uint64, kind Options) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
+				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP, HasOCPPRestores: kind.HasOCPPRestores})
 				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
 					violation = nil
 				}
@@ -86,7 +86,7 @@ func runSchedules(firstSeed, count uint64, kind Options) summary {
 
 func recordTrace(seed uint64, kind Options) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP, HasOCPPRestores: kind.HasOCPPRestores})
 	return trace.String(), statistics
 }
 
@@ -144,7 +144,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 		actualTrace, _ := recordTrace(seed, kind)
 		require.Equal(t, expectedTrace, actualTrace, "seed %d", seed)
 		require.NotEqual(t, previousTrace, actualTrace)
-		untracedStatistics, _ := Run(Options{Seed: seed, HasOCPP: kind.HasOCPP})
+		untracedStatistics, _ := Run(Options{Seed: seed, HasOCPP: kind.HasOCPP, HasOCPPRestores: kind.HasOCPPRestores})
 		require.Equal(t, expectedStatistics, untracedStatistics, "seed %d", seed)
 		previousTrace = actualTrace
 	}
@@ -159,5 +159,12 @@ func TestOCPPSchedules(t *testing.T) {
 	t.Logf("%d schedules, %.0f simulated hours, %d grants", result.scheduleCount, result.SimulatedTime.Hours(), result.GrantCount)
 	for _, action := range ocppActions {
 		require.True(t, result.ActionCounts[action.name] > 0 || result.scheduleCount < 100, action.name)
+	}
+}
+
+func TestOCPPRestoreSchedules(t *testing.T) {
+	kind := Options{HasOCPP: true, HasOCPPRestores: true}
+	if result := runSchedules(*firstSeed, (*scheduleCount+4)/5, kind); result.violation != nil {
+		failWithTrace(t, result.violation, kind)
 	}
 }

@@ -73,7 +73,8 @@ func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant
 	usable := &a.writer.records[index].usable
 	// Neither an expiry nor a reboot may raise the limit (S3).
 	fallbackAmps := min(getHighestFallback(&a.layout.Chargers[index]), limitAmps, usable.fallbackAmps)
-	if a.isUnconfirmed {
+	// A charger that keeps its limit has no lower fallback, even if it had one before its trust was edited.
+	if a.isUnconfirmed && !keepsLimit(&a.layout.Chargers[index]) {
 		fallbackAmps = min(fallbackAmps, a.ledger.GetStandingFallback(index))
 	}
 	terms := a.addMetering(index, Terms{LimitAmps: limitAmps, FallbackAmps: a.RoundToMinimum(index, fallbackAmps)})
