@@ -179,6 +179,8 @@ from 32 to 16 A at each takeover.
 
 ### Found and left
 
+The first, fourth and fifth are taken up in the next section.
+
 - **A store clock that jumps forward** makes an owner take steps for passed. It may then report any cap as
   enforced, also one without a schedule, while a charger that is cut off still draws more (1 in 10,000). Ratings
   hold, because only monotonic time releases current. Ignoring passed steps for unscheduled caps was rejected:
@@ -205,3 +207,65 @@ A million schedules take about 80 CPU minutes, which a machine with a load above
 from seeds 3,000,001 and 4,000,001 ran at `44a7cac`, after the last fix, and broke none of P1, P3, P5 and P8.
 Seed 4,171,996 is the fence above. Another 24 failed the check of the enforcement history; in the two that were
 examined, the owner's clock was frozen. All 69 mutations of the native protocol were caught, 55 at `c26208f` and the rest at `44a7cac`.
+
+## The counterexamples that were left
+
+### A site under a reused id
+
+Seed 3570 of the totals at `f713cd9`: a site is deleted with a charger that is cut off, another site takes its id, and the
+first returns under a new one. Only a depot without a config passed for vacated, so the returning site did not count its
+charger. The seed shows a cap, but the charger counted on none of the site's circuits, so ratings were as exposed.
+
+A depot now keeps a flag, from an edit that keeps none of its chargers until its drains end, and every unidentified depot counts
+its draining chargers. The flag also overrides "another depot continues it", since what is continued is the second site. Setting it
+at a plain removal was rejected on paper: renaming many depots in two writes would become quadratic. The price is that a dead
+charger of such a depot counts in each new depot until it is isolated, as that of a removed depot does.
+
+### The cut that waits for a fence
+
+In seed 4,171,996 at `44a7cac` the story began while a charger was still applying a predecessor's grant. The product is right:
+the charger may not answer the fence before that (S11), and P4 assumes prompt chargers. The story's second now starts at that answer,
+for one apply delay at most, and a model that had not written the change checked it. `cut_after_takeover.txt` has the worst case, 21 s.
+A cut to 0 A would be safe without the fence, but no other cut is, so that exception to S8 was not built.
+
+### Jumps of the store's clock
+
+| Option | Result |
+|---|---|
+| Only `HeldUntil` passes a step | Sound, but up to 2% of the notice late, which is 29 minutes for a day, and never for an inherited step. |
+| Follow the store's clock at a limited rate | Absorbs a jump in 50 times its length, after which steps pass early again. |
+| Add each detected jump to the steps that precede it | Chosen. Without a jump nothing changes. |
+
+The first two were judged on paper. The store's clock is read between a confirmation's request and its receipt, so two confirmations
+bound how far it can have advanced. Anything more is a jump, or a stall of the owner's clock, and either delays the earlier steps. The
+delay is stored in the charger's record for a successor. An activation arrives before the confirmation that shows the jump, so
+it is checked against the same bound. The first version counted backward jumps too. They delay nothing, and a clock that the state holds
+after a failover would have caused a write at each confirmation.
+
+Three cases remain, in which only ratings hold:
+
+- A jump between a predecessor's last write and its successor's first confirmation.
+- A jump within the latency and 2% of the time between two confirmations. The oracle demands nothing for one below that whole time.
+- A secured total. The store starts it by its own clock, and its state machine cannot tell a jump from an outage. The tightened oracle
+  found that twice in about 50,000 schedules (seed 61,030,632 of the totals). An owner's next report now withdraws `enforced`, and the oracle exempts it.
+
+After a jump the oracle judges unscheduled caps and totals of the owners that saw it. `clock_jump.txt` covers scheduled caps and successors.
+Random faults hardly test this: a mutation that ignores jumps survived 12 minutes of schedules, and with a story of its own it fell at seed 2,097.
+
+### The successor that takes caps for pending
+
+Not fixed. The upgrade's presumption, that a cap holds if the stored targets fit it, would stop no vehicle here either. But after an
+edit a cap may really be exceeded by a cut that was lost, and the presumption would then delay a safety cap by a lease. Nor can the
+store carry the enforced revision over an edit that looks harmless, since a label brings in wide rules with old versions.
+
+### New counterexamples
+
+| # | Promise | Seed | Fault | Fix |
+|---|---|---|---|---|
+| 16 | P1 | 30,050,947 | As 9, for a secured cap on the charger itself: only the circuits' caps bounded the step ceiling. | The charger's cap does too. |
+| 17 | P1 | 30,028,266 | A cap above the rating was secured without steps. The rating was raised, and a waiting vehicle used the slack of its ceiling while a slow cut was outstanding. | While the ceilings exceed a scheduled cap, no step uses their slack. |
+| 18 | History | 20,017,384 | An owner with a frozen clock and a stalled stream dated the end of an excess over 1 s early. | A stall of its clock is a gap. |
+| 19 | History | 30,002,139 | A clock that was 1% slow dated an end 3 ms early. | The date allows for drift. |
+| 20 | History | 61,023,629 (totals) | After a gap, a smaller continuation was dated back over the larger excess before it. | It is not dated back. |
+
+All but 18 also fail at `27f6555`, where 205,000 other schedules had passed. Each has a test without a seed.
