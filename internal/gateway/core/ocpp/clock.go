@@ -61,6 +61,14 @@ func (s *Session) getNextReadingDelay(now time.Time) time.Duration {
 	return period
 }
 
+// advanceReading follows a grant, whose anchor may be older than the latest reading.
+// Anchors are whole seconds, so a difference within a second means nothing.
+func (s *Session) advanceReading(now time.Time) {
+	if dueAt := now.Add(s.getNextReadingDelay(now)); s.clock.readingDueAt.Sub(dueAt) > time.Second {
+		s.clock.readingDueAt = dueAt
+	}
+}
+
 func (s *Session) handleReading(sentAt, now time.Time, reply Frame) {
 	c := &s.clock
 	c.readingCount++

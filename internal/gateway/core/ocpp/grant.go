@@ -46,6 +46,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	}
 	previous := g.encoding
 	g.highest, g.unsent, g.encoding = grant, grant, grant.Ocpp.Encoding
+	s.advanceReading(now)
 	if previous == nil {
 		s.requestStationState()
 	} else if previous.UsesTransactionDefault != g.encoding.UsesTransactionDefault {

@@ -291,3 +291,17 @@ func TestProbeDoesNotPostponeTheReadingForARenewal(t *testing.T) {
 	h.advance(3 * time.Second)
 	require.Equal(t, grant.Ocpp.Anchor+10, h.status.Ocpp.Anchor)
 }
+
+func TestGrantFromAnOlderAnchorAdvancesTheReading(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	constant := h.newGrant(6, 6)
+	h.session.HandleGrant(h.now, constant)
+	h.advance(15 * time.Second)
+	increase := h.newGrant(20, 6)
+	h.session.HandleGrant(h.now, constant)
+	h.exchange()
+	require.Equal(t, increase.Ocpp.Anchor+5, h.status.Ocpp.Anchor)
+	h.session.HandleGrant(h.now, increase)
+	h.advance(5 * time.Second)
+	require.Equal(t, increase.Ocpp.Anchor+10, h.status.Ocpp.Anchor)
+}
