@@ -19,6 +19,8 @@ const (
 	clockResolution = time.Second
 	// maxOCPPStepCount keeps a profile within four periods, which even small firmware stores.
 	maxOCPPStepCount = 2
+	// reconnectSpread is the longest backoff between a native charger's attempts to connect.
+	reconnectSpread = 2 * time.Second
 )
 
 // ocppLease is the latest grant.
@@ -58,8 +60,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	}
 	defer o.updateDeadline()
 	allowedAmps := o.clampLimit(now, limitAmps)
-	// After a takeover, the other chargers' answers usually free the headroom within a round trip.
-	if allowedAmps < limitAmps && o.frame == nil && !a.IsUnderPendingCap(o.Index) && now.Sub(o.connectedAt) < o.depot.Config.AcknowledgementTimeout {
+	if allowedAmps < limitAmps && o.awaitsHeadroom(now) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
@@ -78,6 +79,20 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		o.awaitSequence(o.lease.sequence)
 		o.repeat(now, lane)
 	}
+}
+
+// awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut
+// until the other chargers' answers have freed their ceilings. A pending cap never waits.
+func (o *ocpp) awaitsHeadroom(now unit.Instant) bool {
+	a, timeout := o.depot.Authority, o.depot.Config.AcknowledgementTimeout
+	if o.frame != nil || a.IsUnderPendingCap(o.Index) {
+		return false
+	}
+	if o.accepted == nil && a.IsConfigured(o.Index) {
+		// The gateway has changed too, so the others may still be reconnecting.
+		timeout += reconnectSpread
+	}
+	return now.Sub(o.connectedAt) < timeout
 }
 
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
