@@ -4,6 +4,9 @@
 //
 // A schedule is a function of its seed alone. docs/simulator.md has the commands.
 //
+// A failure prints its seed and the end of its trace. Grant(5.1 v9, 7/0 A, …) is epoch 5, sequence 1,
+// rule version 9, a limit of 7 A and a fallback of 0 A. c0/4 is device 4, which uses the charger id c0.
+//
 // # Faults
 //
 //   - Chargers: Loss, duplication, reordering and delays of up to 70 s in each direction; reboots;

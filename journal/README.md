@@ -1,0 +1,69 @@
+# Design journal
+
+One file for each key decision: the problem, the options with their numbers, and what failed. An entry describes the code as it was
+then; [docs/](../docs) describes it as it is.
+
+## Safety
+
+- [Leases and failover](lease-and-failover.md)
+- [Ceilings: tight, or with slack and written behind](ceilings.md)
+- [A grant authority and delivery machines](reconciler-split.md)
+- [Slow, late and silent chargers](liveness.md)
+- [Scheduled caps as steps](scheduled-caps.md)
+- [Where a draining charger counts after an edit](topology-edits.md)
+- [Confirming a restore](restore-confirmation.md)
+- [Caps across depots](totals.md)
+- [Base load and meters](base-load.md)
+- [Pauses, paced increases and measured current](vehicles.md)
+- [OCPP behind the same grant authority](ocpp.md)
+- [Allocation: the whole depot, or only what a change affects](allocation.md)
+
+## The store
+
+- [The store: the Raft library with our own node around it](store-choice.md)
+- [The store's state machine and its write path](state-machine.md)
+- [Recovering a store node whose disk may be old](store-recovery.md)
+- [Versions and state checksums](versions-and-checksums.md)
+- [Keeping the audit trail](audit-trail.md)
+- [A record of when caps held](cap-history.md)
+
+## Failures
+
+- [Failure detection in the store](failure-detection.md)
+- [A second path around a silent gateway](second-path.md)
+- [Getting past a frozen api node](client-failover.md)
+- [Storm: 20,000 reconnects beside a takeover](storm.md)
+- [The tails on cellular links](cellular.md)
+- [Faults on separate machines](separate-machines.md)
+- [Keeping one tenant's requests from delaying another's safety cut](isolation.md)
+
+## Speed
+
+- [Figures without the governor](figures.md)
+- [Figures of the first release](first-release-figures.md)
+- [The baseline](baseline.md)
+- [The write path without the governor](hot-path.md)
+- [The path from the controller to the charger](relay-path.md)
+- [CPU at peak: the cost is waking threads](wakeups.md)
+- [50,000 rule changes a second on one machine](write-throughput.md)
+- [Flip: changing all 60,000 targets at once](flip.md)
+- [Gateway I/O: an event loop instead of a goroutine for each connection](gateway-io.md)
+- [TLS resumption across gateways, and handshake admission](tls-resumption.md)
+- [Decoding and serving REST requests](rest-api.md)
+- [Ten times the fleet](scale-out.md)
+- [Memory and disk over 30 minutes](soak.md)
+
+## Operation
+
+- [Credentials: two CAs, roles instead of host names, no ML-KEM](credentials.md)
+- [Revocation, reload and CA rotation](revocation.md)
+- [Alerts that follow lasting faults, and the runbook followed word for word](alerts.md)
+- [A dashboard that does not mislead](dashboard.md)
+
+## Checks
+
+- [Simulation](simulation.md)
+- [The verifier](verifier.md)
+- [Injecting faults into real processes](chaos.md)
+- [The independent check](independent-check.md)
+- [Assumptions about libraries, and the caveats in the docs](library-assumptions.md)
