@@ -3,11 +3,14 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
+	"strconv"
 	"testing"
 
 	// The test cache must be invalidated by every package of the binary.
@@ -17,7 +20,15 @@ import (
 // binary is the path of ampgrant, which TestMain builds.
 var binary string
 
+// The tests mostly wait for leases and schedules, so a small machine runs more than one for
+// each core. Each cluster preallocates 370 MB of disk, which bounds the count on a large one.
+const minParallelCount, maxParallelCount = 4, 16
+
 func TestMain(m *testing.M) {
+	// m.Run parses the command line, where -parallel overrides this default.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), minParallelCount), maxParallelCount))); err != nil {
+		panic(err)
+	}
 	os.Exit(buildAndRun(m))
 }
 
