@@ -87,25 +87,42 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 	caps := newCapBuilder(depot, active)
 	var last *Horizon
 	var started []*wire.Rule
+	var includesUntil unit.StoreTime
 	for position, s := range starts {
 		started = append(started, s.rule)
-		isBinding := caps.add(s.rule)
-		if isBinding && (last == nil || last.StartsAt != s.startsAt && len(p.Horizons) < MaxHorizonCount) {
+		if isBinding := caps.add(s.rule); isBinding && (last == nil || s.startsAt > includesUntil) {
 			last = &Horizon{Horizon: authority.Horizon{StartsAt: s.startsAt, Budgets: make([]unit.Amps, len(depot.Chargers))}}
 			p.Horizons = append(p.Horizons, last)
+			includesUntil = p.getLatestIncludedStart(s.startsAt, starts[len(starts)-1].startsAt)
 		}
-		isLastStart := position == len(starts)-1
-		endsHorizon := last != nil && last.StartsAt == s.startsAt && (isLastStart || starts[position+1].startsAt != s.startsAt)
-		if isFull := len(p.Horizons) == MaxHorizonCount; isFull && isLastStart || !isFull && endsHorizon {
+		isIncluded := last != nil && s.startsAt <= includesUntil
+		if isIncluded && (position == len(starts)-1 || starts[position+1].startsAt > includesUntil) {
 			p.finishHorizon(last, caps, active, started, calendar, now)
 		}
 	}
 	return p
 }
 
+// getLatestIncludedStart returns the latest start whose caps the newest horizon has. The last
+// horizon has all, so it must not be near before the others have started: after a burst of mild
+// caps, one of 0 A that is hours away would otherwise stop reachable vehicles.
+func (p *Plan) getLatestIncludedStart(startsAt, finalStart unit.StoreTime) unit.StoreTime {
+	if len(p.Horizons) == MaxHorizonCount {
+		return finalStart
+	}
+	if burstEnd := startsAt.Add(p.getNearDuration()); len(p.Horizons) == MaxHorizonCount-1 && finalStart > burstEnd {
+		return burstEnd
+	}
+	return startsAt
+}
+
+func (p *Plan) getNearDuration() time.Duration {
+	return max(nearDuration, delivery.GetLongestStepLead(p.layout)+stepNotice)
+}
+
 func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy, started []*wire.Rule, calendar Calendar, now unit.StoreTime) {
 	h.Caps, h.ChargerCaps = caps.build()
-	nearFrom := h.StartsAt.Add(-max(nearDuration, delivery.GetLongestStepLead(p.layout)+stepNotice))
+	nearFrom := h.StartsAt.Add(-p.getNearDuration())
 	if h.IsNear = now >= nearFrom; !h.IsNear {
 		p.ValidUntil = min(p.ValidUntil, nearFrom)
 		return
