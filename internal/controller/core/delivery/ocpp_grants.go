@@ -113,11 +113,22 @@ func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) au
 		return terms
 	}
 	terms = terms.ApplySteps(o.getImminentTime(now))
-	if count := len(terms.Steps); count > maxOCPPStepCount {
-		terms.Steps[maxOCPPStepCount-1].Amps = terms.Steps[count-1].Amps
-		terms.Steps = terms.Steps[:maxOCPPStepCount]
-	}
+	terms.Steps = mergeSteps(terms.Steps, time.Duration(o.encoding.GetReadingPeriodSeconds())*time.Second)
 	return terms
+}
+
+// mergeSteps returns at most maxOCPPStepCount steps that allow no more than steps. The second has
+// the lowest current, so it must be replaced before it is due, which takes up to readingPeriod
+// from the first. A cap of 0 A that is hours away would otherwise stop a reachable vehicle.
+func mergeSteps(steps []ledger.Step, readingPeriod time.Duration) []ledger.Step {
+	if len(steps) <= maxOCPPStepCount {
+		return steps
+	}
+	last, next := len(steps)-1, 1
+	for next < last && steps[next].StartsAt.Sub(steps[0].StartsAt) <= readingPeriod {
+		next++
+	}
+	return []ledger.Step{{StartsAt: steps[0].StartsAt, Amps: steps[next-1].Amps}, {StartsAt: steps[next].StartsAt, Amps: steps[last].Amps}}
 }
 
 // getImminentTime returns the store time up to which steps count as taken. A step is
