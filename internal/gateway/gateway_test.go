@@ -98,6 +98,7 @@ func (f *fixture) requireRoundTrip(c *testCharger, connectionID, sequence uint64
 // acknowledgeGrant reads a grant, answers it, and waits until the controller has the answer.
 func (f *fixture) acknowledgeGrant(c *testCharger, connectionID, sequence uint64) {
 	f.t.Helper()
+	require.NoError(f.t, c.SetDeadline(time.Now().Add(testTimeout)))
 	downlink, err := c.readFrame()
 	require.NoError(f.t, err)
 	require.Equal(f.t, sequence, downlink.Grant.GetSequence())

@@ -20,7 +20,7 @@ var (
 func newNumberedBatch(tier, prefix string, count int, rule *wire.Rule) *wire.Write {
 	operations := make([]*wire.RuleOperation, count)
 	for index := range operations {
-		operations[index] = &wire.RuleOperation{Id: fmt.Sprintf("%s-%06d", prefix, index), Rule: rule}
+		operations[index] = &wire.RuleOperation{Id: fmt.Sprintf("%s-%06d", prefix, index), Rule: rule.CloneVT()}
 	}
 	return newBatch(tier, operations...)
 }
