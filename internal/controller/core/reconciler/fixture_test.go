@@ -52,8 +52,9 @@ type fixture struct {
 	deliveries         []delivery.Delivery
 
 	storeClockError time.Duration
-	// capReport is the latest that was committed.
-	capReport *wire.CapReport
+	// These are the latest that were committed.
+	capReport    *wire.CapReport
+	budgetReport *wire.BudgetReport
 }
 
 type message struct {
@@ -311,7 +312,7 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 }
 
 func (f *fixture) commit(write *wire.DepotWrite) {
-	f.capReport = cmp.Or(write.CapReport, f.capReport)
+	f.capReport, f.budgetReport = cmp.Or(write.CapReport, f.capReport), cmp.Or(write.BudgetReport, f.budgetReport)
 	if isHeartbeat := write.CapReport != nil && len(write.Records) == 0; !isHeartbeat {
 		f.writeCount++
 	}

@@ -162,3 +162,22 @@ func TestSmallerExcessAfterAGapDoesNotOverlapItsEarlierPart(t *testing.T) {
 	require.Len(t, f.capReport.GetOpenExcesses(), 1)
 	require.GreaterOrEqual(t, f.capReport.OpenExcesses[0].Start, int64(expectedStart))
 }
+
+func TestScheduledBudgetAboveAPendingRatingHoldsTheExposure(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a")
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.run(2 * time.Second)
+	f.devices["a"].dropsDownlink = true
+	f.assignment.Depot.Circuits[0].RatingAmps = 16
+	f.publishEdit()
+	f.assignment.Depot.Circuits[0].RatingAmps = 32 // The fixture fails above the rating, also a pending one.
+	f.putRule(&wire.Rule{
+		Id: wire.GetBudgetID("feeder"), Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(18)),
+		StartUnixMicros: new(int64(f.readStoreClock().Add(5 * time.Second))),
+	})
+	f.run(time.Second)
+	require.Len(t, f.budgetReport.GetUsages(), 1)
+	require.EqualValues(t, 32, f.budgetReport.Usages[0].HeldAmps)
+}

@@ -97,8 +97,10 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 	}
 	usage.HeldFromUnixMicros, usage.BaseLoadAmps, usage.MaxBaseLoadAmps = int64(startsAt), maxBaseLoadAmps, maxBaseLoadAmps
 	usage.FixedAmps = int32(r.sumFixed(maxBaseLoad, func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) }))
-	// The latest horizon up to the start has the budget's cap, or a lower one. Without any, the rating is within the budget.
-	boundAmps := r.layout.Circuits[r.layout.Root].RatingAmps
+	// The latest horizon up to the start has the budget's cap, or a lower one. Without any, the rating
+	// is within the budget, but a lowered rating may still be pending.
+	bounds, _ := a.GetBounds()
+	boundAmps := max(r.layout.Circuits[r.layout.Root].RatingAmps, r.getRootAmps(r.policy.BaseLoad, bounds))
 	for position, h := range f.plan.Horizons {
 		if h.StartsAt <= startsAt {
 			boundAmps = r.getRootAmps(maxBaseLoad, a.GetHorizonSums(position))
