@@ -117,6 +117,10 @@ func (r *Reconciler) updateExcesses(now unit.Instant) (isComplete bool) {
 			h.open[position].Start = min(excess.Start, storeTime)
 		}
 	}
+	if h.isInterrupted {
+		// An excess may end before the late confirmations that close the gap arrive.
+		storeTime = int64(h.observedUntil)
+	}
 	isComplete = !r.authority.HasPendingCap() || r.searchExcesses(now, storeTime)
 	if droppedCount := len(h.ended) - maxEndedExcessCount; droppedCount > 0 {
 		h.ended, isComplete = slices.Delete(h.ended, 0, droppedCount), false

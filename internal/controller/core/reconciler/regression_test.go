@@ -181,3 +181,25 @@ func TestScheduledBudgetAboveAPendingRatingHoldsTheExposure(t *testing.T) {
 	require.Len(t, f.budgetReport.GetUsages(), 1)
 	require.EqualValues(t, 32, f.budgetReport.Usages[0].HeldAmps)
 }
+
+func TestExcessThatIsFoundWithoutConfirmationsStartsAtTheLatestOne(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a")
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.run(2 * time.Second)
+	expectedStart := f.readStoreClock()
+	f.dropsConfirmations = true
+	f.run(2 * caphistory.MaxConfirmationInterval)
+	f.putRule(&wire.Rule{Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(10))})
+	f.run(100 * time.Millisecond)
+
+	f.dropsConfirmations = false
+	for range 2 * caphistory.HeartbeatPeriod / stepDuration {
+		if f.advance(stepDuration); len(f.capReport.GetEndedExcesses()) > 0 {
+			break
+		}
+	}
+	require.Len(t, f.capReport.GetEndedExcesses(), 1)
+	require.EqualValues(t, expectedStart, f.capReport.EndedExcesses[0].Start)
+}
