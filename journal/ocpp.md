@@ -82,9 +82,36 @@ MicroOcpp sent a status stamped 1970 after the current one, which paused its veh
 
 The gateways use about 60 KiB for each charger. The cause of the slow runs is not known.
 
-Seven runs of `chaos --protocol mixed --scale 0.02` injected 350 faults on a machine with a load of 60 to 180. None violated P1, P2, P3 or P5. Five failed, for three reasons, all open:
+## Faults on a mixed fleet
 
-- `slow-chargers` (seeds 11, 12, 22 and 24) delays each call by up to 14 s. O2 allows 10 s, and a renewal is two calls in a row, which a 30 s lease cannot hold.
-  With calls of up to 6 s, every charger converged in nine faults, and three leases expired.
-- P4's p99 was 3.1 s in seed 23. Its slow changes coincide with the waits for scheduled caps, probably because O4 takes a step early and the verifier does not allow for that.
-- `restart-all` expired three leases in seed 24, after 9 s without servers. A 30 s OCPP lease has less in reserve than a native one.
+All runs are `chaos --protocol mixed --scale 0.02`, with 1,835 chargers, on a shared 32-core machine with a load of 40 to 230.
+The first seven injected 350 faults. None violated P1, P2, P3 or P5, but five failed.
+
+**Slow chargers** (seeds 11, 12, 22 and 24). `slow-chargers` delays each call by up to 14 s, and O2 allowed 10 s. That timeout protects no promise: order comes from A1, and
+O4's hold runs from the anchor's arrival. It only frees a connection on which a call was lost. It is now a third of the lease, at most 30 s, and 30 s before the first grant.
+That cannot save a 30 s lease, whose profile lasts 27 s: a renewal is a reading and a write, 28 s in a row. Extrapolating anchors instead of reading them would leave a margin of
+0.5 s and no time for any reading, so it was not built. The test was replaced: one idle depot has 84 s leases and the full delay, and the others keep 30 s and get up to 5 s.
+The scenario then passed on the same four seeds, with 18 faults and no expiry.
+
+**Scheduled caps.** `--scenario scheduled-cap --seed 23` reproduced the slow P4, with a p99 of 11.2 s. With the early step of O4 in the reference it is 41 ms.
+Modelling the step exposed a bug. Budgets followed demand only from 45 s before a start, and an OCPP charger steps 65 s before it, so it went to its fallback before even the mildest cap.
+Budgets now follow demand from 30 s before the step. `scheduled_caps` is checked above `leased` and `acknowledged` chargers.
+
+**Expiries in `restart-all`** (seed 24). The three expiries were not reproduced, so their cause is inferred. Each reading postponed the next by a whole period, so after a probe a renewal came
+up to 18 s after its anchor. Counting the period from the latest grant's anchor at each reading was not enough: one run still replaced a lease with 10.7 s left, because an increase had used
+an anchor older than the probe's. Each grant now advances the reading too. This is rare: in 20,000 renewals amid takeovers, the least reserve was 16 s both before and after.
+
+**A cut in `restart-all`** (seed 9101). The first OCPP charger to reconnect waited 1 s for headroom (O5), and went from 16 A to 12 A for 0.5 s while its neighbours were in their backoff.
+It now waits 3 s if its gateway has changed too. The scenario then passed 20 times, on seeds 24 and 9101.
+
+**A repeated setup**, found by reading the code. An owner that had lost trust in a charger rewrote the guard before the store knew. If that write and a lease's failed, a successor
+counted a charger without profiles at its limit. The setup now waits for the store. The simulation never withdraws trust, so a test of the reconciler covers this. The owner itself counts
+the hardware maximum at once, but the setup does not wait until the neighbours have made room for it.
+
+| Seeds | Faults | P1 to P5, P8 | Failed expectations |
+|---|---|---|---|
+| 9101 to 9105, before the last two fixes | 201 | No violation | The cut above. P7 at 1,042 ms, where an election took 1.03 s. |
+| 9201 to 9206 | 224 | No violation | P7 at 1,225 and 1,275 ms in seed 9205, after pauses of a controller and of the store leader. 224 expiries, with their limit changes, in seed 9203. |
+
+In the first of those P7 misses, the store took 0.97 s to time the controller out. In seed 9203, `restart-all` followed `abuse`, the stores took 8.5 s from their start to a leader, and
+104 of the expired leases were native. The load may explain all four, but that is not shown, and a slow replay of the `abuse` entries is not ruled out. No run has been repeated on an idle machine.
