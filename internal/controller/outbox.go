@@ -17,6 +17,9 @@ const (
 	maxBatchSize = 256
 	// earlyBatchSize frames are sent while further depots are being stepped.
 	earlyBatchSize = 64
+	// earlyClaimCount claims are sent while further epochs start, so that a gateway attaches
+	// chargers meanwhile. A message for each depot and gateway made large takeovers take seconds.
+	earlyClaimCount = 16
 )
 
 // outbox holds what is to be sent to one gateway: the latest claim of each
@@ -44,12 +47,15 @@ func newOutbox(metrics *metrics, transport downlinkStream) *outbox {
 	return o
 }
 
-// putClaim sends at once, so that a gateway attaches chargers while further epochs start.
+// putClaim sends only a large batch. The caller calls flushOutput after its last claim.
 func (o *outbox) putClaim(claim *wire.Claim) {
 	o.mutex.Lock()
 	o.claims[claim.DepotId] = claim
+	isDue := len(o.claims) == earlyClaimCount
 	o.mutex.Unlock()
-	o.sender.Flush()
+	if isDue {
+		o.sender.Flush()
+	}
 }
 
 // putFrame sends only a large batch. The caller calls flushOutput after its last frame.

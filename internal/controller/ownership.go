@@ -22,7 +22,12 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 		}
 		return routine
 	}
+	changesClaims := update.Complete
 	wide := c.wideRules.Load().ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) {
+		if change.Assignment != nil || change.Revoked {
+			changesClaims = true
+			c.session.recordProgress()
+		}
 		if d := c.applyDepotUpdate(change, wide, update.Complete); d != nil {
 			if len(change.Readings) > 0 && change.Assignment == nil {
 				urgent.add(d)
@@ -44,6 +49,9 @@ func (c *Controller) applyUpdate(update *wire.SessionUpdate, urgent, routine *de
 		}
 	}
 	c.stepDepots(urgent.depots)
+	if changesClaims {
+		c.flushOutput()
+	}
 	c.stepDepotsSoon(routine.depots, inlineBudget)
 	urgent.reset()
 	routine.reset()
@@ -110,6 +118,8 @@ func (c *Controller) startEpoch(change *wire.DepotUpdate, wide *policy.WideRules
 	d.paths = make([]chargerPaths, len(d.claim.ChargerIds))
 	c.replaceDepot(change.DepotId, d)
 	c.metrics.epochs.Inc()
+	// A takeover delays steps. Handing its depots on would only start a larger one.
+	c.health.failedCheckCount.Store(0)
 	c.config.Node.Logger.Debug("epoch started", "depot", change.DepotId, "epoch", change.Epoch)
 	return d
 }

@@ -37,6 +37,8 @@ type sessionOpener interface {
 type session struct {
 	// openedAt precedes the current stream. It is set before the receiver starts.
 	openedAt unit.Instant
+	// watchdog ends the current stream. It is set before the receiver starts.
+	watchdog *time.Timer
 
 	controller  *Controller
 	store       sessionOpener
@@ -103,11 +105,11 @@ func (s *session) runStream(ctx context.Context) error {
 	open := &wire.SessionOpen{
 		Name: config.Node.Name, Incarnation: s.incarnation, Address: config.AdvertisedAddress, Revision: s.revision,
 	}
-	watchdog := time.AfterFunc(streamTimeout, func() { cancel(errStreamStalled) })
-	defer watchdog.Stop()
+	s.watchdog = time.AfterFunc(streamTimeout, func() { cancel(errStreamStalled) })
+	defer s.watchdog.Stop()
 	s.replaceSender(stream, open)
 	group.Go(func() error { return s.sendHeartbeats(ctx) })
-	group.Go(func() error { return s.receiveUpdates(stream, watchdog) })
+	group.Go(func() error { return s.receiveUpdates(stream) })
 	_ = group.Wait() // The context's cause is the first error of either loop or of the watchdog.
 	return context.Cause(ctx)
 }
@@ -197,7 +199,7 @@ func (s *session) getStreamNumber() uint64 {
 	return s.streamNumber
 }
 
-func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *time.Timer) error {
+func (s *session) receiveUpdates(stream storeclient.SessionStream) error {
 	var urgent, routine depotBatch
 	var assembler wire.SessionAssembler
 	var load receiverLoad
@@ -214,7 +216,7 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 		}
 		if update == nil {
 			// No confirmation can overtake a large update on a slow link.
-			watchdog.Reset(streamTimeout)
+			s.watchdog.Reset(streamTimeout)
 			continue
 		}
 		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
@@ -222,12 +224,21 @@ func (s *session) receiveUpdates(stream storeclient.SessionStream, watchdog *tim
 		s.controller.applyUpdate(update, &urgent, &routine, inlineBudget)
 		s.revision = max(s.revision, update.Revision)
 		if startedAt, isKnown := s.resolveConfirmation(update.ConfirmationNumber); isKnown {
-			watchdog.Reset(streamTimeout)
+			s.watchdog.Reset(streamTimeout)
 			s.controller.timeline.RecordConfirmation(unit.Instant(startedAt), unit.Revision(update.ConfirmedRevision))
 			s.controller.applyConfirmation(unit.Instant(startedAt), unit.StoreTime(update.UnixMicros))
 		}
 		s.controller.health.updateStartedAt.Store(0)
 		s.flush()
+	}
+}
+
+// recordProgress restarts the timeouts of an update that moves many depots. Were they
+// to expire, the store would give all depots to a controller that then needs longer still.
+func (s *session) recordProgress() {
+	if s.watchdog != nil {
+		s.watchdog.Reset(streamTimeout)
+		s.controller.health.updateStartedAt.Store(int64(s.controller.readClock()))
 	}
 }
 
