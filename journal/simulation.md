@@ -267,5 +267,21 @@ store carry the enforced revision over an edit that looks harmless, since a labe
 | 18 | History | 20,017,384 | An owner with a frozen clock and a stalled stream dated the end of an excess over 1 s early. | A stall of its clock is a gap. |
 | 19 | History | 30,002,139 | A clock that was 1% slow dated an end 3 ms early. | The date allows for drift. |
 | 20 | History | 61,023,629 (totals) | After a gap, a smaller continuation was dated back over the larger excess before it. | It is not dated back. |
+| 21 | P1 | 81,041,876 (totals) | As 10, for a total: a scheduled budget above a rating that was still pending counted as held. | The present bounds count too. |
+| 22 | History | 80,057,449 | An excess began and ended before a stalled stream delivered its old confirmations, so it kept a late start. | In a gap it starts at the latest confirmation. |
 
-All but 18 also fail at `27f6555`, where 205,000 other schedules had passed. Each has a test without a seed.
+16, 17, 19 and 20 also fail at `27f6555`, so they predate these changes. Each of the seven has a test without a seed.
+
+### The long run
+
+The four kinds of schedule ran in blocks of 2,000 to 10,000 with new seeds for each commit. Only blocks that passed are counted.
+
+| Commit | Schedules | Failures |
+|---|---|---|
+| `27f6555`, before these changes | 205,000 | None |
+| Three commits between | 506,000 | 16, 17, 19, 20 and the secured total |
+| `7510ca9` | 465,000 | 21, 22 |
+| `01b868a`, after the last fix | 153,000 | None |
+
+A new counterexample came about every 170,000 schedules, so the last row does not show that none is left. All 94 mutations, those of OCPP
+included, were caught at `7510ca9`.
