@@ -1,10 +1,69 @@
 # Ten times the fleet
 
-The target is `peak --scale 10` (600,000 chargers, 50,000 changes/s) on 24 machines of 8 cores, with a
+The target is now `peak --scale 10` (600,000 chargers, 50,000 changes/s) on 16 machines of 8 cores, within 100 ms and 100 µs for each grant.
+**The load is sustained, and both figures are missed:** 601, 305 and 393 ms, at about 183 µs. [On 16 machines](#on-16-machines) has those runs.
+
+The earlier target, which all other sections concern, was the same load on 24 machines, with a
 convergence p99 within 100 ms and CPU per grant within 1.5 times that of scale 1. With Go's default collector settings,
 **the CPU target and the 40 KiB for each charger are met. Convergence was met in two of six runs:** 75, 81, 105, 112, 195 and 244 ms.
 The store leader's garbage collection no longer decides the tail. The two worst runs had a leader that lost much of its CPU to steal,
 and the two near misses had one controller with most of the hot depots.
+
+## On 16 machines
+
+One set of virtual machines like those [below](#setup), with roles given in the order in which they came: three stores, three controllers and ten edge machines.
+An edge machine ran six gateways, six simulators, an api node and a generator. **Charger links and REST used loopback**, both with TLS, so each gateway had its own
+`--failure-domain`, and there were ten api nodes where the guide asks for three. Edge processes had `GOMAXPROCS=4`, and generators their default connections.
+Histories were on tmpfs. Each run had a new cluster, took 60 s and was verified whole. The same machine led in all five. `topology apply` of the fleet took 40 to 56 s.
+
+| Seed | 9201 | 9202 | 9204 | 9205 | 9206 |
+|---|---|---|---|---|---|
+| Build | 5a0c5a9 | fd44a50 | 5e7c5d9 with the change of 16c8f96 | 53b6563 | 53b6563 |
+| Transparent huge pages | `madvise` | `always` | `always` | `always` | `always` |
+| Controller processes | 3 | 6 | 3 | 3 | 3 |
+| Convergence p50, ms | 3,105 | 427 | 55 | 54 | 57 |
+| Convergence p99, ms | 15,533 | 3,349 | **601** | **305** | **393** |
+| Safety cut p99, ms | 6,055 | 1,684 | 158 | 146 | 152 |
+| Write acknowledgement p99, ms | 5,606 | 2,796 | 497 | 254 | 322 |
+| Steal on the leader, cores | 0.3 | 1.0 | 0.7 | 0.4 | 0.6 |
+| Server CPU per grant, µs | 224 | 198 | **184** | **182** | **184** |
+| Server memory per charger, KiB | 53 | 54 | 52 | 52 | 52 |
+| Violations | P4, and 16 of P8 | P4 | 0 | 0 | 0 |
+| Failed writes; expired leases, connecting included | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+Run 9203 does not count: one generator missed the start, which was scheduled too early. The P8 reports of run 9201 came while changes took 10 to 18 s, and the verifier allows
+an owner's inputs an age of 5 s. That is the likely cause; the grants were not traced.
+
+**Two goroutines were saturated.** In run 9201, each controller's session receiver used 0.85 to 0.98 cores while the machine had two or three idle ones. It applied every update, and also stepped the depots to save a hand-off.
+Since 16c8f96 it steps them only while it waits more than it works, and uses 0.5 cores. The leader's applier used 0.92 cores, 0.16 of them for sending, which 5e7c5d9 leaves to another goroutine.
+It then used 0.78. The two changes have no separate latencies. In run 9203, with only the first and nine tenths of the writes, most seconds had a p99 of 100 to 160 ms.
+
+**What remains.** Most seconds have a p99 of 110 to 200 ms. The run's p99 comes from its first seconds, and from two bursts near 11 s and 36 s. Those coincide with steps in the leader's memory, so they are probably its snapshots.
+An applier at 0.78 cores needs seconds to make up for any pause. Its profile is flat and dominated by lookups that probably miss the cache: rules and chargers by id, the audit trail, the cap history and depots' records.
+It took 0.43 cores at dbfa5ac, on other machines. One Raft group is therefore at its limit here, and the next step is to take the audit trail and the cap history off that goroutine, or to shard.
+
+Of the 38 server cores, gateways take 17, api nodes 8, controllers 8 and stores 4.6. Gateways alone cost 82 µs for each grant, with system calls as the largest part of their profile.
+
+### Killing one of 16
+
+The machines lost power and did not return. In run 9207 the store leader went first, at 21 s, and a controller at 46 s. The leader's loss took 1.3 and 1.1 s in the worst second.
+
+| | 9207 at 53b6563 | 9207 with the change of 1201487 | 9208, the same build |
+|---|---|---|---|
+| Controller machines before the fault | 3 | 3 | 4, and nine edge machines |
+| After the controller's loss | **No recovery** in 130 s | Recovery after about 55 s, long after the load | 1.9, 1.5, 0.7 and 0.2 s in the next four seconds |
+| Expired leases | 602,107 | 35,349 | 0 |
+| Violations | P4 | P4, and 206 of P8 | 0 |
+| Failed writes | 0 | 0 | 0 |
+
+**A takeover outlasted its timeouts.** Each new epoch sent its claim to each of 60 gateways, under the controller's write lock. With 100,000 chargers the update took over 3 s, so the stream's
+timeout closed a sound stream, and the store gave all depots to the last controller. That one needed longer still, and the fleet alternated between the two even without load. Claims now share messages, and each moved depot restarts the
+stream's timeout and the health check.
+
+**Two controllers cannot carry this load.** With that fix both finished the takeover, but the one on the slower machine fell 5 s behind, and then missed a heartbeat. Nothing sheds routine writes for a controller that lags. The guide therefore asks for four.
+The second run of 9207 repeats the first after the fix; 9208 is another layout, and no substitute for it.
+
+Run 9208 took 90 s and lost only a controller, at 45 s. Outside that fault its p99 was 470 ms. Its clock error was 20 ms.
 
 ## Setup
 

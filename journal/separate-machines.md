@@ -51,6 +51,33 @@ A power loss dropped unsynced writes and closed no connection, and the restart c
 Chargers do not return to a gateway that has recovered. The gateway faults therefore filled some gateways to their
 open-file limit, which refused 10,744 connections. Those chargers went on to the next gateway.
 
+## With the second path
+
+The same layout with seed 9401, at 02edc5f, with REST over TLS. The 420 s were verified whole: 28.5 million events, 2,102,038 writes, none failed, and no expired lease. P1, P2, P3, P5 and P8 held.
+**P4 was violated:** changes outside faults had a p50 of 34 ms and a p99 of 5.6 s. The clock error was 8.1 ms.
+
+| Fault | Worst p99 of a second |
+|---|---|
+| Two stores cut off for 4 s; two others one way | 0.6 s; 0.9 s |
+| A controller cut off from the stores for 33 s; from the gateways for 8 s | 1.2 s; 1.1 s |
+| A gateway isolated for 33 s | 0.2 s |
+| 30% loss on all charger links for 15 s | 2.6 s |
+| 10% loss between the stores for 8 s | 1.6 s |
+| Power loss of a gateway, a controller, an api node | 0.7 s, 1.0 s, 0.6 s |
+| Two stores, a controller and two gateways cut off from the other servers for 10 s | 7.4 s |
+| Power loss of two stores, a controller and a gateway, with 5% loss on charger links | 1.2 s |
+| Power loss of all stores, restarted after 2 s | 7.5 s, and over 1 s for 20 s |
+| The same, with a controller cut off from the gateways and 10% loss | 10.3 s, for 16 s |
+| Power loss of all stores, both controllers and a gateway | 11.9 s, for 26 s |
+
+Only the last three are slow beyond the 5 s that P4 allows after a fault. The stores agreed on the best log within 1 s of their start, but reported a leader only 3 to 6 s later, having replayed their logs on 2 cores.
+The generators, with about 500 connections in all, then needed the rest to send their backlog; their send lag reached 10 s. At 5421ce8 the same fault took 3.6 s. **This is not fixed.** More frequent snapshots would shorten the replay, and cost latency at peak.
+
+A run of 150 s with seed 9402 checked the [takeover fix](scale-out.md#killing-one-of-16) at 1201487 with five of these faults. The three of a controller took 0.9 to 1.0 s, and the power loss of all stores 6.9 s,
+which **again violates P4** (1.6 s outside faults). Its 11.3 million events have no other violation, no failed write and no expired lease.
+
+The partition with two gateways took 10.9 s, its whole length. One charger in 15 has both of its paths through those two, which is the likely cause.
+
 ## Packet loss between chargers and gateways
 
 The [first attempt](#the-first-attempt) collapsed under packet loss, and the product added to it. To reproduce that

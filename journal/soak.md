@@ -84,6 +84,36 @@ changes with no failed write, no expired lease and no violation in 96.8 million 
 That ends at 37.8 KiB for each charger; the roles' highest samples add up to 41.0. Four chaos clusters, audits and the simulation
 shared the machine for the first 25 minutes, in which a minute's convergence p99 was 24 to 530 ms. In the last five it was 12 to 26 ms.
 
+## On separate machines
+
+The same workload with seed 9101, at 5a0c5a9, on 19 virtual machines: three stores, two controllers, six gateways, two api nodes, and six with a simulator and a generator. Every link crossed
+[the network](separate-machines.md#setup), and REST used TLS. The history was verified in two shards, which cover all depots. It has 8,998,028 writes, none failed, no expired lease and no violation in 108.6 million events.
+Convergence had a p50 of 20 and 22 ms and a p99 of 49 and 51 ms in the two shards, and 70 ms in the worst minute. The clock error was 9 ms. Medians in MiB, sampled every 15 s:
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| 3 stores, RSS | 1,108 | 1,402 | 1,424 | 1,450 | 1,453 | 1,474 |
+| 3 stores, live heap | 484 | 582 | 593 | 613 | 610 | 612 |
+| 2 controllers, RSS | 426 | 446 | 454 | 456 | 457 | 459 |
+| 6 gateways, RSS | 1,660 | 1,723 | 1,724 | 1,726 | 1,728 | 1,729 |
+| 2 api nodes, RSS | 122 | 122 | 123 | 123 | 124 | 124 |
+| Rules, thousands | 55 | 70 | 73 | 74 | 74 | 74 |
+
+The stores' live heap has stopped growing by minute 15, with the rule count. Their RSS still rose by 1.7% after that. It is over twice that of the previous run, and the total of 65 KiB for each charger is above the target of 50.
+
+### Chaos beside it
+
+`ampgrant chaos --duration 30m` at its default scale, each alone on a machine of 8 cores.
+
+| Seed, build | Protocol | Faults | Result |
+|---|---|---|---|
+| 9320, 5a0c5a9 | `mixed` | 152 | No promise violated in 12.3 million events, and no failed write. **One failed expectation**, see below. |
+| 9319, 5a0c5a9 | Native | 73 | Aborted after 12 minutes, with no violation until then. |
+
+In a rolling restart of run 9320, 24 limits changed in idle depots. The example is an OCPP charger, lowered 2 s after the second gateway was terminated, which was 1.6 s after the first. The cause was not established.
+
+The aborted run restarted an api node whose port had been taken. The local cluster expects ephemeral ports to start at 32768, and that machine's start at 16384. The repetition had `--base-port 9000`.
+
 ## Reads under load
 
 These figures are from the first run.
