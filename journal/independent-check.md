@@ -269,3 +269,72 @@ only rule changes, not plug events, and as before it proves nothing on a machine
 **Two expectations changed between e9af1ff and dbfa5ac, and both are still exact.** A stalled safety cut is sent seven times instead
 of six, by the early resend. The released snapshot is compared with its rules sorted by id, because their order has no meaning.
 The simulator skips a link's queue only if the link has no delay, loss or impairment, so the network profiles are unchanged.
+
+## The check of version 2, at commits 96e1da4 and 499d4c2
+
+A model that wrote none of the product listed P1 to P8 and the guarantees in `docs/`, and then what no fault test did.
+Each new feature had a schedule of its own in the simulation, and **the features never met**:
+
+- totals beside meters, OCPP chargers or settle times;
+- OCPP chargers beside restores and renames;
+- bursts of scheduled starts beside a far cap, and streams of starts as load;
+- P8 in a depot under a total, which the verifier skips;
+- any of these with chargers that share no code with the product.
+
+### Method
+
+`test/audit` failed on its first two seeds, by two errors of its own. It found a grant's topology by the epoch, which an edit
+now keeps, and its reference allocation had been changed to admit idle chargers. The same two records pass with both repaired.
+The model that wrote this check also made that repair.
+
+A temporary extension, which is not in the repository, ran 64 chargers in 8 depots on real processes. Its native chargers follow
+steps, or do not, and its OCPP 1.6J stations are `leased` or `acknowledged`. Thirteen clients write plain, scheduled, label and total
+caps. Meters change and stop, admins rename, move and revoke, links fail, and so do servers, with restores among the faults.
+It records the current in force on the physical wires, settling included. At every increase and every 100 ms it checks ratings, each
+cap from its `enforced` or `secured`, the cap history, and that no vehicle waits 5 s with room for it (0.6 s under mild caps).
+
+### Findings
+
+| Promise | Finding | State |
+|---|---|---|
+| P1 | A low reading in one depot went into the budgets of others, whose grants do not end with it. With two dark depots, an enforced total of 140 A carried 260 A for a lease, and then 186 A until the run ended. | Fixed. A total reserves `max_base_load_amps`, and a reading frees current in its own depot only. The price is that a total below the sum of those maximums stops the metered depots and stays `blocked`. |
+| P1, P4 | After a restore, an `acknowledged` OCPP charger kept the backup's fallback ceiling. Its renewal failed the assertion of O4, and the depot got no more grants. An edit of `ocpp.trust` before the confirmation did the same. | Both fixed. The simulation now restores beside OCPP chargers; 12,000 schedules pass. |
+| P8 | After seven mild caps within 0.5 s, a cap of 0 A ten hours later stopped reachable vehicles: OCPP for 2 minutes, native for up to 0.3 s. The last horizon and the second OCPP step each have the caps of all later starts. | Both fixed. A burst is merged into an earlier step. |
+| P6 | One batch of 1,000 fleet caps that start 30 ms apart evades the pacing of fleet writes. With 2,000 depots it took two cores of each controller, and the slowest safety cut 1.02 s at a load average of 36, and 2.6 s at 90. With 400 depots that was 46 ms at 35, and 12.8 s at 196. | Open, and now an assumption of P6. No single function dominates the profile. |
+| P8 | A vehicle that arrives while its charger's standby current is being withdrawn is stopped for a round trip, or for `min_pause_seconds`, which is 60 s for OCPP. | Open. The owner does not know of the vehicle yet. |
+| | An api node refused an earlier admin token with 403 a few milliseconds after a restore was confirmed. | Open; nothing is lost. |
+
+A wrong guess: the first two random runs that exceeded a metered total did so for 0.2 s at most, which looked like the stated
+exception for meters. Only a directed run with dark depots showed that nothing bounded it.
+
+### Results after the fixes
+
+Each seed ran once, on a shared machine, and no check was violated.
+
+| | 96e1da4 | 499d4c2 |
+|---|---|---|
+| `test/audit`: seeds, faults | 9201 and 9202, 58 | 9203, 33 |
+| Saved writes, grants | 19,756, 300,542 | 12,396, 178,886 |
+| Convergence p99 without faults | 8 ms | 9 ms |
+| Extension: runs, server faults, restores, edits | 7, 145, 11, 269 | 4, 77, 2, 153 |
+| Caps checked from `enforced`, from `secured` | 348, 285 | 180, 140 |
+| `chaos --scale 0.01 --meters --protocol mixed`, seed 9303 | 17 faults, 10 of them checked for P7 | Not run |
+| Slowest safety cut beside an operator's 300,000 daily rules in the depot, 100,000 starts in 30 s, or 16 changing totals | 0.44, 0.25 and 0.20 s | Not run |
+
+At a load average of 196, those three cases took up to 3.0, 9.8 and 2.6 s on an earlier commit. P6 needs spare CPU, as P4 does.
+
+**Not checked independently:** the second path and so P7, partitions between servers, OCPP 2.0.1, a CSMS, wrong clocks of stations
+and stores, moves of OCPP chargers, apply delays, daily windows, watts, and the lengths of pauses. A secured cap's status reads
+`false` for a while after a takeover; the caps held all the same.
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| 2a70d66, vehicles plug in one after the other | Yes for the takeover. It avoids the stop on arrival above, which no test now covers. |
+| 2a70d66, a wait before the cut-off | Yes. It leaves out a move while the stored ceiling is still high, which costs the destination more current. |
+| `TestCutOffChargerCountsWhereItWasUntilItHasDrained/move` | Stricter for P1: the destination must fall to 8 to 12 A, where f5d0639 required it to keep 32 A. Removal and rephasing are still exact. |
+| `chaos` clients fail over between api nodes | Yes. Latency still counts from the scheduled time, and P7 is an added check. It leaves out `wait=enforced` writes, so P7 is not shown for chaos's deepest safety cuts. |
+| The 1 s allowance in `test/simulation/history.go` | Weaker, but only in schedules that freeze a controller's clock, where it extends every excess and gap. 10,000 schedules also pass without it. |
+| 3d0234c, a cut is timed from the fence | Yes for prompt chargers. It would excuse a late fence to a slow one, for one apply delay. |
+| 7dbe37a, slow OCPP chargers | Yes for native ones. OCPP stations with 30 s leases get 5 s of delay instead of 14 s, which no lease of 30 s can survive. |
