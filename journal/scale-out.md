@@ -65,6 +65,18 @@ The second run of 9207 repeats the first after the fix; 9208 is another layout, 
 
 Run 9208 took 90 s and lost only a controller, at 45 s. Outside that fault its p99 was 470 ms. Its clock error was 20 ms.
 
+### Store memory
+
+Run 9209, at 1201487 with four controllers, took 330 s. **It was not verified**; the generators report no failed write and the controllers no expired lease. Each store's median, summed over the three:
+
+| Seconds | 0-55 | 55-110 | 110-165 | 165-220 | 220-275 | 275-330 |
+|---|---|---|---|---|---|---|
+| RSS, MiB | 3,151 | 3,825 | 4,074 | 4,229 | 4,391 | 4,545 |
+| Live heap, MiB | 1,426 | 1,661 | 1,780 | 1,876 | 1,881 | 1,897 |
+| Rules, thousands | 339 | 634 | 800 | 912 | 993 | 1,052 |
+
+The live heap grew by 1% over the last 110 s, and the RSS by 7%. The workload was still adding rules, so a steady state is not shown.
+
 ## Setup
 
 Virtual machines with 32 GiB, joined by a tunnel with a round trip of 2 ms or more. Their speed differs by up to a

@@ -109,10 +109,15 @@ The stores' live heap has stopped growing by minute 15, with the rule count. The
 |---|---|---|---|
 | 9320, 5a0c5a9 | `mixed` | 152 | No promise violated in 12.3 million events, and no failed write. **One failed expectation**, see below. |
 | 9319, 5a0c5a9 | Native | 73 | Aborted after 12 minutes, with no violation until then. |
+| 9319, 5e7c5d9 with the change of 16c8f96 | Native | 186 | No promise violated in 12.4 million events. **Two failed expectations**, see below. 477 writes found no free connection during `old-disk-election`. |
 
 In a rolling restart of run 9320, 24 limits changed in idle depots. The example is an OCPP charger, lowered 2 s after the second gateway was terminated, which was 1.6 s after the first. The cause was not established.
 
 The aborted run restarted an api node whose port had been taken. The local cluster expects ephemeral ports to start at 32768, and that machine's start at 16384. The repetition had `--base-port 9000`.
+It missed `converges_within_1s` twice, and neither is fixed:
+
+- A rolling restart took 2.3 s. Its log shows a leader that tried for 0.9 s to transfer to a store that had just restarted and had not applied its log. The two gateways also restarted 1.6 s apart. Which of the two decided the figure is not known.
+- A paused controller took 1.1 s. It timed out only after 1 s, probably because the partition 3 s earlier had raised its adaptive timeout.
 
 ## Reads under load
 
