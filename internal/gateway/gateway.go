@@ -88,8 +88,8 @@ type gateway struct {
 	frameCount uint64
 }
 
-// Run serves chargers until ctx ends. It then closes their connections over
-// routing.DrainDuration, relaying until the last one is closed, and returns nil.
+// Run serves chargers until ctx ends. It then closes their connections within
+// routing.MaxDrainDuration, relaying until the last one is closed, and returns nil.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	connectionLimit, err := getConnectionLimit(config.MaxConnections)

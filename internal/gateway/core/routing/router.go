@@ -37,8 +37,11 @@ const (
 	// SolePathTimeout is how long a standby session may stay silent once it is its charger's
 	// only path. No close of a socket shows that such a charger has lost power.
 	SolePathTimeout = 3 * time.Second
-	// DrainDuration is the time over which Drain spreads the closes.
-	DrainDuration = 1500 * time.Millisecond
+	// Drain spreads the closes over DrainIntervalPerConnection each, within these bounds. Chargers
+	// then have both paths again before the next gateway of a rolling restart drains.
+	DrainIntervalPerConnection = 500 * time.Microsecond
+	MinDrainDuration           = 1500 * time.Millisecond
+	MaxDrainDuration           = 15 * time.Second
 	// SweepInterval is the time in which Tick checks every connection once.
 	SweepInterval = 500 * time.Millisecond
 )

@@ -42,11 +42,11 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 	r.sweepConnections(previous)
 }
 
-// Drain makes Tick close all connections, spread evenly over DrainDuration so
+// Drain makes Tick close all connections, spread evenly over time so
 // that the other gateways do not receive all handshakes at once.
 func (r *Router) Drain() {
 	r.isDraining = true
-	r.drainDeadline = r.now + DrainDuration
+	r.drainDeadline = r.now + min(max(time.Duration(len(r.connections))*DrainIntervalPerConnection, MinDrainDuration), MaxDrainDuration)
 }
 
 // getDueCount returns how many of itemCount items fall between previous and

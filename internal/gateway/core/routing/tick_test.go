@@ -177,6 +177,18 @@ func TestHeartbeatsAndDrainAreSpreadOverTicks(t *testing.T) {
 	require.Equal(t, connectionCount, popEvenShares(routing.SweepInterval))
 
 	h.Drain()
-	require.Equal(t, connectionCount, popEvenShares(routing.DrainDuration))
+	require.Equal(t, connectionCount, popEvenShares(routing.MinDrainDuration))
 	require.EqualValues(t, connectionCount, h.GetCounters().Closes[routing.ReasonDraining])
+}
+
+func TestDrainOfManyConnectionsTakesLonger(t *testing.T) {
+	const connectionCount = int(2 * routing.MinDrainDuration / routing.DrainIntervalPerConnection)
+	h := newHarness(t)
+	h.setOwner("", 5)
+	for index := range connectionCount {
+		h.connectCharger(fmt.Sprint(index))
+	}
+	h.Drain()
+	h.advanceTime(routing.MinDrainDuration)
+	require.InDelta(t, connectionCount/2, h.GetCounters().Closes[routing.ReasonDraining], float64(connectionCount)/100)
 }
