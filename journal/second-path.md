@@ -107,3 +107,15 @@ now asks for it above 40,000 chargers. One `storm` recovered in 1,077 ms with tw
 
 A controller that is stopped now hands its depots over in steps of 1,000 chargers, as a returning one takes them. In a rolling restart the last controller owned most of
 the fleet and gave it up at once.
+
+## The rolling restart
+
+`chaos --scenario rolling-restart --scale 1 --network cellular`, one run each, beside other tests:
+
+| Build | Worst second of the controllers' restarts | Of the gateways' |
+|---|---|---|
+| Controllers hand over in steps | About 400 ms | 3,074 ms |
+| Gateways also drain at 0.5 ms for each connection or session | At most 671 ms | At most 671 ms |
+
+The guess that the controllers caused the 2.9 s was at best half right. A gateway drained in 1.5 s, and its chargers then wait up to 5 s on their standby sessions before
+they reconnect. The next gateway drained meanwhile and took that session too. A drain now outlasts the wait, and a restart of all gateways takes 100 s instead of 12.
