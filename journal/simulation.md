@@ -285,3 +285,13 @@ The four kinds of schedule ran in blocks of 2,000 to 10,000 with new seeds for e
 
 A new counterexample came about every 170,000 schedules, so the last row does not show that none is left. All 94 mutations, those of OCPP
 included, were caught at `7510ca9`.
+
+## Open counterexamples
+
+At `f1cabf6`, about 930,000 new schedules of `TestSchedules`, from seed 120000001, found nine. None overdrew a rating, and none is fixed.
+
+| Check | Seeds | What is known |
+|---|---|---|
+| P1, a secured cap | 120718759 | A rating is lowered to the cap's value 6 s before the start, while a charger is cut off. Exposure is 22 A against 18 A. It looks as if the cap then gets no steps of its own, although the rating is still pending. The store's clock was also set twice. |
+| P8 | 120350518, 120699272 | Not traced. |
+| The cap history | 120208549, 120234300, 120461666, 120594042, 120630068, 120745263 | An excess is recorded too short or too small. In the first, the owner's clock was frozen, and the end is 0.24 s early. The others were not traced. |
