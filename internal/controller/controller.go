@@ -175,7 +175,7 @@ func (c *Controller) handOverDepots() {
 // last controller. Stopping earlier is safe too, only slower.
 func (c *Controller) drain() {
 	c.session.requestDrain()
-	for deadline := c.readClock() + drainTimeout; len(c.listDepots()) > 0 && c.readClock() < deadline; {
+	for deadline := c.readClock() + drainTimeout; c.countDepots() > 0 && c.readClock() < deadline; {
 		time.Sleep(tickPeriod)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
@@ -69,7 +70,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) {
 	r.authority.HandleReadings(m.readings.GetEnd(clock), staleEnd)
 	r.authority.ExpireReadings(m.readings.GetExpiredRevision())
 	for _, handle := range m.delayed {
-		if index := r.handles[handle]; index >= 0 {
+		if index := r.handles[handle]; index != authority.NewCharger {
 			r.dirty.Add(index)
 		}
 	}
