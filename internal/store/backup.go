@@ -15,12 +15,13 @@ import (
 
 const (
 	// A backup file is backupHeader, a wire.Snapshot, and the SHA-256 of both.
-	backupMagic  = "ampgrant-backup "
-	backupHeader = backupMagic + "2\n"
-	// firstBackupHeader belongs to the first release, and has the same layout.
-	firstBackupHeader = backupMagic + "1\n"
-	backupChunkBytes  = 256 << 10
+	backupMagic      = "ampgrant-backup "
+	backupHeader     = backupMagic + "3\n"
+	backupChunkBytes = 256 << 10
 )
+
+// readableBackupHeaders has the header of every release. The layout is the same in all.
+var readableBackupHeaders = []string{backupMagic + "1\n", backupMagic + "2\n", backupHeader}
 
 func (s *server) Backup(_ *wire.BackupRequest, stream rpc.Store_BackupServer) error {
 	if err := s.requireCurrentState(stream.Context()); err != nil {
@@ -55,8 +56,8 @@ func decodeBackup(input io.Reader) (*state.State, error) {
 	if !bytes.HasPrefix(header, []byte(backupMagic)) {
 		return nil, errors.New("the file is not an ampgrant backup")
 	}
-	if string(header) != backupHeader && string(header) != firstBackupHeader {
-		return nil, fmt.Errorf("the backup has the header %q; this build reads %q and %q", header, firstBackupHeader, backupHeader)
+	if !slices.Contains(readableBackupHeaders, string(header)) {
+		return nil, fmt.Errorf("the backup has the header %q; this build reads %q", header, readableBackupHeaders)
 	}
 	file, err := io.ReadAll(io.MultiReader(bytes.NewReader(header), input))
 	if err != nil {

@@ -10,16 +10,17 @@ import (
 )
 
 func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
+	const current, next = wire.MinPeerVersion, wire.MinPeerVersion + 1
 	for name, test := range map[string]struct{ memberVersion, gatewayVersion, expected uint32 }{
-		"all upgraded":  {3, 3, 3},
-		"old member":    {2, 3, 2},
-		"silent member": {0, 3, 2},
-		"old gateway":   {3, 2, 2},
-		"newer peers":   {4, 4, 3},
+		"all upgraded":  {next, next, next},
+		"old member":    {current, next, current},
+		"silent member": {0, next, current},
+		"old gateway":   {next, current, current},
+		"newer peers":   {next + 1, next + 1, next},
 	} {
 		proposer, log := newTestProposer()
-		members := []replica.MemberStatus{{Version: 3}, {Version: test.memberVersion}}
-		proposer.raiseClusterVersion(findCommonVersion(3, members, []*wire.NodeStatus{{Version: test.gatewayVersion}}))
+		members := []replica.MemberStatus{{Version: next}, {Version: test.memberVersion}}
+		proposer.raiseClusterVersion(findCommonVersion(next, members, []*wire.NodeStatus{{Version: test.gatewayVersion}}))
 		entry := &wire.Entry{}
 		assert.NoError(t, proposer.submitProposal(&proposal{entry: entry}, laneControl))
 		assert.Len(t, log.entries, 1)

@@ -44,7 +44,7 @@ func TestClusterStatusNamesEveryNodeThatIsDown(t *testing.T) {
 	status := c.waitForProblems()
 	assert.Len(t, status.Gateways, len(gateways))
 	assert.Equal(t, []client.NodeStatus{{Name: "api-1", Reachable: true, Version: 2}}, status.APIs)
-	assert.EqualValues(t, 2, status.ClusterVersion)
+	assert.EqualValues(t, 3, status.ClusterVersion)
 	assert.Contains(t, c.runRefusedCLI("cluster forget gateway-1"), "is running")
 	waitUntil(t, func() error {
 		var backup strings.Builder

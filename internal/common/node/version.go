@@ -27,5 +27,5 @@ func checkPeerVersion(peer pki.Peer, state tls.ConnectionState, offered []string
 		return nil
 	}
 	return fmt.Errorf("%s runs a release that speaks none of this node's versions %v; "+
-		"to upgrade from the first release, stop all nodes and then start them all with this one", peer.Name, grpcProtocols)
+		"to upgrade from an earlier release, stop all nodes and then start them all with this one", peer.Name, grpcProtocols)
 }

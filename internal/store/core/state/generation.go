@@ -33,7 +33,7 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	}
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
-	s.raiseClusterVersion(Version2)
+	s.raiseClusterVersion(FormatVersion)
 	s.recovery = &wire.Recovery{TokenId: adminToken.Id, RecoveredRevision: s.revision, RecoveredUnixMicros: s.clock.unixMicros}
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)

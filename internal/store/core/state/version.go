@@ -15,6 +15,8 @@ const (
 	Version1 uint32 = 1
 	// Version2 is the behaviour of the second release.
 	Version2 uint32 = 2
+	// Version3 is the behaviour of the third release.
+	Version3 uint32 = 3
 	// FormatVersion is the highest cluster version that this build supports.
 	FormatVersion = wire.Version
 )

@@ -31,9 +31,9 @@ import (
 )
 
 const (
-	// formatVersion 2 has the layout of version 1. It keeps the first release, which
-	// would misread later log entries, from opening the directory.
-	formatVersion = 2
+	// formatVersion 3 has the layout of versions 1 and 2. It keeps earlier releases,
+	// which would misread later log entries, from opening the directory.
+	formatVersion = 3
 	// recordOverheadBytes covers an entry's framing and a hard state after it.
 	recordOverheadBytes = 64
 
