@@ -17,71 +17,18 @@ const (
 	// than reservedConnectionsPerHost, so that one client cannot hold them all.
 	sharedConnectionCount      = 15_500
 	reservedConnectionsPerHost = 16
-	// tokenBudgetBytes bounds the estimated memory of one token's requests.
-	tokenBudgetBytes = 256 << 20
-	// readCostBytes allows a token 1,024 reads or waits at a time.
-	readCostBytes = 256 << 10
-	// maxUnqueuedBytes is the size of a batch that is decoded in about 0.1 ms.
-	maxUnqueuedBytes = 4 << 10
 )
 
-// admission limits what clients can hold. Budgets are per token, so a client
-// that stalls or floods gets 429 and other clients do not.
+// admission limits the connections that clients can hold.
 type admission struct {
 	connectionCount atomic.Int64
 
 	mutex                sync.Mutex
-	reservedBytes        map[string]int64 // by token id
 	hostConnectionCounts map[string]int
 }
 
 func newAdmission() *admission {
-	return &admission{
-		reservedBytes:        map[string]int64{},
-		hostConnectionCounts: map[string]int{},
-	}
-}
-
-// estimateCost is 0 for a small write: the store's lanes limit those, and only
-// they know which ones are safety writes.
-func estimateCost(request *http.Request, maxBodyBytes int64) int64 {
-	bodyBytes := request.ContentLength
-	if bodyBytes < 0 {
-		bodyBytes = maxBodyBytes
-	}
-	switch {
-	case request.Method == http.MethodGet || request.Method == http.MethodHead:
-		return readCostBytes
-	case bodyBytes > smallBodyBytes:
-		return bodyBytes
-	case request.URL.RawQuery != "" && request.URL.Query().Has("wait"):
-		return readCostBytes
-	}
-	return 0
-}
-
-func (a *admission) reserve(tokenID string, costBytes int64) *problem {
-	if costBytes == 0 {
-		return nil
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.reservedBytes[tokenID]+costBytes > tokenBudgetBytes {
-		return newFieldProblem(http.StatusTooManyRequests, "token", tokenID, "has too many reads, waits or large writes in progress")
-	}
-	a.reservedBytes[tokenID] += costBytes
-	return nil
-}
-
-func (a *admission) release(tokenID string, costBytes int64) {
-	if costBytes == 0 {
-		return
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.reservedBytes[tokenID] -= costBytes; a.reservedBytes[tokenID] == 0 {
-		delete(a.reservedBytes, tokenID)
-	}
+	return &admission{hostConnectionCounts: map[string]int{}}
 }
 
 // trackConnection closes a connection past the limit. A limiting listener would

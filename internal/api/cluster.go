@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"net/http"
 	"reflect"
 	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -68,19 +71,34 @@ func (s *server) forgetNode(ctx context.Context, caller *wire.Token, input *idIn
 
 const fileContentType = "application/octet-stream"
 
-type backupOutput struct {
-	ContentType   string `header:"Content-Type"`
-	ContentLength int    `header:"Content-Length"`
-	Body          []byte
-}
-
 // downloadBackup buffers the file, so that a failure is an error response and a
 // slow client does not hold a stream to the store leader.
-func (s *server) downloadBackup(ctx context.Context, caller *wire.Token, _ *struct{}) (*backupOutput, error) {
-	var file bytes.Buffer
-	if err := s.store.Backup(ctx, &file); err != nil {
+func (s *server) downloadBackup(ctx context.Context, caller *wire.Token, _ *struct{}) (*huma.StreamResponse, error) {
+	file := &backupBuffer{reserve: func(byteCount int) error { return reserveMemory(ctx, byteCount) }}
+	if err := s.store.Backup(ctx, file); err != nil {
 		return nil, err
 	}
-	s.node.Logger.Info("sending a backup", "token_id", caller.Id, "size_bytes", file.Len())
-	return &backupOutput{ContentType: fileContentType, ContentLength: file.Len(), Body: file.Bytes()}, nil
+	s.node.Logger.Info("sending a backup", "token_id", caller.Id, "size_bytes", file.sizeBytes)
+	return &huma.StreamResponse{Body: func(response huma.Context) {
+		response.SetHeader("Content-Type", fileContentType)
+		response.SetHeader("Content-Length", strconv.Itoa(file.sizeBytes))
+		response.SetStatus(http.StatusOK)
+		_, _ = file.chunks.WriteTo(response.BodyWriter()) // A failure means that the client has left.
+	}}, nil
+}
+
+// backupBuffer keeps each write as a chunk. A growing bytes.Buffer would need up to
+// three times the file's size.
+type backupBuffer struct {
+	reserve   func(byteCount int) error
+	chunks    net.Buffers
+	sizeBytes int
+}
+
+func (b *backupBuffer) Write(data []byte) (int, error) {
+	if err := b.reserve(len(data)); err != nil {
+		return 0, err
+	}
+	b.chunks, b.sizeBytes = append(b.chunks, bytes.Clone(data)), b.sizeBytes+len(data)
+	return len(data), nil
 }

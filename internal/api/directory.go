@@ -87,7 +87,7 @@ func (c *directoryCache) connectControllers(entries []*wire.ControllerEntry) map
 			}
 		}
 		connections[entry.Address] = connection
-		clients[entry.Name] = rpc.NewControllerClient(connection)
+		clients[entry.Name] = rpc.NewControllerClient(budgetedConnection{connection})
 	}
 	c.close()
 	c.connections = connections

@@ -94,7 +94,8 @@ func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tra
 	// The poll at the deadline gets time to finish, so that the status is current.
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(ownerCallTimeout))
 	defer cancel()
-	for intervals := newPollBackOff(); ; {
+	releaseAnswers := markMemory(ctx)
+	for intervals := newPollBackOff(); ; releaseAnswers() {
 		result, err := s.readRule(ctx, caller, tracker.status.ID)
 		if err == nil {
 			tracker.update(ctx, s.directory.getLatest(), result)

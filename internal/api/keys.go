@@ -49,8 +49,12 @@ func isKeyRevoked(d *directory, keyID []byte) bool {
 	return isRevoked
 }
 
-func (s *server) listRevokedKeys(context.Context, *wire.Token, *struct{}) (*output[client.RevokedKeyList], error) {
-	keyIDs := convertAll(s.directory.getLatest().entries.RevokedKeyIds, hex.EncodeToString)
+func (s *server) listRevokedKeys(ctx context.Context, _ *wire.Token, _ *struct{}) (*output[client.RevokedKeyList], error) {
+	entries, err := s.readDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keyIDs := convertAll(entries.RevokedKeyIds, hex.EncodeToString)
 	return &output[client.RevokedKeyList]{client.RevokedKeyList{KeyIDs: keyIDs}}, nil
 }
 

@@ -14,12 +14,16 @@ type metrics struct {
 	durations *prometheus.HistogramVec
 }
 
-func newMetrics(registry prometheus.Registerer, admission *admission) *metrics {
+func newMetrics(registry prometheus.Registerer, admission *admission, memory *memoryBudget) *metrics {
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ampgrant_api_connections",
 		Help: "Open client connections.",
 	}, func() float64 { return float64(admission.connectionCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ampgrant_api_reserved_bytes",
+		Help: "Estimated memory of the bodies and responses in progress.",
+	}, func() float64 { return float64(memory.getReservedBytes()) })
 	return &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ampgrant_api_requests_total",

@@ -19,6 +19,8 @@ import (
 
 // Limits on request bodies.
 const (
+	// maxUnqueuedBytes is the size of a batch that is decoded in about 0.1 ms.
+	maxUnqueuedBytes = 4 << 10
 	smallBodyBytes   = 64 << 10
 	largeBodyBytes   = 32 << 20
 	smallBodyTimeout = 5 * time.Second
@@ -112,6 +114,10 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 	}
 	huma.Register(r.api, definition, func(ctx context.Context, input *Input) (*Output, error) {
 		result, err := runPaced(ctx, func() (*Output, error) { return handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input) })
+		if method == http.MethodGet {
+			// A handler takes an answer that was dropped for lack of memory for a silent controller.
+			err = cmp.Or(getReservation(ctx).getRefusal(), err)
+		}
 		if condition, ok := ctx.Value(readConditionKey{}).(*VersionParameters); ok && err == nil {
 			err = condition.checkRead(result)
 		}
@@ -152,8 +158,7 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 		if s.admission.isNearConnectionLimit() {
 			w.Header().Set("Connection", "close")
 		}
-		cost := estimateCost(request, op.maxBodyBytes)
-		caller, refusal := s.admitRequest(request, &op, cost)
+		caller, memory, refusal := s.admitRequest(request, &op)
 		if refusal != nil {
 			// Otherwise net/http would wait for the unread body before it answers.
 			w.Header().Set("Connection", "close")
@@ -161,19 +166,29 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 			observeRequest(refusal.Status, startTime)
 			return
 		}
-		defer s.admission.release(caller.Id, cost)
-		ctx = addReadCondition(ctx, request)
+		defer memory.releaseTo(usage{})
+		ctx = huma.WithValue(huma.WithValue(addReadCondition(ctx, request), callerKey{}, caller), reservationKey{}, memory)
 		if paced := s.pacer.newRequest(request, &op, caller); paced != nil {
-			paced.serve(huma.WithValue(ctx, callerKey{}, caller), next)
+			paced.serve(ctx, next)
 		} else {
-			next(huma.WithValue(ctx, callerKey{}, caller))
+			next(ctx)
 		}
 		observeRequest(ctx.Status(), startTime)
 	}
 }
 
-// admitRequest returns the caller and reserves cost, or returns a refusal.
-func (s *server) admitRequest(request *http.Request, op *operation, cost int64) (*wire.Token, *problem) {
+// admitRequest returns the caller and the request's memory, or a refusal.
+func (s *server) admitRequest(request *http.Request, op *operation) (*wire.Token, *reservation, *problem) {
+	caller, refusal := s.authorize(request, op)
+	if refusal := cmp.Or(refusal, checkRequest(request, op.maxBodyBytes), checkPreconditionHeaders(request, op.isConditional)); refusal != nil {
+		return nil, nil, refusal
+	}
+	memory, refusal := s.memory.admitRequest(request, op, caller)
+	return caller, memory, refusal
+}
+
+// authorize returns the caller if its role may attempt op.
+func (s *server) authorize(request *http.Request, op *operation) (*wire.Token, *problem) {
 	caller, refusal := s.getAuthenticator(op).authenticate(request.Context(), request.Header.Get("Authorization"))
 	switch {
 	case refusal != nil:
@@ -187,13 +202,11 @@ func (s *server) admitRequest(request *http.Request, op *operation, cost int64) 
 	case op.access == accessMeter && !token.CanReportBaseLoad(caller.Role):
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
 	}
-	if refusal := s.checkRecoveryAccess(request, op, caller); refusal != nil {
-		return nil, refusal
-	}
-	if refusal := cmp.Or(checkRequest(request, op.maxBodyBytes), checkPreconditionHeaders(request, op.isConditional)); refusal != nil {
-		return nil, refusal
-	}
-	return caller, s.admission.reserve(caller.Id, cost)
+	return caller, s.checkRecoveryAccess(request, op, caller)
+}
+
+func isRead(request *http.Request) bool {
+	return request.Method == http.MethodGet || request.Method == http.MethodHead
 }
 
 // checkRequest refuses a body that is announced as too large, and the forms of

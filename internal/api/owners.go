@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,10 +43,17 @@ func newPollBackOff() *backoff.ExponentialBackOff {
 
 // retryAcrossOwners repeats query on the latest directory until it succeeds,
 // which covers a change of owner or epoch. Its error wraps errOwnerUnavailable,
-// unless the owner was only busy.
+// unless the owner or this node was only busy.
 func retryAcrossOwners[T any](ctx context.Context, cache *directoryCache, query func(context.Context, *directory) (T, error)) (T, error) {
-	result, err := backoff.Retry(ctx, func() (T, error) { return query(ctx, cache.getLatest()) },
-		backoff.WithBackOff(newPollBackOff()), backoff.WithMaxElapsedTime(ownerRetryTimeout))
+	releaseAnswers := markMemory(ctx)
+	result, err := backoff.Retry(ctx, func() (T, error) {
+		releaseAnswers()
+		result, err := query(ctx, cache.getLatest())
+		return result, cmp.Or(backoff.Permanent(getReservation(ctx).getRefusal()), err)
+	}, backoff.WithBackOff(newPollBackOff()), backoff.WithMaxElapsedTime(ownerRetryTimeout))
+	if refusal, isRefused := errors.AsType[*problem](err); isRefused {
+		return result, refusal
+	}
 	if status.Code(err) == codes.ResourceExhausted {
 		return result, newProblem(http.StatusTooManyRequests, "the depot's controller has too many queries waiting")
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"runtime"
@@ -96,13 +97,12 @@ type pacedRequestKey struct{}
 
 // newRequest returns nil for a request that is cheap.
 func (p *pacer) newRequest(request *http.Request, op *operation, caller *wire.Token) *pacedRequest {
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	var query url.Values
 	if request.URL.RawQuery != "" {
 		query = request.URL.Query()
 	}
 	isDryRun, _ := strconv.ParseBool(query.Get("dry_run")) // The handler refuses any other value.
-	isQuery := isDryRun || isRead && !op.isLookup && !query.Has("wait")
+	isQuery := isDryRun || isRead(request) && !op.isLookup && !query.Has("wait")
 	hasLargeBody := request.ContentLength < 0 || request.ContentLength > maxUnqueuedBytes
 	if !isQuery && (!hasLargeBody || caller.Role == token.RoleSafety) {
 		return nil
@@ -126,6 +126,14 @@ func (p *pacer) getQuerySlots(key queryKey) *semaphore.Weighted {
 		p.querySlots[key] = semaphore.NewWeighted(maxQueryCount)
 	}
 	return p.querySlots[key]
+}
+
+// forgetRevokedTokens drops the entries of the tokens that d lacks.
+func (p *pacer) forgetRevokedTokens(d *directory) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.querySlots, func(key queryKey, _ *semaphore.Weighted) bool { return d.tokens[key.tokenID] == nil })
+	maps.DeleteFunc(p.writeBudgets, func(tokenID string, _ writeBudget) bool { return d.tokens[tokenID] == nil })
 }
 
 func newPacingProblem(caller *wire.Token) *problem {

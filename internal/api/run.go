@@ -102,7 +102,7 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer stopWatch()
-	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.directory.update) })
+	goroutines.Go(func() { store.WatchDirectory(watchCtx, s.updateDirectory) })
 	goroutines.Go(func() { s.watchQuorum(watchCtx) })
 	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
 	goroutines.Go(func() { s.pauses.run(watchCtx) })

@@ -41,6 +41,7 @@ type server struct {
 	authenticator *authenticator
 	quorumless    quorumlessState
 	admission     *admission
+	memory        *memoryBudget
 	pacer         *pacer
 	backlog       *backlog
 	pauses        *pauseDetector
@@ -51,7 +52,7 @@ type server struct {
 
 func newServer(localNode *node.Node, store storeClient, backlog *backlog, draining <-chan struct{}) *server {
 	directory := newDirectoryCache(localNode)
-	admission := newAdmission()
+	admission, memory := newAdmission(), newMemoryBudget()
 	return &server{
 		node:          localNode,
 		store:         store,
@@ -59,12 +60,18 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		authenticator: newAuthenticator(store, directory),
 		quorumless:    quorumlessState{authenticator: newAuthenticator(store, newDirectoryCache(localNode))},
 		admission:     admission,
+		memory:        memory,
 		pacer:         newPacer(),
 		backlog:       backlog,
 		pauses:        newPauseDetector(),
-		metrics:       newMetrics(localNode.Registry, admission),
+		metrics:       newMetrics(localNode.Registry, admission, memory),
 		draining:      draining,
 	}
+}
+
+func (s *server) updateDirectory(entries *wire.Directory) {
+	s.directory.update(entries)
+	s.pacer.forgetRevokedTokens(s.directory.getLatest())
 }
 
 // newHandler routes /v1/, /openapi.json, /healthz, /readyz and the dashboard.

@@ -30,10 +30,15 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		return nil, err
 	}
 	result, err := s.store.Write(ctx, write)
-	if err == nil && result.Refusal != nil {
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Refusal != nil:
 		return nil, refusalError{result.Refusal}
+	case write.DryRun:
+		return result, reserveAnswer(ctx, result)
 	}
-	return result, err
+	return result, nil
 }
 
 // admitWrite never delays a safety write. A dry run was paced as a query.
@@ -67,10 +72,19 @@ func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.R
 	endDecoding(ctx)
 	read.TokenId = caller.Id
 	result, err := s.store.Read(ctx, read)
-	if err == nil && result.Refusal != nil {
+	switch {
+	case err != nil:
+		return nil, err
+	case result.Refusal != nil:
 		return nil, refusalError{result.Refusal}
 	}
-	return result, err
+	return result, reserveAnswer(ctx, result)
+}
+
+// readDirectory returns the directory for a response that lists its entries.
+func (s *server) readDirectory(ctx context.Context) (*wire.Directory, error) {
+	entries := s.directory.getLatest().entries
+	return entries, reserveAnswer(ctx, entries)
 }
 
 // convertAll returns a list that is never nil, so that JSON shows [] and not null.

@@ -92,8 +92,12 @@ func (s *server) waitForDirectory(ctx context.Context, condition func(*directory
 	s.directory.waitUntil(ctx, condition)
 }
 
-func (s *server) listTokens(context.Context, *wire.Token, *struct{}) (*output[client.TokenList], error) {
-	tokens := convertAll(s.directory.getLatest().entries.Tokens, convertToken)
+func (s *server) listTokens(ctx context.Context, _ *wire.Token, _ *struct{}) (*output[client.TokenList], error) {
+	entries, err := s.readDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tokens := convertAll(entries.Tokens, convertToken)
 	slices.SortFunc(tokens, func(a, b client.Token) int { return strings.Compare(a.ID, b.ID) })
 	return &output[client.TokenList]{client.TokenList{Tokens: tokens}}, nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"errors"
@@ -27,25 +28,32 @@ func (s *server) Backup(_ *wire.BackupRequest, stream rpc.Store_BackupServer) er
 	if err := s.requireCurrentState(stream.Context()); err != nil {
 		return err
 	}
-	file, err := encodeBackup(s.machine.takeSnapshot())
-	if err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(file, backupChunkBytes) {
-		if err := stream.Send(&wire.BackupChunk{Data: chunk}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return writeBackup(backupSender{stream}, s.machine.takeSnapshot())
 }
 
-func encodeBackup(snapshot *state.Snapshot) ([]byte, error) {
-	file := bytes.NewBufferString(backupHeader)
-	if err := snapshot.Encode(file); err != nil {
-		return nil, fmt.Errorf("encode snapshot: %w", err)
+// backupSender sends the file while it is encoded, so that concurrent backups do not
+// each hold a copy of the state.
+type backupSender struct {
+	stream rpc.Store_BackupServer
+}
+
+func (s backupSender) Write(data []byte) (int, error) {
+	if err := s.stream.Send(&wire.BackupChunk{Data: data}); err != nil {
+		return 0, err
 	}
-	checksum := sha256.Sum256(file.Bytes())
-	return append(file.Bytes(), checksum[:]...), nil
+	return len(data), nil
+}
+
+func writeBackup(output io.Writer, snapshot *state.Snapshot) error {
+	file, checksum := bufio.NewWriterSize(output, backupChunkBytes), sha256.New()
+	content := io.MultiWriter(file, checksum)
+	// Flush returns the first error of any write.
+	_, _ = io.WriteString(content, backupHeader)
+	if err := snapshot.Encode(content); err != nil {
+		return fmt.Errorf("encode snapshot: %w", err)
+	}
+	_, _ = file.Write(checksum.Sum(nil))
+	return file.Flush()
 }
 
 func decodeBackup(input io.Reader) (*state.State, error) {

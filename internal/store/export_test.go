@@ -1,6 +1,10 @@
 package store
 
-import "github.com/veltra-depots/ampgrant/internal/store/replica"
+import (
+	"bytes"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica"
+)
 
 // ReplayToBackup returns the state in a stopped member's data directory as a backup file.
 func ReplayToBackup(dataDirectory string) ([]byte, error) {
@@ -8,5 +12,7 @@ func ReplayToBackup(dataDirectory string) ([]byte, error) {
 	if _, err := replica.Replay(dataDirectory, replayed); err != nil {
 		return nil, err
 	}
-	return encodeBackup(replayed.takeSnapshot())
+	var file bytes.Buffer
+	err := writeBackup(&file, replayed.takeSnapshot())
+	return file.Bytes(), err
 }

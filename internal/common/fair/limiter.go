@@ -3,10 +3,15 @@ package fair
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 )
+
+// idleAccountLifetime is how long a key's account outlives its last task and its debt.
+// It is far longer than any task, so that no running task loses its account.
+const idleAccountLifetime = time.Minute
 
 // Config configures a Limiter.
 type Config struct {
@@ -38,10 +43,12 @@ type Limiter struct {
 type account struct {
 	// settledAt is when the key's share will have covered the time that it has used.
 	settledAt time.Time
-	waiters   []chan struct{}
+	// requestedAt is when the key last asked for a slot.
+	requestedAt time.Time
+	waiters     []chan struct{}
 }
 
-// NewLimiter keeps an account for each key, so the keys must come from a bounded set.
+// NewLimiter returns a Limiter without tasks.
 func NewLimiter(config Config) *Limiter {
 	return &Limiter{config: config, accounts: map[string]*account{}}
 }
@@ -76,10 +83,16 @@ func (l *Limiter) addWaiter(key string, admitted chan struct{}) *account {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	owner := l.accounts[key]
+	now := time.Now()
 	if owner == nil {
+		// The account of a revoked token would otherwise stay for ever.
+		maps.DeleteFunc(l.accounts, func(_ string, other *account) bool {
+			return len(other.waiters) == 0 && min(now.Sub(other.settledAt), now.Sub(other.requestedAt)) > idleAccountLifetime
+		})
 		owner = &account{}
 		l.accounts[key] = owner
 	}
+	owner.requestedAt = now
 	if owner.waiters = append(owner.waiters, admitted); len(owner.waiters) == 1 {
 		l.waiting = append(l.waiting, owner)
 	}

@@ -66,3 +66,14 @@ func TestACanceledWaiterTakesNoSlot(t *testing.T) {
 		assert.Equal(t, 999*time.Millisecond, runTask(t, limiter, "second", 0))
 	})
 }
+
+func TestAnIdleKeysAccountIsFreedOnceItsDebtIsSettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := fair.NewLimiter(fair.Config{SlotCount: 1, Share: 0.01, Burst: time.Minute})
+		runTask(t, limiter, "revoked", 0)
+		runTask(t, limiter, "indebted", 10*time.Second)
+		time.Sleep(2 * time.Minute)
+		runTask(t, limiter, "new", 0)
+		assert.Equal(t, 2, limiter.GetAccountCount())
+	})
+}
