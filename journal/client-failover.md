@@ -35,3 +35,26 @@ and the CLI's rule writes always carry it.
 
 `httptrace` counts the connections and responses of an attempt, which shows a replay. After a transmission without an
 answer, only a refusal by an api node resolves the outcome. A proxy's 503 does not, nor does a 401 or a conflict about the key.
+
+## Late copies that the store did not recognize
+
+Hedging is safe only if the store recognizes the losing copy. With one api node stopped for less than the 2 s of the pause
+detector, readings of 2 A and then 30 A left 2 A in the store, and a van got 32 A beside 30 A on a 40 A fuse (3 of 3 runs with ten
+hedged readings). A test that holds one copy of each kind of write and delivers it after the next write found three causes:
+
+| Cause | Example | Fix |
+|---|---|---|
+| Readings ignored their key, so that 400 a second would not displace other keys | Above | Readings have their own table of keys. |
+| A refusal recorded nothing | A `DELETE` gets 404, the caller creates a safety rule, and the late copy deletes it. `isolate` and the reinstatement of a key have the same shape. | The store records the refusal with the call's time. |
+| A `PUT /v1/topology` without a difference never reached the store | Its late copy restored a rating that had been lowered since. | It is sent as an empty change, and identified by the hash of the request instead of the difference. |
+
+Options that lost:
+
+- **Ask the socket whether the client has left** (`POLLRDHUP`) in place of the pause detector. I had chosen this before I saw that the api serves
+  HTTP/2, where a cancellation leaves the connection open. It also misses a copy that waits between the api node and the store.
+- **Let every refusal use up its key,** as payment APIs do. A program that derives its keys from its own ids, and repeats a safety cut after
+  fixing the cause of a refusal, would be refused for 20,000 further safety writes. The call's time tells a copy from a new attempt.
+- **Let the client fill in `sequence` from its clock.** One reading from the CLI would lock out a meter that counts 1, 2, 3 for a minute.
+
+A key does not help a reading that timed out, was never saved, and arrives after its successor. The call's time orders those. Two hosts' clocks
+may differ, so a reading that seems overtaken may still raise the base load, and is accepted in full once the other is stale.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
@@ -66,6 +67,12 @@ func newFixture(t testing.TB) *fixture {
 	response := f.send(token.RoleAdmin, "PUT /v1/topology", testTopology)
 	require.Equal(t, http.StatusOK, response.status, response.body)
 	return f
+}
+
+func parseTestTopology(t testing.TB) *client.Fleet {
+	fleet, err := topology.Parse([]byte(testTopology))
+	require.NoError(t, err)
+	return fleet
 }
 
 func newUnstartedFixture(t testing.TB) *fixture {

@@ -25,7 +25,7 @@ func (s *server) registerMeterOperations(r *router) {
 type putBaseLoadInput struct {
 	ID      string `path:"id" maxLength:"128"`
 	Circuit string `path:"circuit" maxLength:"128"`
-	DryRun  bool   `query:"dry_run" doc:"Checks the reading, reports its effect and changes nothing"`
+	WriteParameters
 	RawBody []byte
 }
 
@@ -35,7 +35,6 @@ type readingBody struct {
 	Sequence *int64  `json:"sequence,omitempty"`
 }
 
-// putBaseLoad takes no Idempotency-Key, since 400 readings a second would displace the keys of other writes.
 func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *putBaseLoadInput) (*output[client.WriteResult], error) {
 	var body readingBody
 	if _, err := document.ParseJSON(input.RawBody, &body, func() error { return nil }); err != nil {
@@ -50,7 +49,7 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 	}
 	writeCtx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
-	result, err := s.writeStore(writeCtx, caller, WriteParameters{DryRun: input.DryRun}, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
+	result, err := s.writeStore(writeCtx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 // WriteParameters are the parameters of every write.
 type WriteParameters struct {
 	IdempotencyKey string `header:"Idempotency-Key" maxLength:"256" doc:"Retries of a write with the same key apply at most once"`
+	CallTime       int64  `header:"Ampgrant-Call-Time" minimum:"0" doc:"Unix time in microseconds of a keyed write's first transmission. Once one transmission is refused, all are"`
 	DryRun         bool   `query:"dry_run" doc:"Checks the write, reports its effect and changes nothing"`
 }
 
@@ -19,7 +20,7 @@ type WriteParameters struct {
 func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*wire.WriteResult, error) {
 	write.TokenId, write.DryRun = caller.Id, parameters.DryRun
 	if !parameters.DryRun {
-		write.IdempotencyKey = parameters.IdempotencyKey
+		write.IdempotencyKey, write.CallUnixMicros = parameters.IdempotencyKey, parameters.CallTime
 	}
 	endDecoding(ctx)
 	write.Priority = choosePriority(caller, write)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
 	"maps"
 	"mime"
 	"net/http"
@@ -130,18 +131,18 @@ func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input 
 		return nil, newFieldProblem(http.StatusConflict, "depots", ids[0],
 			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
 	}
-	if summary.DryRun = input.DryRun; !summary.DryRun {
-		summary.Version = current.TopologyRevision
-	}
-	// Without a difference there is no write, so a retry succeeds whatever its If-Match.
+	// A request without a difference succeeds whatever its If-Match, as its retry must. It is sent to the
+	// store all the same, which records its key, or a delayed copy of it would undo the next change.
 	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
 		change.IfRevision, change.Precondition, change.AllowLoosening = &current.TopologyRevision, precondition, input.AllowLoosening
-		response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
-		if err != nil {
-			return nil, err
-		}
-		summary.Version = response.Body.Version
 	}
+	requestHash := sha256.Sum256(input.RawBody)
+	change.RequestSha256 = requestHash[:]
+	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
+	if err != nil {
+		return nil, err
+	}
+	summary.Version, summary.DryRun = response.Body.Version, response.Body.DryRun
 	return &output[client.WriteResult]{summary}, nil
 }
 

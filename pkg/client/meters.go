@@ -14,8 +14,9 @@ const readingTimeout = 3 * time.Second
 type Reading struct {
 	// Amps has the current on L1, L2 and L3. The server rounds it up.
 	Amps []float64 `json:"amps" minItems:"3" maxItems:"3"`
-	// Sequence, if set, makes the server discard a reading that a later one has
-	// overtaken. The Unix time of the measurement in milliseconds will do.
+	// Sequence orders the readings of a circuit, so that the server discards one that a later
+	// one has overtaken. The Unix time of the measurement in milliseconds will do. Without
+	// it, they are ordered by the time of the call.
 	Sequence *int64 `json:"sequence,omitempty" minimum:"0"`
 }
 
@@ -31,10 +32,11 @@ type BaseLoad struct {
 	AgeMS int64 `json:"age_ms"`
 }
 
-// PutBaseLoad saves a meter's reading. Of options, only DryRun applies.
+// PutBaseLoad saves a meter's reading. Of options, only DryRun and IdempotencyKey apply.
 func (c *Client) PutBaseLoad(ctx context.Context, depotID, circuitID string, reading Reading, options WriteOptions) (*WriteResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
 	path := getDepotPath(depotID) + "/circuits/" + url.PathEscape(circuitID) + "/base-load"
-	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, path, reading, WriteOptions{DryRun: options.DryRun}))
+	options = WriteOptions{DryRun: options.DryRun, IdempotencyKey: options.IdempotencyKey}
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, path, reading, options))
 }

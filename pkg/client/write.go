@@ -64,6 +64,7 @@ type TargetChange struct {
 func newWriteRequest(method, path string, body any, options WriteOptions) request {
 	r := request{method: method, path: path, body: body, query: newWaitQuery(options.WaitTimeout), header: http.Header{}}
 	r.header.Set("Idempotency-Key", cmp.Or(options.IdempotencyKey, rand.Text()))
+	r.header.Set("Ampgrant-Call-Time", strconv.FormatInt(time.Now().UnixMicro(), 10))
 	if options.IfVersion != nil {
 		r.header.Set("If-Match", `"`+strconv.FormatUint(*options.IfVersion, 10)+`"`)
 	}

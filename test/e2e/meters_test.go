@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -135,6 +136,32 @@ func TestReadingsAreCheckedAndOrdered(t *testing.T) {
 	meter := apiClient{t: t, url: c.APIURL, bearer: c.Tokens[token.RoleMeter]}
 	_, err := meter.tryPutRule("cap", newDepotCap("north", 10))
 	assert.ErrorContains(t, err, "status 403")
+}
+
+func TestFrozenAPINodeDoesNotRestoreAnEarlierReading(t *testing.T) {
+	t.Parallel()
+	depot := newDepot("north", 40, "van")
+	depot.Circuits[0].MaxBaseLoadAmps = 32
+	c := startClusterWithTwoAPINodes(t, depot)
+	c.plug("van")
+	c.waitForLimits(limits{"van": 8})
+	frozen, healthy := c.GetNodes(localcluster.RoleAPI)[0], c.GetNodes(localcluster.RoleAPI)[1]
+	report := func(amps float64, firstURL string, alternateURLs ...string) {
+		meter := client.New(firstURL, c.Tokens[token.RoleMeter], alternateURLs...)
+		meter.HedgeDelay = 20 * time.Millisecond
+		_, err := meter.PutBaseLoad(t.Context(), "north", "main", client.Reading{Amps: []float64{amps, amps, amps}}, client.WriteOptions{})
+		require.NoError(t, err)
+	}
+
+	require.NoError(t, frozen.Pause())
+	// The node drops a request if it happens to notice the client's close first, so it gets several.
+	for range 10 {
+		report(2, c.GetAPIURL(frozen), c.GetAPIURL(healthy))
+	}
+	report(30, c.GetAPIURL(healthy))
+	c.waitForLimits(limits{"van": 10})
+	require.NoError(t, frozen.Resume())
+	c.holdLimits(limits{"van": 10}, time.Second)
 }
 
 func TestDashboardShowsTheBaseLoad(t *testing.T) {

@@ -53,14 +53,20 @@ func TestCalendarRuleCapsAChargerWithAnEVSEID(t *testing.T) {
 	c.waitForOutput("explain "+chargerID, `32 A`)
 }
 
-func TestCLIGetsPastAFrozenAPINode(t *testing.T) {
-	t.Parallel()
+func startClusterWithTwoAPINodes(t *testing.T, depot topology.Depot) *testCluster {
+	t.Helper()
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binary, Directory: t.TempDir(), APICount: 2, Fleet: &topology.Fleet{Depots: []topology.Depot{newDepot("north", 64, "a")}},
+		Binary: binary, Directory: t.TempDir(), APICount: 2, Fleet: &topology.Fleet{Depots: []topology.Depot{depot}},
 	})
 	require.NoError(t, err)
 	c := &testCluster{t: t, Cluster: cluster, apiClient: &apiClient{t: t, url: cluster.APIURL, bearer: cluster.Tokens["admin"]}}
 	t.Cleanup(c.stopAndVerify)
+	return c
+}
+
+func TestCLIGetsPastAFrozenAPINode(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithTwoAPINodes(t, newDepot("north", 64, "a"))
 	frozen := c.GetNodes(localcluster.RoleAPI)[0]
 	require.NoError(t, frozen.Pause())
 

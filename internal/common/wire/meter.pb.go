@@ -32,11 +32,13 @@ type Reading struct {
 	Amps []int32 `protobuf:"varint,3,rep,packed,name=amps,proto3" json:"amps,omitempty"`
 	// Chosen by the meter.
 	Sequence *uint64 `protobuf:"varint,4,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
-	// The store sets these two when it saves the reading.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	UnixMicros    int64  `protobuf:"varint,6,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The store sets these three when it saves the reading.
+	Revision   uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	UnixMicros int64  `protobuf:"varint,6,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	// As in the Write, so it is by the sender's clock.
+	CallUnixMicros int64 `protobuf:"varint,7,opt,name=call_unix_micros,json=callUnixMicros,proto3" json:"call_unix_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -107,6 +109,13 @@ func (x *Reading) GetRevision() uint64 {
 func (x *Reading) GetUnixMicros() int64 {
 	if x != nil {
 		return x.UnixMicros
+	}
+	return 0
+}
+
+func (x *Reading) GetCallUnixMicros() int64 {
+	if x != nil {
+		return x.CallUnixMicros
 	}
 	return 0
 }
@@ -241,7 +250,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xc2\x01\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xec\x01\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -250,7 +259,8 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04H\x00R\bsequence\x88\x01\x01\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vunix_micros\x18\x06 \x01(\x03R\n" +
-	"unixMicrosB\v\n" +
+	"unixMicros\x12(\n" +
+	"\x10call_unix_micros\x18\a \x01(\x03R\x0ecallUnixMicrosB\v\n" +
 	"\t_sequence\"n\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +

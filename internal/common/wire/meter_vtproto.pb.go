@@ -28,6 +28,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.CircuitId = m.CircuitId
 	r.Revision = m.Revision
 	r.UnixMicros = m.UnixMicros
+	r.CallUnixMicros = m.CallUnixMicros
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -118,6 +119,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		return false
 	}
 	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if this.CallUnixMicros != that.CallUnixMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -215,6 +219,11 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallUnixMicros))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
@@ -412,6 +421,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.UnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
+	if m.CallUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -683,6 +695,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallUnixMicros", wireType)
+			}
+			m.CallUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallUnixMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

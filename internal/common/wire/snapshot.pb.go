@@ -46,6 +46,8 @@ type Snapshot struct {
 	CriticalIdempotencyRecords []byte `protobuf:"bytes,15,opt,name=critical_idempotency_records,json=criticalIdempotencyRecords,proto3" json:"critical_idempotency_records,omitempty"`
 	// Likewise for utility tokens.
 	UtilityIdempotencyRecords []byte `protobuf:"bytes,16,opt,name=utility_idempotency_records,json=utilityIdempotencyRecords,proto3" json:"utility_idempotency_records,omitempty"`
+	// The keys of readings, which are in none of the other three.
+	ReadingIdempotencyRecords []byte `protobuf:"bytes,19,opt,name=reading_idempotency_records,json=readingIdempotencyRecords,proto3" json:"reading_idempotency_records,omitempty"`
 	// The later entries: those of each tier in turn, oldest first.
 	AuditEntries []*AuditEntry `protobuf:"bytes,17,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
 	AuditGaps    []*AuditGap   `protobuf:"bytes,18,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
@@ -208,6 +210,13 @@ func (x *Snapshot) GetCriticalIdempotencyRecords() []byte {
 func (x *Snapshot) GetUtilityIdempotencyRecords() []byte {
 	if x != nil {
 		return x.UtilityIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetReadingIdempotencyRecords() []byte {
+	if x != nil {
+		return x.ReadingIdempotencyRecords
 	}
 	return nil
 }
@@ -593,7 +602,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xc9\f\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x89\r\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -612,7 +621,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x16critical_audit_entries\x18\r \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\x14criticalAuditEntries\x12!\n" +
 	"\faudit_number\x18\x0e \x01(\x04R\vauditNumber\x12@\n" +
 	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x12>\n" +
-	"\x1butility_idempotency_records\x18\x10 \x01(\fR\x19utilityIdempotencyRecords\x12A\n" +
+	"\x1butility_idempotency_records\x18\x10 \x01(\fR\x19utilityIdempotencyRecords\x12>\n" +
+	"\x1breading_idempotency_records\x18\x13 \x01(\fR\x19readingIdempotencyRecords\x12A\n" +
 	"\raudit_entries\x18\x11 \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x129\n" +
 	"\n" +
 	"audit_gaps\x18\x12 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x124\n" +

@@ -104,6 +104,11 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpBytes, rhs)
 		r.UtilityIdempotencyRecords = tmpBytes
 	}
+	if rhs := m.ReadingIdempotencyRecords; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReadingIdempotencyRecords = tmpBytes
+	}
 	if rhs := m.AuditEntries; rhs != nil {
 		tmpContainer := make([]*AuditEntry, len(rhs))
 		for k, v := range rhs {
@@ -478,6 +483,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 				return false
 			}
 		}
+	}
+	if string(this.ReadingIdempotencyRecords) != string(that.ReadingIdempotencyRecords) {
+		return false
 	}
 	if len(this.RevokedKeyIds) != len(that.RevokedKeyIds) {
 		return false
@@ -941,6 +949,15 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if len(m.ReadingIdempotencyRecords) > 0 {
+		i -= len(m.ReadingIdempotencyRecords)
+		copy(dAtA[i:], m.ReadingIdempotencyRecords)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadingIdempotencyRecords)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.AuditGaps) > 0 {
 		for iNdEx := len(m.AuditGaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -1503,6 +1520,10 @@ func (m *Snapshot) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ReadingIdempotencyRecords)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.RevokedKeyIds) > 0 {
 		for _, b := range m.RevokedKeyIds {
@@ -2247,6 +2268,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			m.AuditGaps = append(m.AuditGaps, &AuditGap{})
 			if err := m.AuditGaps[len(m.AuditGaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadingIdempotencyRecords", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadingIdempotencyRecords = append(m.ReadingIdempotencyRecords[:0], dAtA[iNdEx:postIndex]...)
+			if m.ReadingIdempotencyRecords == nil {
+				m.ReadingIdempotencyRecords = []byte{}
 			}
 			iNdEx = postIndex
 		case 20:

@@ -144,6 +144,8 @@ type Write struct {
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The caller's Idempotency-Key, if any.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The caller's Ampgrant-Call-Time, or 0. All transmissions of one call have the same.
+	CallUnixMicros int64 `protobuf:"varint,11,opt,name=call_unix_micros,json=callUnixMicros,proto3" json:"call_unix_micros,omitempty"`
 	// Checks the write and changes nothing.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Types that are valid to be assigned to Change:
@@ -211,6 +213,13 @@ func (x *Write) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *Write) GetCallUnixMicros() int64 {
+	if x != nil {
+		return x.CallUnixMicros
+	}
+	return 0
 }
 
 func (x *Write) GetDryRun() bool {
@@ -647,8 +656,11 @@ type TopologyChange struct {
 	// Applies to the depot with this id, or to the topology if the id is empty.
 	Precondition        *Precondition `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	PreconditionDepotId string        `protobuf:"bytes,11,opt,name=precondition_depot_id,json=preconditionDepotId,proto3" json:"precondition_depot_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the change is the difference between a request and the stored topology. It
+	// identifies the request, whose repetition may have another difference.
+	RequestSha256 []byte `protobuf:"bytes,12,opt,name=request_sha256,json=requestSha256,proto3" json:"request_sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TopologyChange) Reset() {
@@ -721,6 +733,13 @@ func (x *TopologyChange) GetPreconditionDepotId() string {
 		return x.PreconditionDepotId
 	}
 	return ""
+}
+
+func (x *TopologyChange) GetRequestSha256() []byte {
+	if x != nil {
+		return x.RequestSha256
+	}
+	return nil
 }
 
 type Token struct {
@@ -2209,10 +2228,11 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xec\x05\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x96\x06\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12(\n" +
+	"\x10call_unix_micros\x18\v \x01(\x03R\x0ecallUnixMicros\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x123\n" +
 	"\x05rules\x18\x04 \x01(\v2\x1b.ampgrant.wire.v1.RuleBatchH\x00R\x05rules\x12>\n" +
 	"\btopology\x18\x05 \x01(\v2 .ampgrant.wire.v1.TopologyChangeH\x00R\btopology\x12,\n" +
@@ -2246,7 +2266,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"VersionSet\x12\x10\n" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\"\xcb\x02\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\"\xf2\x02\n" +
 	"\x0eTopologyChange\x126\n" +
 	"\n" +
 	"put_depots\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.DepotR\tputDepots\x12*\n" +
@@ -2256,7 +2276,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0fallow_loosening\x18\x04 \x01(\bR\x0eallowLoosening\x12B\n" +
 	"\fprecondition\x18\n" +
 	" \x01(\v2\x1e.ampgrant.wire.v1.PreconditionR\fprecondition\x122\n" +
-	"\x15precondition_depot_id\x18\v \x01(\tR\x13preconditionDepotIdB\x0e\n" +
+	"\x15precondition_depot_id\x18\v \x01(\tR\x13preconditionDepotId\x12%\n" +
+	"\x0erequest_sha256\x18\f \x01(\fR\rrequestSha256B\x0e\n" +
 	"\f_if_revision\"\xc5\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +

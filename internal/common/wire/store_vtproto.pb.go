@@ -26,6 +26,7 @@ func (m *Write) CloneVT() *Write {
 	r := new(Write)
 	r.TokenId = m.TokenId
 	r.IdempotencyKey = m.IdempotencyKey
+	r.CallUnixMicros = m.CallUnixMicros
 	r.DryRun = m.DryRun
 	r.Priority = m.Priority
 	r.AllowKeyInUse = m.AllowKeyInUse
@@ -259,6 +260,11 @@ func (m *TopologyChange) CloneVT() *TopologyChange {
 	if rhs := m.IfRevision; rhs != nil {
 		tmpVal := *rhs
 		r.IfRevision = &tmpVal
+	}
+	if rhs := m.RequestSha256; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RequestSha256 = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -854,6 +860,9 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.Priority != that.Priority {
 		return false
 	}
+	if this.CallUnixMicros != that.CallUnixMicros {
+		return false
+	}
 	if this.AllowKeyInUse != that.AllowKeyInUse {
 		return false
 	}
@@ -1239,6 +1248,9 @@ func (this *TopologyChange) EqualVT(that *TopologyChange) bool {
 		return false
 	}
 	if this.PreconditionDepotId != that.PreconditionDepotId {
+		return false
+	}
+	if string(this.RequestSha256) != string(that.RequestSha256) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2253,6 +2265,11 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.CallUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallUnixMicros))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Priority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
 		i--
@@ -2727,6 +2744,13 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RequestSha256) > 0 {
+		i -= len(m.RequestSha256)
+		copy(dAtA[i:], m.RequestSha256)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequestSha256)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if len(m.PreconditionDepotId) > 0 {
 		i -= len(m.PreconditionDepotId)
@@ -4230,6 +4254,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.Priority != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Priority))
 	}
+	if m.CallUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallUnixMicros))
+	}
 	if m.AllowKeyInUse {
 		n += 3
 	}
@@ -4462,6 +4489,10 @@ func (m *TopologyChange) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.PreconditionDepotId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RequestSha256)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5460,6 +5491,25 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallUnixMicros", wireType)
+			}
+			m.CallUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokeKeyId", wireType)
@@ -6394,6 +6444,40 @@ func (m *TopologyChange) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PreconditionDepotId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestSha256", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestSha256 = append(m.RequestSha256[:0], dAtA[iNdEx:postIndex]...)
+			if m.RequestSha256 == nil {
+				m.RequestSha256 = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

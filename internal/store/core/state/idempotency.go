@@ -10,6 +10,9 @@ const (
 	// RetainedCriticalKeyCount is how many keys of safety and admin tokens, and how
 	// many of utility tokens, are remembered as well, so that no lower tier displaces them.
 	RetainedCriticalKeyCount = 20_000
+	// RetainedReadingKeyCount is how many keys of readings are remembered. They have their
+	// own table, because each meter sends one every second.
+	RetainedReadingKeyCount = 200_000
 
 	keyHashBytes = 16
 )

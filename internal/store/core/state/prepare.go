@@ -49,6 +49,9 @@ func PrepareWrite(write *wire.Write) (*wire.ClientWrite, *wire.Refusal) {
 // encodeChange returns the same bytes for equal changes. The generated encoder is
 // faster, but writes labels in random order.
 func encodeChange(write *wire.Write) ([]byte, error) {
+	if requestHash := write.GetTopology().GetRequestSha256(); len(requestHash) > 0 {
+		return requestHash, nil
+	}
 	change := &wire.Write{Change: write.Change}
 	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
 	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {

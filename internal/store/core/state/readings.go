@@ -44,19 +44,13 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	}
 	target := s.depots[reading.DepotId]
 	isReplaced := func(stored *wire.Reading) bool { return stored.CircuitId == reading.CircuitId }
-	saved := &wire.Reading{CircuitId: reading.CircuitId, Amps: reading.Amps, Sequence: reading.Sequence, Revision: s.revision + 1, UnixMicros: s.clock.unixMicros}
+	saved := &wire.Reading{
+		CircuitId: reading.CircuitId, Amps: reading.Amps, Sequence: reading.Sequence,
+		Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, CallUnixMicros: write.CallUnixMicros,
+	}
 	if index := slices.IndexFunc(target.readings, isReplaced); index >= 0 {
-		switch latest := target.readings[index]; {
-		case reading.Sequence == nil:
-			// A reading from the command line must not let a delayed one of the meter in.
-			saved.Sequence = latest.Sequence
-		case latest.Sequence == nil || *reading.Sequence > *latest.Sequence:
-		case *reading.Sequence == *latest.Sequence && slices.Equal(reading.Amps, latest.Amps):
-			// A repetition succeeds, and does not extend the reading.
-			return &wire.WriteResult{Version: latest.Revision}
-		default:
-			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "sequence", *reading.Sequence,
-				"is not above %d, the sequence of the latest reading, so this reading was discarded", *latest.Sequence)}
+		if result := s.orderReading(saved, target.readings[index]); result != nil {
+			return result
 		}
 	}
 	if write.DryRun {

@@ -72,6 +72,7 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	s.idempotency.restoreRecords(snapshot.IdempotencyRecords)
 	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
 	s.utilityIdempotency.restoreRecords(snapshot.UtilityIdempotencyRecords)
+	s.readingIdempotency.restoreRecords(snapshot.ReadingIdempotencyRecords)
 	s.audit.restore(snapshot)
 	s.capHistory.restore(snapshot)
 }

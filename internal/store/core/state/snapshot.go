@@ -26,6 +26,7 @@ const (
 	criticalIdempotencyField = 15
 	utilityIdempotencyField  = 16
 	auditField               = 17
+	readingIdempotencyField  = 19
 	depotRecordsField        = 10
 )
 
@@ -33,13 +34,13 @@ const (
 // with the State, which copies them before it next writes to them.
 type Snapshot struct {
 	// header has the fields that are small enough to encode at once.
-	header                                         *wire.Snapshot
-	depots                                         []depot
-	rules                                          packed.Map
-	idempotencyRecords, criticalIdempotencyRecords boundedLog[idempotencyRecord]
-	utilityIdempotencyRecords                      boundedLog[idempotencyRecord]
-	audit                                          auditTrail
-	capHistory                                     capHistory
+	header                                               *wire.Snapshot
+	depots                                               []depot
+	rules                                                packed.Map
+	idempotencyRecords, criticalIdempotencyRecords       boundedLog[idempotencyRecord]
+	utilityIdempotencyRecords, readingIdempotencyRecords boundedLog[idempotencyRecord]
+	audit                                                auditTrail
+	capHistory                                           capHistory
 }
 
 // TakeSnapshot copies a header for each depot and for each page of rules. It is not read-only.
@@ -64,6 +65,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		idempotencyRecords:         s.idempotency.records.clone(),
 		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
 		utilityIdempotencyRecords:  s.utilityIdempotency.records.clone(),
+		readingIdempotencyRecords:  s.readingIdempotency.records.clone(),
 		audit:                      s.audit,
 		capHistory:                 s.capHistory.clone(),
 	}
@@ -102,6 +104,9 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	encoder.writeIdempotencyRecords(criticalIdempotencyField, &s.criticalIdempotencyRecords)
 	if s.utilityIdempotencyRecords.getLength() > 0 {
 		encoder.writeIdempotencyRecords(utilityIdempotencyField, &s.utilityIdempotencyRecords)
+	}
+	if s.readingIdempotencyRecords.getLength() > 0 {
+		encoder.writeIdempotencyRecords(readingIdempotencyField, &s.readingIdempotencyRecords)
 	}
 	encoder.writeAuditTrail(&s.audit)
 	encoder.writeCapHistory(&s.capHistory)

@@ -40,6 +40,7 @@ type State struct {
 	criticalIdempotency idempotencyTable
 	// utilityIdempotency repeats those of utility tokens.
 	utilityIdempotency idempotencyTable
+	readingIdempotency idempotencyTable
 	audit              auditTrail
 	capHistory         capHistory
 
@@ -66,6 +67,7 @@ func New(tokens []*wire.Token) *State {
 		idempotency:         newIdempotencyTable(RetainedKeyCount),
 		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
 		utilityIdempotency:  newIdempotencyTable(RetainedCriticalKeyCount),
+		readingIdempotency:  newIdempotencyTable(RetainedReadingKeyCount),
 		audit:               newAuditTrail(),
 		capHistory:          newCapHistory(),
 	}

@@ -39,6 +39,9 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	if refusal != nil || write.DryRun {
 		return &wire.WriteResult{Refusal: refusal}
 	}
+	if len(change.PutDepots)+len(change.DeletedDepotIds) == 0 {
+		return &wire.WriteResult{Version: s.topologyRevision}
+	}
 	s.revision++
 	s.topologyRevision = s.revision
 	for _, edit := range plan.edits {

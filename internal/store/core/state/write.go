@@ -2,7 +2,6 @@ package state
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
-	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -28,46 +27,6 @@ func (s *State) applyClientWrite(write *wire.ClientWrite) *wire.WriteResult {
 	if result == nil {
 		result = s.applyKeyedWrite(write)
 		client.addResult(write.Sequence, result)
-	}
-	return result
-}
-
-// applyKeyedWrite applies a write unless one with its idempotency key has been
-// applied. A refused write changes nothing, so it does not use up its key.
-func (s *State) applyKeyedWrite(write *wire.ClientWrite) *wire.WriteResult {
-	caller, refusal := s.authenticate(write.Write.TokenId)
-	if refusal != nil {
-		return &wire.WriteResult{Refusal: refusal}
-	}
-	if len(write.KeyHash) != keyHashBytes {
-		return s.applyWrite(write.Write, caller)
-	}
-	key := keyHash(write.KeyHash)
-	earlier, exists := s.idempotency.findRecord(key)
-	if !exists {
-		earlier, exists = s.criticalIdempotency.findRecord(key)
-	}
-	isUtility := caller.Role == string(rules.TierUtility) && s.IsVersionAtLeast(Version2)
-	if !exists && isUtility {
-		earlier, exists = s.utilityIdempotency.findRecord(key)
-	}
-	if exists {
-		if earlier.bodyHash != write.BodyHash {
-			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.Write.IdempotencyKey,
-				"was used for a different request, which has version %d", earlier.version)}
-		}
-		return &wire.WriteResult{Version: earlier.version}
-	}
-	result := s.applyWrite(write.Write, caller)
-	if result.Refusal == nil {
-		record := idempotencyRecord{key: key, bodyHash: write.BodyHash, version: result.Version}
-		s.idempotency.addRecord(record)
-		if isAdmin(caller) || caller.Role == string(rules.TierSafety) {
-			s.criticalIdempotency.addRecord(record)
-		}
-		if isUtility {
-			s.utilityIdempotency.addRecord(record)
-		}
 	}
 	return result
 }

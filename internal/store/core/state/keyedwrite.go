@@ -1,0 +1,88 @@
+package state
+
+import (
+	"math"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// refusedVersion marks the idempotencyRecord of a refused call. Its bodyHash is the call's time.
+const refusedVersion = math.MaxUint64
+
+// applyKeyedWrite applies a write unless one with its idempotency key has been applied,
+// or another transmission of the same call has been refused. A later call may use the
+// key of a refused one.
+func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
+	write := prepared.Write
+	caller, refusal := s.authenticate(write.TokenId)
+	if refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
+	if len(prepared.KeyHash) != keyHashBytes {
+		return s.applyWrite(write, caller)
+	}
+	key, tables := keyHash(prepared.KeyHash), s.selectKeyTables(write, caller)
+	switch earlier, exists := tables.findRecord(key); {
+	case !exists:
+	case earlier.version == refusedVersion:
+		if write.CallUnixMicros != 0 && uint64(write.CallUnixMicros) <= earlier.bodyHash {
+			return &wire.WriteResult{Refusal: s.repeatRefusal(write, caller)}
+		}
+	case earlier.bodyHash != prepared.BodyHash:
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
+			"was used for a different request, which has version %d", earlier.version)}
+	default:
+		return &wire.WriteResult{Version: earlier.version}
+	}
+	result := s.applyWrite(write, caller)
+	if result.Refusal == nil {
+		tables.addRecord(idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
+	} else if write.CallUnixMicros != 0 {
+		tables.addRecord(idempotencyRecord{key: key, bodyHash: uint64(write.CallUnixMicros), version: refusedVersion})
+	}
+	return result
+}
+
+// repeatRefusal refuses a write even if it would succeed by now. Otherwise the delayed
+// copy of a deletion that got 404 would delete the rule that its caller has created since.
+// The caller may get this answer first, so it has the original reason while that holds.
+func (s *State) repeatRefusal(write *wire.Write, caller *wire.Token) *wire.Refusal {
+	write.DryRun = true
+	if refusal := s.applyWrite(write, caller).Refusal; refusal != nil {
+		return refusal
+	}
+	return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", write.CallUnixMicros,
+		"an earlier transmission of this call was refused, so nothing was saved; make a new call")
+}
+
+// keyTables are the tables that keep a write's key. reserved may be nil.
+type keyTables struct {
+	shared, reserved *idempotencyTable
+}
+
+func (s *State) selectKeyTables(write *wire.Write, caller *wire.Token) keyTables {
+	switch {
+	case write.GetReading() != nil:
+		return keyTables{shared: &s.readingIdempotency}
+	case caller.Role == token.RoleAdmin || caller.Role == token.RoleSafety:
+		return keyTables{&s.idempotency, &s.criticalIdempotency}
+	case caller.Role == token.RoleUtility && s.IsVersionAtLeast(Version2):
+		return keyTables{&s.idempotency, &s.utilityIdempotency}
+	}
+	return keyTables{shared: &s.idempotency}
+}
+
+func (t keyTables) findRecord(key keyHash) (*idempotencyRecord, bool) {
+	if record, exists := t.shared.findRecord(key); exists || t.reserved == nil {
+		return record, exists
+	}
+	return t.reserved.findRecord(key)
+}
+
+func (t keyTables) addRecord(record idempotencyRecord) {
+	t.shared.addRecord(record)
+	if t.reserved != nil {
+		t.reserved.addRecord(record)
+	}
+}

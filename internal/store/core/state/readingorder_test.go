@@ -1,0 +1,65 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+func newReadingWrite(callUnixMicros int64, amps ...int32) *wire.Write {
+	reading := &wire.Reading{DepotId: "north", CircuitId: "root", Amps: amps}
+	return &wire.Write{TokenId: "meter", CallUnixMicros: callUnixMicros, Change: &wire.Write_Reading{Reading: reading}}
+}
+
+func (h *harness) getStoredAmps() []int32 {
+	return decodeSnapshot(h.t, h.state.TakeSnapshot()).Depots[0].Readings[0].Amps
+}
+
+func TestKeyOfAReadingSurvivesASnapshotAndDisplacesNoOtherKey(t *testing.T) {
+	h := newFleetHarness(t)
+	first := newReadingWrite(0, 2, 2, 2)
+	first.TokenId, first.IdempotencyKey = "safety", "key"
+	version := h.requireSaved(first)
+	h.requireSaved(newReadingWrite(0, 30, 30, 30))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	assert.Equal(t, version, h.requireSaved(first))
+	assert.Equal(t, []int32{30, 30, 30}, h.getStoredAmps())
+	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
+	assert.Empty(t, snapshot.IdempotencyRecords)
+	assert.Empty(t, snapshot.CriticalIdempotencyRecords)
+}
+
+func TestOvertakenReadingOnlyRaisesTheBaseLoad(t *testing.T) {
+	h := newFleetHarness(t)
+	h.requireSaved(newReadingWrite(300, 30, 30, 5))
+	h.requireRefused(newReadingWrite(100, 2, 2, 2), wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time")
+
+	h.requireSaved(newReadingWrite(100, 2, 2, 9))
+	assert.Equal(t, []int32{30, 30, 9}, h.getStoredAmps())
+	h.requireRefused(newReadingWrite(200, 2, 2, 2), wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time")
+
+	h.now = h.now.Add(wire.ReadingDuration)
+	h.requireSaved(newReadingWrite(200, 2, 2, 2))
+	assert.Equal(t, []int32{2, 2, 2}, h.getStoredAmps(), "a sender whose clock was set back")
+}
+
+func TestSequenceOrdersReadingsForAMinute(t *testing.T) {
+	h := newFleetHarness(t)
+	newSequencedWrite := func(callUnixMicros int64, sequence uint64, amps int32) *wire.Write {
+		write := newReadingWrite(callUnixMicros, amps, amps, amps)
+		write.GetReading().Sequence = &sequence
+		return write
+	}
+	h.requireSaved(newSequencedWrite(200, 7, 30))
+	h.requireSaved(newSequencedWrite(100, 8, 20))
+	assert.Equal(t, []int32{20, 20, 20}, h.getStoredAmps())
+
+	h.now = h.now.Add(time.Minute)
+	h.requireRefused(newSequencedWrite(300, 1, 2), wire.Refusal_CODE_CONFLICT, "sequence")
+	h.now = h.now.Add(time.Second)
+	h.requireSaved(newSequencedWrite(300, 1, 2))
+}
