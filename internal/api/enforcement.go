@@ -186,6 +186,11 @@ func (t *enforcementTracker) summarizeReports(depotIDs []string) {
 	t.status.DepotCount = len(depotIDs)
 	for _, id := range depotIDs {
 		report := t.reports[id]
+		if excess := report.GetBaseLoadExcess(); excess != nil {
+			t.status.BaseLoadExcesses = append(t.status.BaseLoadExcesses, client.BaseLoadExcess{
+				Depot: id, Circuit: excess.CircuitId, CapAmps: excess.CapAmps, BaseLoadAmps: excess.BaseLoadAmps, Source: excess.Source,
+			})
+		}
 		if report.GetEnforced() {
 			continue
 		}

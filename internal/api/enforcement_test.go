@@ -13,7 +13,7 @@ import (
 
 var blockedNorth = []client.PendingDepot{{
 	ID: "north", Status: client.RuleBlocked, ExcessAmps: 12,
-	Blockers: []client.Blocker{{Charger: "n1", ExposureAmps: 32, ExcessAmps: 12, LeaseRemainingMS: 20_500, FallbackAmps: 6}},
+	Blockers: []client.Blocker{{Charger: "n1", ExposureAmps: 32, ExcessAmps: 12, LeaseRemainingMS: 20_500, FallbackAmps: 6, Reason: client.BlockerUnreachable}},
 }}
 
 // startBlockedWait puts a rule that stays blocked, and returns once the api node polls for it.

@@ -19,7 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-var testBlocker = &wire.Blocker{ChargerId: "n1", ExposureAmps: 32, ExcessAmps: 12, LeaseRemainingMs: 20_500, FallbackAmps: 6}
+var testBlocker = &wire.Blocker{ChargerId: "n1", ExposureAmps: 32, ExcessAmps: 12, LeaseRemainingMs: 20_500, FallbackAmps: 6, Reason: "unreachable"}
 
 // fakeController answers for the depots that the store has assigned to it.
 type fakeController struct {

@@ -14,12 +14,13 @@ import (
 const maxNamedCount = 5
 
 var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
-	wire.CapGap_CAUSE_NO_OWNER:     {"no_owner", "No controller observed the depot."},
-	wire.CapGap_CAUSE_NO_STORE:     {"no_store_majority", "The depot's controller had no contact with a majority of the store."},
-	wire.CapGap_CAUSE_UNREPORTED:   {"unreported", "The depot's controller has not reported on this time yet."},
-	wire.CapGap_CAUSE_DISPLACED:    {"displaced", "More rules were exceeded at once than a controller reports."},
-	wire.CapGap_CAUSE_RESTORED:     {"restored", "The store was restored from a state before this time."},
-	wire.CapGap_CAUSE_NOT_RECORDED: {"not_recorded", "The cluster kept no history before its upgrade."},
+	wire.CapGap_CAUSE_NO_OWNER:           {"no_owner", "No controller observed the depot."},
+	wire.CapGap_CAUSE_NO_STORE:           {"no_store_majority", "The depot's controller had no contact with a majority of the store."},
+	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller has not reported on this time yet."},
+	wire.CapGap_CAUSE_DISPLACED:          {"displaced", "More rules were exceeded at once than a controller reports."},
+	wire.CapGap_CAUSE_RESTORED:           {"restored", "The store was restored from a state before this time."},
+	wire.CapGap_CAUSE_UNCONFIRMED_LIMITS: {"unconfirmed_limits", "Only upper bounds of the chargers' limits were known, and those were above the cap."},
+	wire.CapGap_CAUSE_NOT_RECORDED:       {"not_recorded", "The cluster kept no history before its upgrade."},
 }
 
 var displacedRecords = map[wire.CapRecordClass]string{
@@ -69,9 +70,12 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 func convertCapExcess(excess *wire.CapExcess) *client.CapExcess {
 	return &client.CapExcess{
 		Circuit: excess.CircuitId, CapAmps: excess.CapAmps, Amps: excess.ExcessAmps, OmittedChargerCount: int(excess.OmittedChargerCount),
-		Total: convertTotalExcess(excess.Total),
+		BaseLoadAmps: excess.BaseLoadAmps, BaseLoadSource: excess.BaseLoadSource, Total: convertTotalExcess(excess.Total),
 		Chargers: convertAll(excess.Chargers, func(charger *wire.ExcessCharger) client.ExcessCharger {
-			return client.ExcessCharger{Charger: charger.Id, ExposureAmps: charger.ExposureAmps, ExcessAmps: charger.ExcessAmps, Unreachable: charger.IsUnreachable}
+			return client.ExcessCharger{
+				Charger: charger.Id, ExposureAmps: charger.ExposureAmps, ExcessAmps: charger.ExcessAmps,
+				Unreachable: charger.IsUnreachable, Reason: client.BlockerReason(charger.Reason),
+			}
 		}),
 	}
 }

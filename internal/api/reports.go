@@ -17,23 +17,24 @@ func convertSummary(summary *wire.DepotSummary, owner string) client.DepotSummar
 
 func convertFigures(summary *wire.DepotSummary) client.DepotFigures {
 	return client.DepotFigures{
-		RuleVersion:       summary.Revision,
-		RatingAmps:        summary.RatingAmps,
-		CapAmps:           summary.CapAmps,
-		ExposureAmps:      summary.ExposureAmps,
-		ChargerCount:      summary.ChargerCount,
-		ConnectedCount:    summary.ConnectedCount,
-		UnresponsiveCount: summary.UnresponsiveCount,
-		PluggedCount:      summary.PluggedCount,
-		ChargingCount:     summary.ChargingCount,
-		PausedCount:       summary.PausedCount,
-		WaitingCount:      summary.WaitingCount,
-		DrainingCount:     summary.DrainingCount,
-		NoFallbackCount:   summary.NoFallbackCount,
-		OverCapCount:      summary.OverCapCount,
-		UncontrolledCount: summary.UncontrolledCount,
-		FaultyCount:       summary.FaultyCount,
-		ConfirmationAgeMS: summary.ConfirmationAgeMs,
+		RuleVersion:           summary.Revision,
+		RatingAmps:            summary.RatingAmps,
+		CapAmps:               summary.CapAmps,
+		ExposureAmps:          summary.ExposureAmps,
+		ChargerCount:          summary.ChargerCount,
+		ConnectedCount:        summary.ConnectedCount,
+		UnresponsiveCount:     summary.UnresponsiveCount,
+		PluggedCount:          summary.PluggedCount,
+		ChargingCount:         summary.ChargingCount,
+		PausedCount:           summary.PausedCount,
+		WaitingCount:          summary.WaitingCount,
+		DrainingCount:         summary.DrainingCount,
+		NoFallbackCount:       summary.NoFallbackCount,
+		OverCapCount:          summary.OverCapCount,
+		UncontrolledCount:     summary.UncontrolledCount,
+		StaleHighReadingCount: summary.StaleHighReadingCount,
+		FaultyCount:           summary.FaultyCount,
+		ConfirmationAgeMS:     summary.ConfirmationAgeMs,
 	}
 }
 
@@ -93,11 +94,13 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 
 			RemainingMS:    charger.Constraint.GetRemainingMs(),
 			BaseLoadAmps:   charger.Constraint.GetBaseLoadAmps(),
+			EqualRules:     charger.Constraint.GetEqualRuleIds(),
 			BaseLoadSource: charger.Constraint.GetBaseLoadSource(),
 		},
 		Protocol:           cmp.Or(charger.Protocol, string(topology.ProtocolNative)),
 		UncontrolledReason: charger.UncontrolledReason,
 		Fault:              charger.Fault,
+		RebootAmps:         charger.RebootAmps,
 		WorstCaseAmps:      charger.WorstCaseAmps,
 		PendingIncrease:    convertPendingIncrease(charger.PendingIncrease),
 	}
@@ -125,6 +128,7 @@ func convertBlocker(blocker *wire.Blocker) client.Blocker {
 		Charger:          blocker.ChargerId,
 		ExposureAmps:     blocker.ExposureAmps,
 		ExcessAmps:       blocker.ExcessAmps,
+		Reason:           client.BlockerReason(blocker.Reason),
 		LeaseRemainingMS: blocker.LeaseRemainingMs,
 		FallbackAmps:     blocker.FallbackAmps,
 	}

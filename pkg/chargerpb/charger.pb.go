@@ -508,6 +508,9 @@ type Grant struct {
 	// At most 8, with increasing clocks and decreasing currents. They are sent only
 	// to a charger that supports them.
 	Steps []*Step `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The grant withdraws standby current from a charger that the owner knows as idle. A
+	// charger that has a vehicle by now discards it, and the owner decides again.
+	RequiresIdle bool `protobuf:"varint,10,opt,name=requires_idle,json=requiresIdle,proto3" json:"requires_idle,omitempty"`
 	// Set for an OCPP charger. Firmware never receives it.
 	Ocpp          *OcppGrant `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -605,6 +608,13 @@ func (x *Grant) GetSteps() []*Step {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *Grant) GetRequiresIdle() bool {
+	if x != nil {
+		return x.RequiresIdle
+	}
+	return false
 }
 
 func (x *Grant) GetOcpp() *OcppGrant {
@@ -859,7 +869,7 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x0esupports_steps\x18\v \x01(\bR\rsupportsSteps\x12(\n" +
 	"\rmeasured_amps\x18\f \x01(\x05H\x00R\fmeasuredAmps\x88\x01\x01\x123\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1f.ampgrant.charger.v1.OcppStatusR\x04ocppB\x10\n" +
-	"\x0e_measured_amps\"\xdc\x02\n" +
+	"\x0e_measured_amps\"\x81\x03\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -872,7 +882,9 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12\x1d\n" +
 	"\n" +
 	"seen_clock\x18\b \x01(\x03R\tseenClock\x12/\n" +
-	"\x05steps\x18\t \x03(\v2\x19.ampgrant.charger.v1.StepR\x05steps\x122\n" +
+	"\x05steps\x18\t \x03(\v2\x19.ampgrant.charger.v1.StepR\x05steps\x12#\n" +
+	"\rrequires_idle\x18\n" +
+	" \x01(\bR\frequiresIdle\x122\n" +
 	"\x04ocpp\x18\x1e \x01(\v2\x1e.ampgrant.charger.v1.OcppGrantR\x04ocpp\"7\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x19\n" +

@@ -168,6 +168,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.BootId = m.BootId
 	r.ExpiresAt = m.ExpiresAt
 	r.SeenClock = m.SeenClock
+	r.RequiresIdle = m.RequiresIdle
 	r.Ocpp = m.Ocpp.CloneVT()
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
@@ -483,6 +484,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 				return false
 			}
 		}
+	}
+	if this.RequiresIdle != that.RequiresIdle {
+		return false
 	}
 	if !this.Ocpp.EqualVT(that.Ocpp) {
 		return false
@@ -1030,6 +1034,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.RequiresIdle {
+		i--
+		if m.RequiresIdle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Steps) > 0 {
 		for iNdEx := len(m.Steps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Steps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1450,6 +1464,9 @@ func (m *Grant) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RequiresIdle {
+		n += 2
 	}
 	if m.Ocpp != nil {
 		l = m.Ocpp.SizeVT()
@@ -2762,6 +2779,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresIdle = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ocpp", wireType)

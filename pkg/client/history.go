@@ -79,7 +79,10 @@ type CapExcess struct {
 	Circuit string `json:"circuit,omitempty"`
 	CapAmps int32  `json:"cap_amps"`
 	Amps    int32  `json:"amps"`
-	// Total is set instead of those three if the sum over the rule's depots was too high.
+	// BaseLoadAmps is the part of CapAmps + Amps that is not chargers. The source is as in BaseLoad.
+	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
+	BaseLoadSource string `json:"base_load_source,omitempty"`
+	// Total is set instead of those fields if the sum over the rule's depots was too high.
 	// Every depot of the rule then has the interval, with its own chargers.
 	Total *TotalExcess `json:"total,omitempty"`
 	// Chargers has those that were furthest above their shares. It is empty for an
@@ -110,6 +113,8 @@ type ExcessCharger struct {
 	ExposureAmps int32  `json:"exposure_amps"`
 	ExcessAmps   int32  `json:"excess_amps"`
 	Unreachable  bool   `json:"unreachable"`
+	// Reason is empty in intervals that an earlier release recorded.
+	Reason BlockerReason `json:"reason,omitempty" enum:"unreachable,uncontrolled,settling,unacknowledged"`
 }
 
 // BriefExcesses sums up the excesses of less than a second of a rule that changed

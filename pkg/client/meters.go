@@ -30,6 +30,9 @@ type BaseLoad struct {
 	Source string `json:"source" enum:"reading,stale,maximum"`
 	// AgeMS is that of the latest reading, if there is one.
 	AgeMS int64 `json:"age_ms"`
+	// AboveMax is set if that reading is above MaxAmps on some phase. It keeps counting
+	// there when it is stale, until a new reading or an admin's reset.
+	AboveMax bool `json:"above_max,omitempty"`
 }
 
 // PutBaseLoad saves a meter's reading. Of options, only DryRun and IdempotencyKey apply.

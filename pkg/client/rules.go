@@ -96,6 +96,18 @@ type RuleStatus struct {
 	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot"`
 	// Budgets is set for a rule with a total.
 	Budgets []DepotBudget `json:"budgets,omitempty"`
+	// BaseLoadExcesses lists the depots in which the cap is exceeded even with all chargers at 0 A.
+	BaseLoadExcesses []BaseLoadExcess `json:"base_load_excesses,omitempty"`
+}
+
+// BaseLoadExcess is a circuit whose base load alone is above a rule's cap.
+type BaseLoadExcess struct {
+	Depot        string `json:"depot"`
+	Circuit      string `json:"circuit"`
+	CapAmps      int32  `json:"cap_amps"`
+	BaseLoadAmps int32  `json:"base_load_amps"`
+	// Source is as in BaseLoad.
+	Source string `json:"source" enum:"reading,stale,maximum"`
 }
 
 // CapScope says how the cap of a rule with a fleet or label scope applies to its depots.

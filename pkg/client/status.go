@@ -98,6 +98,8 @@ type DepotFigures struct {
 	UncontrolledCount int32 `json:"uncontrolled_count" required:"false"`
 	// FaultyCount counts chargers that have a Fault.
 	FaultyCount int32 `json:"faulty_count" required:"false"`
+	// StaleHighReadingCount counts circuits whose stale reading is above max_base_load_amps, and so still counts.
+	StaleHighReadingCount int32 `json:"stale_high_reading_count" required:"false"`
 	// ConfirmationAgeMS is the time since the store last confirmed the owner.
 	ConfirmationAgeMS int64 `json:"confirmation_age_ms" required:"false"`
 }
@@ -162,6 +164,9 @@ type ChargerStatus struct {
 	Constraint      Constraint `json:"constraint"`
 	// WorstCaseAmps is set if the target depends on a meter's reading. It is the target without one.
 	WorstCaseAmps *int32 `json:"worst_case_amps,omitempty"`
+	// RebootAmps is set if a reboot without the uplink would take the charger below FallbackAmps,
+	// to the lowest step that it has for a scheduled cap.
+	RebootAmps *int32 `json:"reboot_amps,omitempty"`
 	// PendingIncrease is set while the exposure is below the target.
 	PendingIncrease *PendingIncrease `json:"pending_increase,omitempty"`
 	// Protocol is "native", or "ocpp" until a version such as "ocpp1.6" has been negotiated.
@@ -187,6 +192,8 @@ type Constraint struct {
 	// BaseLoadAmps is the part of a circuit's Amps that other loads take. The source is as in BaseLoad.
 	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
 	BaseLoadSource string `json:"base_load_source,omitempty"`
+	// EqualRules has up to 8 further rules that leave the charger no more than Rule does.
+	EqualRules []string `json:"equal_rules,omitempty"`
 }
 
 // PendingIncrease is what a charger's increase waits for.
@@ -205,9 +212,25 @@ type Blocker struct {
 	ExposureAmps int32  `json:"exposure_amps"`
 	ExcessAmps   int32  `json:"excess_amps"`
 	// LeaseRemainingMS is the time after which it holds at most FallbackAmps.
-	LeaseRemainingMS int64 `json:"lease_remaining_ms"`
-	FallbackAmps     int32 `json:"fallback_amps"`
+	LeaseRemainingMS int64         `json:"lease_remaining_ms"`
+	FallbackAmps     int32         `json:"fallback_amps"`
+	Reason           BlockerReason `json:"reason" enum:"unreachable,uncontrolled,settling,unacknowledged"`
 }
+
+// BlockerReason says why a charger still counts above its share.
+type BlockerReason string
+
+// The values of a BlockerReason.
+const (
+	// BlockerUnreachable is disconnected or answers nothing.
+	BlockerUnreachable BlockerReason = "unreachable"
+	// BlockerUncontrolled is connected, but counts at its hardware maximum or refuses its limit.
+	BlockerUncontrolled BlockerReason = "uncontrolled"
+	// BlockerSettling has accepted its share, and only its settle_seconds remain.
+	BlockerSettling BlockerReason = "settling"
+	// BlockerUnacknowledged answers, but has not yet confirmed its share.
+	BlockerUnacknowledged BlockerReason = "unacknowledged"
+)
 
 // RuleStatusList has the status of each requested rule that exists.
 type RuleStatusList struct {

@@ -101,13 +101,14 @@ func (CapRecordClass) EnumDescriptor() ([]byte, []int) {
 type CapGap_Cause int32
 
 const (
-	CapGap_CAUSE_UNSPECIFIED  CapGap_Cause = 0
-	CapGap_CAUSE_NO_OWNER     CapGap_Cause = 1
-	CapGap_CAUSE_NO_STORE     CapGap_Cause = 2
-	CapGap_CAUSE_DISPLACED    CapGap_Cause = 3
-	CapGap_CAUSE_NOT_RECORDED CapGap_Cause = 4
-	CapGap_CAUSE_UNREPORTED   CapGap_Cause = 5
-	CapGap_CAUSE_RESTORED     CapGap_Cause = 6
+	CapGap_CAUSE_UNSPECIFIED        CapGap_Cause = 0
+	CapGap_CAUSE_NO_OWNER           CapGap_Cause = 1
+	CapGap_CAUSE_NO_STORE           CapGap_Cause = 2
+	CapGap_CAUSE_DISPLACED          CapGap_Cause = 3
+	CapGap_CAUSE_NOT_RECORDED       CapGap_Cause = 4
+	CapGap_CAUSE_UNREPORTED         CapGap_Cause = 5
+	CapGap_CAUSE_RESTORED           CapGap_Cause = 6
+	CapGap_CAUSE_UNCONFIRMED_LIMITS CapGap_Cause = 7
 )
 
 // Enum value maps for CapGap_Cause.
@@ -120,15 +121,17 @@ var (
 		4: "CAUSE_NOT_RECORDED",
 		5: "CAUSE_UNREPORTED",
 		6: "CAUSE_RESTORED",
+		7: "CAUSE_UNCONFIRMED_LIMITS",
 	}
 	CapGap_Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED":  0,
-		"CAUSE_NO_OWNER":     1,
-		"CAUSE_NO_STORE":     2,
-		"CAUSE_DISPLACED":    3,
-		"CAUSE_NOT_RECORDED": 4,
-		"CAUSE_UNREPORTED":   5,
-		"CAUSE_RESTORED":     6,
+		"CAUSE_UNSPECIFIED":        0,
+		"CAUSE_NO_OWNER":           1,
+		"CAUSE_NO_STORE":           2,
+		"CAUSE_DISPLACED":          3,
+		"CAUSE_NOT_RECORDED":       4,
+		"CAUSE_UNREPORTED":         5,
+		"CAUSE_RESTORED":           6,
+		"CAUSE_UNCONFIRMED_LIMITS": 7,
 	}
 )
 
@@ -280,9 +283,16 @@ type CapExcess struct {
 	// It starts where a lasting excess of another size or version ends.
 	IsContinuation bool `protobuf:"varint,12,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
 	// Set instead of the amperes and the circuit if the sum over the depots exceeded a total.
-	Total         *TotalExcess `protobuf:"bytes,13,opt,name=total,proto3" json:"total,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Total *TotalExcess `protobuf:"bytes,13,opt,name=total,proto3" json:"total,omitempty"`
+	// The part of cap_amps + excess_amps that is base load, and its BaseLoadReport.source.
+	BaseLoadAmps   int32  `protobuf:"varint,20,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	BaseLoadSource string `protobuf:"bytes,21,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
+	// The amount counts chargers at stored ceilings that they have not confirmed, so the interval is a gap.
+	IsEstimate bool `protobuf:"varint,22,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	// Whether it began when first_version was saved. Records of format version 2 do not say.
+	StartsWithVersion *bool `protobuf:"varint,23,opt,name=starts_with_version,json=startsWithVersion,proto3,oneof" json:"starts_with_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CapExcess) Reset() {
@@ -404,6 +414,34 @@ func (x *CapExcess) GetTotal() *TotalExcess {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *CapExcess) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
+	}
+	return 0
+}
+
+func (x *CapExcess) GetBaseLoadSource() string {
+	if x != nil {
+		return x.BaseLoadSource
+	}
+	return ""
+}
+
+func (x *CapExcess) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
+func (x *CapExcess) GetStartsWithVersion() bool {
+	if x != nil && x.StartsWithVersion != nil {
+		return *x.StartsWithVersion
+	}
+	return false
 }
 
 type TotalExcess struct {
@@ -541,6 +579,8 @@ type ExcessCharger struct {
 	ExposureAmps  int32                  `protobuf:"varint,2,opt,name=exposure_amps,json=exposureAmps,proto3" json:"exposure_amps,omitempty"`
 	ExcessAmps    int32                  `protobuf:"varint,3,opt,name=excess_amps,json=excessAmps,proto3" json:"excess_amps,omitempty"`
 	IsUnreachable bool                   `protobuf:"varint,4,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
+	// As in a Blocker. Records of format version 2 have none.
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +641,13 @@ func (x *ExcessCharger) GetIsUnreachable() bool {
 		return x.IsUnreachable
 	}
 	return false
+}
+
+func (x *ExcessCharger) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 // CapPeriod is the time for which one version of a rule, or a run of versions, was saved.
@@ -1623,7 +1670,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vended_count\x18\x05 \x01(\x04R\n" +
 	"endedCount\x125\n" +
 	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\x12;\n" +
-	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\xd2\x03\n" +
+	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\x90\x05\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -1640,7 +1687,13 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ExcessChargerR\bchargers\x122\n" +
 	"\x15omitted_charger_count\x18\v \x01(\rR\x13omittedChargerCount\x12'\n" +
 	"\x0fis_continuation\x18\f \x01(\bR\x0eisContinuation\x123\n" +
-	"\x05total\x18\r \x01(\v2\x1d.ampgrant.wire.v1.TotalExcessR\x05total\"\x8e\x01\n" +
+	"\x05total\x18\r \x01(\v2\x1d.ampgrant.wire.v1.TotalExcessR\x05total\x12$\n" +
+	"\x0ebase_load_amps\x18\x14 \x01(\x05R\fbaseLoadAmps\x12(\n" +
+	"\x10base_load_source\x18\x15 \x01(\tR\x0ebaseLoadSource\x12\x1f\n" +
+	"\vis_estimate\x18\x16 \x01(\bR\n" +
+	"isEstimate\x123\n" +
+	"\x13starts_with_version\x18\x17 \x01(\bH\x00R\x11startsWithVersion\x88\x01\x01B\x16\n" +
+	"\x14_starts_with_version\"\x8e\x01\n" +
 	"\vTotalExcess\x12\x1e\n" +
 	"\vis_in_watts\x18\x01 \x01(\bR\tisInWatts\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x16\n" +
@@ -1650,13 +1703,14 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\theld_amps\x18\x02 \x01(\x05R\bheldAmps\x12\x1f\n" +
 	"\vbudget_amps\x18\x03 \x01(\x05R\n" +
-	"budgetAmps\"\x8c\x01\n" +
+	"budgetAmps\"\xa4\x01\n" +
 	"\rExcessCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rexposure_amps\x18\x02 \x01(\x05R\fexposureAmps\x12\x1f\n" +
 	"\vexcess_amps\x18\x03 \x01(\x05R\n" +
 	"excessAmps\x12%\n" +
-	"\x0eis_unreachable\x18\x04 \x01(\bR\risUnreachable\"\xe2\x03\n" +
+	"\x0eis_unreachable\x18\x04 \x01(\bR\risUnreachable\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xe2\x03\n" +
 	"\tCapPeriod\x12*\n" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -1680,13 +1734,13 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x03run\x18\x03 \x01(\v2\x1b.ampgrant.wire.v1.CapPeriodR\x03run\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x04 \x01(\x03R\tdrainedAt\x12>\n" +
-	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\"\xe5\x02\n" +
+	"\ftotal_excess\x18\x05 \x01(\v2\x1b.ampgrant.wire.v1.CapExcessR\vtotalExcess\"\x83\x03\n" +
 	"\x06CapGap\x124\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\x05cause\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x12\n" +
 	"\x04tier\x18\x04 \x01(\tR\x04tier\x12I\n" +
-	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\"\x9d\x01\n" +
+	"\x0fdisplaced_class\x18\x05 \x01(\x0e2 .ampgrant.wire.v1.CapRecordClassR\x0edisplacedClass\"\xbb\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_NO_OWNER\x10\x01\x12\x12\n" +
@@ -1694,7 +1748,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x0fCAUSE_DISPLACED\x10\x03\x12\x16\n" +
 	"\x12CAUSE_NOT_RECORDED\x10\x04\x12\x14\n" +
 	"\x10CAUSE_UNREPORTED\x10\x05\x12\x12\n" +
-	"\x0eCAUSE_RESTORED\x10\x06\"\xcc\x01\n" +
+	"\x0eCAUSE_RESTORED\x10\x06\x12\x1c\n" +
+	"\x18CAUSE_UNCONFIRMED_LIMITS\x10\a\"\xcc\x01\n" +
 	"\tDepotSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x1b\n" +
@@ -1841,6 +1896,7 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_cap_history_proto_msgTypes[1].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_cap_history_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -143,8 +143,10 @@ type DepotSummary struct {
 	FaultyCount       int32 `protobuf:"varint,51,opt,name=faulty_count,json=faultyCount,proto3" json:"faulty_count,omitempty"`
 	// Chargers that were measured above their limit and not reset since.
 	OverdrawingCount int32 `protobuf:"varint,34,opt,name=overdrawing_count,json=overdrawingCount,proto3" json:"overdrawing_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Circuits whose stale reading counts in place of a lower max_base_load_amps.
+	StaleHighReadingCount int32 `protobuf:"varint,35,opt,name=stale_high_reading_count,json=staleHighReadingCount,proto3" json:"stale_high_reading_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DepotSummary) Reset() {
@@ -348,6 +350,13 @@ func (x *DepotSummary) GetFaultyCount() int32 {
 func (x *DepotSummary) GetOverdrawingCount() int32 {
 	if x != nil {
 		return x.OverdrawingCount
+	}
+	return 0
+}
+
+func (x *DepotSummary) GetStaleHighReadingCount() int32 {
+	if x != nil {
+		return x.StaleHighReadingCount
 	}
 	return 0
 }
@@ -679,7 +688,9 @@ type ChargerReport struct {
 	UncontrolledReason string `protobuf:"bytes,51,opt,name=uncontrolled_reason,json=uncontrolledReason,proto3" json:"uncontrolled_reason,omitempty"`
 	Fault              string `protobuf:"bytes,52,opt,name=fault,proto3" json:"fault,omitempty"`
 	// The latest metered current, if the charger reports one.
-	MeasuredAmps  *int32 `protobuf:"varint,41,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
+	MeasuredAmps *int32 `protobuf:"varint,41,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
+	// Set if the charger would boot at this current, because it has a step below its fallback.
+	RebootAmps    *int32 `protobuf:"varint,42,opt,name=reboot_amps,json=rebootAmps,proto3,oneof" json:"reboot_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +886,13 @@ func (x *ChargerReport) GetMeasuredAmps() int32 {
 	return 0
 }
 
+func (x *ChargerReport) GetRebootAmps() int32 {
+	if x != nil && x.RebootAmps != nil {
+		return *x.RebootAmps
+	}
+	return 0
+}
+
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +910,9 @@ type Constraint struct {
 	BaseLoadAmps   int32  `protobuf:"varint,60,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	BaseLoadSource string `protobuf:"bytes,61,opt,name=base_load_source,json=baseLoadSource,proto3" json:"base_load_source,omitempty"`
 	// For "min_pause" and "increase_interval": the time until the limit may rise.
-	RemainingMs   int64 `protobuf:"varint,20,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	RemainingMs int64 `protobuf:"varint,20,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// Further rules that leave the charger no more than rule_id does.
+	EqualRuleIds  []string `protobuf:"bytes,21,rep,name=equal_rule_ids,json=equalRuleIds,proto3" json:"equal_rule_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +1003,13 @@ func (x *Constraint) GetRemainingMs() int64 {
 	return 0
 }
 
+func (x *Constraint) GetEqualRuleIds() []string {
+	if x != nil {
+		return x.EqualRuleIds
+	}
+	return nil
+}
+
 type PendingIncrease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of "cuts", "store", "charger" and "admin", which is the confirmation of a restore.
@@ -1056,8 +1083,10 @@ type Blocker struct {
 	// fallback_amps.
 	LeaseRemainingMs int64 `protobuf:"varint,4,opt,name=lease_remaining_ms,json=leaseRemainingMs,proto3" json:"lease_remaining_ms,omitempty"`
 	FallbackAmps     int32 `protobuf:"varint,5,opt,name=fallback_amps,json=fallbackAmps,proto3" json:"fallback_amps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// One of "unreachable", "uncontrolled", "settling" and "unacknowledged".
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Blocker) Reset() {
@@ -1123,6 +1152,13 @@ func (x *Blocker) GetFallbackAmps() int32 {
 		return x.FallbackAmps
 	}
 	return 0
+}
+
+func (x *Blocker) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type GetEnforcementRequest struct {
@@ -1239,8 +1275,10 @@ type Enforcement struct {
 	Secured bool `protobuf:"varint,21,opt,name=secured,proto3" json:"secured,omitempty"`
 	// If it is not secured: the chargers that may still exceed their share then.
 	UnconfirmedChargerIds []string `protobuf:"bytes,22,rep,name=unconfirmed_charger_ids,json=unconfirmedChargerIds,proto3" json:"unconfirmed_charger_ids,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set if the base load alone is above the rule's cap.
+	BaseLoadExcess *BaseLoadExcess `protobuf:"bytes,23,opt,name=base_load_excess,json=baseLoadExcess,proto3" json:"base_load_excess,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Enforcement) Reset() {
@@ -1329,6 +1367,82 @@ func (x *Enforcement) GetUnconfirmedChargerIds() []string {
 	return nil
 }
 
+func (x *Enforcement) GetBaseLoadExcess() *BaseLoadExcess {
+	if x != nil {
+		return x.BaseLoadExcess
+	}
+	return nil
+}
+
+type BaseLoadExcess struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CircuitId    string                 `protobuf:"bytes,1,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
+	CapAmps      int32                  `protobuf:"varint,2,opt,name=cap_amps,json=capAmps,proto3" json:"cap_amps,omitempty"`
+	BaseLoadAmps int32                  `protobuf:"varint,3,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
+	// As in a BaseLoadReport.
+	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseLoadExcess) Reset() {
+	*x = BaseLoadExcess{}
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseLoadExcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseLoadExcess) ProtoMessage() {}
+
+func (x *BaseLoadExcess) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseLoadExcess.ProtoReflect.Descriptor instead.
+func (*BaseLoadExcess) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BaseLoadExcess) GetCircuitId() string {
+	if x != nil {
+		return x.CircuitId
+	}
+	return ""
+}
+
+func (x *BaseLoadExcess) GetCapAmps() int32 {
+	if x != nil {
+		return x.CapAmps
+	}
+	return 0
+}
+
+func (x *BaseLoadExcess) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
+	}
+	return 0
+}
+
+func (x *BaseLoadExcess) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type PreviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Depots        []*DepotPreview        `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
@@ -1339,7 +1453,7 @@ type PreviewRequest struct {
 
 func (x *PreviewRequest) Reset() {
 	*x = PreviewRequest{}
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1465,7 @@ func (x *PreviewRequest) String() string {
 func (*PreviewRequest) ProtoMessage() {}
 
 func (x *PreviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1478,7 @@ func (x *PreviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewRequest.ProtoReflect.Descriptor instead.
 func (*PreviewRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PreviewRequest) GetDepots() []*DepotPreview {
@@ -1394,7 +1508,7 @@ type DepotPreview struct {
 
 func (x *DepotPreview) Reset() {
 	*x = DepotPreview{}
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1520,7 @@ func (x *DepotPreview) String() string {
 func (*DepotPreview) ProtoMessage() {}
 
 func (x *DepotPreview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1533,7 @@ func (x *DepotPreview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotPreview.ProtoReflect.Descriptor instead.
 func (*DepotPreview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DepotPreview) GetDepotId() string {
@@ -1460,7 +1574,7 @@ type PreviewResponse struct {
 
 func (x *PreviewResponse) Reset() {
 	*x = PreviewResponse{}
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1586,7 @@ func (x *PreviewResponse) String() string {
 func (*PreviewResponse) ProtoMessage() {}
 
 func (x *PreviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1599,7 @@ func (x *PreviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewResponse.ProtoReflect.Descriptor instead.
 func (*PreviewResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PreviewResponse) GetChanges() []*TargetChange {
@@ -1509,7 +1623,7 @@ type TargetChange struct {
 
 func (x *TargetChange) Reset() {
 	*x = TargetChange{}
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1635,7 @@ func (x *TargetChange) String() string {
 func (*TargetChange) ProtoMessage() {}
 
 func (x *TargetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1648,7 @@ func (x *TargetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TargetChange.ProtoReflect.Descriptor instead.
 func (*TargetChange) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TargetChange) GetDepotId() string {
@@ -1579,7 +1693,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\x94\b\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xcd\b\n" +
 	"\fDepotSummary\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1608,7 +1722,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"boundCount\x12-\n" +
 	"\x12uncontrolled_count\x182 \x01(\x05R\x11uncontrolledCount\x12!\n" +
 	"\ffaulty_count\x183 \x01(\x05R\vfaultyCount\x12+\n" +
-	"\x11overdrawing_count\x18\" \x01(\x05R\x10overdrawingCount\x1a9\n" +
+	"\x11overdrawing_count\x18\" \x01(\x05R\x10overdrawingCount\x127\n" +
+	"\x18stale_high_reading_count\x18# \x01(\x05R\x15staleHighReadingCount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
@@ -1635,7 +1750,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xf3\x06\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xa9\a\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1666,9 +1781,12 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\bprotocol\x182 \x01(\tR\bprotocol\x12/\n" +
 	"\x13uncontrolled_reason\x183 \x01(\tR\x12uncontrolledReason\x12\x14\n" +
 	"\x05fault\x184 \x01(\tR\x05fault\x12(\n" +
-	"\rmeasured_amps\x18) \x01(\x05H\x01R\fmeasuredAmps\x88\x01\x01B\x12\n" +
+	"\rmeasured_amps\x18) \x01(\x05H\x01R\fmeasuredAmps\x88\x01\x01\x12$\n" +
+	"\vreboot_amps\x18* \x01(\x05H\x02R\n" +
+	"rebootAmps\x88\x01\x01B\x12\n" +
 	"\x10_worst_case_ampsB\x10\n" +
-	"\x0e_measured_amps\"\xfc\x01\n" +
+	"\x0e_measured_ampsB\x0e\n" +
+	"\f_reboot_amps\"\xa2\x02\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -1679,13 +1797,14 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12$\n" +
 	"\x0ebase_load_amps\x18< \x01(\x05R\fbaseLoadAmps\x12(\n" +
 	"\x10base_load_source\x18= \x01(\tR\x0ebaseLoadSource\x12!\n" +
-	"\fremaining_ms\x18\x14 \x01(\x03R\vremainingMs\"\x88\x01\n" +
+	"\fremaining_ms\x18\x14 \x01(\x03R\vremainingMs\x12$\n" +
+	"\x0eequal_rule_ids\x18\x15 \x03(\tR\fequalRuleIds\"\x88\x01\n" +
 	"\x0fPendingIncrease\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +
 	"\n" +
 	"circuit_id\x18\x02 \x01(\tR\tcircuitId\x125\n" +
-	"\bblockers\x18\x03 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\"\xc1\x01\n" +
+	"\bblockers\x18\x03 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\"\xd9\x01\n" +
 	"\aBlocker\x12\x1d\n" +
 	"\n" +
 	"charger_id\x18\x01 \x01(\tR\tchargerId\x12#\n" +
@@ -1693,12 +1812,13 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vexcess_amps\x18\x03 \x01(\x05R\n" +
 	"excessAmps\x12,\n" +
 	"\x12lease_remaining_ms\x18\x04 \x01(\x03R\x10leaseRemainingMs\x12#\n" +
-	"\rfallback_amps\x18\x05 \x01(\x05R\ffallbackAmps\"`\n" +
+	"\rfallback_amps\x18\x05 \x01(\x05R\ffallbackAmps\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"`\n" +
 	"\x15GetEnforcementRequest\x12*\n" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x1b\n" +
 	"\tdepot_ids\x18\x02 \x03(\tR\bdepotIds\"O\n" +
 	"\x16GetEnforcementResponse\x125\n" +
-	"\x06depots\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.EnforcementR\x06depots\"\xa6\x02\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.EnforcementR\x06depots\"\xf2\x02\n" +
 	"\vEnforcement\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\bR\aapplied\x12\x1a\n" +
@@ -1708,7 +1828,14 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\bblockers\x18\x05 \x03(\v2\x19.ampgrant.wire.v1.BlockerR\bblockers\x12\x1c\n" +
 	"\tscheduled\x18\x14 \x01(\bR\tscheduled\x12\x18\n" +
 	"\asecured\x18\x15 \x01(\bR\asecured\x126\n" +
-	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\"~\n" +
+	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\x12J\n" +
+	"\x10base_load_excess\x18\x17 \x01(\v2 .ampgrant.wire.v1.BaseLoadExcessR\x0ebaseLoadExcess\"\x88\x01\n" +
+	"\x0eBaseLoadExcess\x12\x1d\n" +
+	"\n" +
+	"circuit_id\x18\x01 \x01(\tR\tcircuitId\x12\x19\n" +
+	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12$\n" +
+	"\x0ebase_load_amps\x18\x03 \x01(\x05R\fbaseLoadAmps\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\"~\n" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
 	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\"\xbd\x01\n" +
@@ -1739,7 +1866,7 @@ func file_ampgrant_wire_v1_inspect_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_inspect_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ampgrant_wire_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*ListDepotsRequest)(nil),      // 0: ampgrant.wire.v1.ListDepotsRequest
 	(*ListDepotsResponse)(nil),     // 1: ampgrant.wire.v1.ListDepotsResponse
@@ -1755,41 +1882,43 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*GetEnforcementRequest)(nil),  // 11: ampgrant.wire.v1.GetEnforcementRequest
 	(*GetEnforcementResponse)(nil), // 12: ampgrant.wire.v1.GetEnforcementResponse
 	(*Enforcement)(nil),            // 13: ampgrant.wire.v1.Enforcement
-	(*PreviewRequest)(nil),         // 14: ampgrant.wire.v1.PreviewRequest
-	(*DepotPreview)(nil),           // 15: ampgrant.wire.v1.DepotPreview
-	(*PreviewResponse)(nil),        // 16: ampgrant.wire.v1.PreviewResponse
-	(*TargetChange)(nil),           // 17: ampgrant.wire.v1.TargetChange
-	nil,                            // 18: ampgrant.wire.v1.DepotSummary.LabelsEntry
-	(*Rule)(nil),                   // 19: ampgrant.wire.v1.Rule
-	(*BaseLoadReport)(nil),         // 20: ampgrant.wire.v1.BaseLoadReport
-	(*WideRuleUpdate)(nil),         // 21: ampgrant.wire.v1.WideRuleUpdate
-	(*Reading)(nil),                // 22: ampgrant.wire.v1.Reading
+	(*BaseLoadExcess)(nil),         // 14: ampgrant.wire.v1.BaseLoadExcess
+	(*PreviewRequest)(nil),         // 15: ampgrant.wire.v1.PreviewRequest
+	(*DepotPreview)(nil),           // 16: ampgrant.wire.v1.DepotPreview
+	(*PreviewResponse)(nil),        // 17: ampgrant.wire.v1.PreviewResponse
+	(*TargetChange)(nil),           // 18: ampgrant.wire.v1.TargetChange
+	nil,                            // 19: ampgrant.wire.v1.DepotSummary.LabelsEntry
+	(*Rule)(nil),                   // 20: ampgrant.wire.v1.Rule
+	(*BaseLoadReport)(nil),         // 21: ampgrant.wire.v1.BaseLoadReport
+	(*WideRuleUpdate)(nil),         // 22: ampgrant.wire.v1.WideRuleUpdate
+	(*Reading)(nil),                // 23: ampgrant.wire.v1.Reading
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
-	18, // 1: ampgrant.wire.v1.DepotSummary.labels:type_name -> ampgrant.wire.v1.DepotSummary.LabelsEntry
+	19, // 1: ampgrant.wire.v1.DepotSummary.labels:type_name -> ampgrant.wire.v1.DepotSummary.LabelsEntry
 	2,  // 2: ampgrant.wire.v1.DepotReport.summary:type_name -> ampgrant.wire.v1.DepotSummary
 	6,  // 3: ampgrant.wire.v1.DepotReport.circuits:type_name -> ampgrant.wire.v1.CircuitReport
 	7,  // 4: ampgrant.wire.v1.DepotReport.chargers:type_name -> ampgrant.wire.v1.ChargerReport
-	19, // 5: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
+	20, // 5: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
 	5,  // 6: ampgrant.wire.v1.DepotReport.samples:type_name -> ampgrant.wire.v1.ExposureSample
-	20, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
+	21, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
 	8,  // 8: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
 	9,  // 9: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
 	10, // 10: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
-	19, // 11: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
+	20, // 11: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
 	13, // 12: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
 	10, // 13: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
-	15, // 14: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	21, // 15: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	19, // 16: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	22, // 17: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
-	17, // 18: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 14: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
+	16, // 15: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	22, // 16: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	20, // 17: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	23, // 18: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
+	18, // 19: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }
@@ -1806,7 +1935,7 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_inspect_proto_rawDesc), len(file_ampgrant_wire_v1_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

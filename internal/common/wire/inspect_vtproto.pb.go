@@ -87,6 +87,7 @@ func (m *DepotSummary) CloneVT() *DepotSummary {
 	r.UncontrolledCount = m.UncontrolledCount
 	r.FaultyCount = m.FaultyCount
 	r.OverdrawingCount = m.OverdrawingCount
+	r.StaleHighReadingCount = m.StaleHighReadingCount
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -245,6 +246,10 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
 	}
+	if rhs := m.RebootAmps; rhs != nil {
+		tmpVal := *rhs
+		r.RebootAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -269,6 +274,11 @@ func (m *Constraint) CloneVT() *Constraint {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.BaseLoadSource = m.BaseLoadSource
 	r.RemainingMs = m.RemainingMs
+	if rhs := m.EqualRuleIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EqualRuleIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -315,6 +325,7 @@ func (m *Blocker) CloneVT() *Blocker {
 	r.ExcessAmps = m.ExcessAmps
 	r.LeaseRemainingMs = m.LeaseRemainingMs
 	r.FallbackAmps = m.FallbackAmps
+	r.Reason = m.Reason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -382,6 +393,7 @@ func (m *Enforcement) CloneVT() *Enforcement {
 	r.ExcessAmps = m.ExcessAmps
 	r.Scheduled = m.Scheduled
 	r.Secured = m.Secured
+	r.BaseLoadExcess = m.BaseLoadExcess.CloneVT()
 	if rhs := m.Blockers; rhs != nil {
 		tmpContainer := make([]*Blocker, len(rhs))
 		for k, v := range rhs {
@@ -402,6 +414,26 @@ func (m *Enforcement) CloneVT() *Enforcement {
 }
 
 func (m *Enforcement) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BaseLoadExcess) CloneVT() *BaseLoadExcess {
+	if m == nil {
+		return (*BaseLoadExcess)(nil)
+	}
+	r := new(BaseLoadExcess)
+	r.CircuitId = m.CircuitId
+	r.CapAmps = m.CapAmps
+	r.BaseLoadAmps = m.BaseLoadAmps
+	r.Source = m.Source
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BaseLoadExcess) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -634,6 +666,9 @@ func (this *DepotSummary) EqualVT(that *DepotSummary) bool {
 		return false
 	}
 	if this.OverdrawingCount != that.OverdrawingCount {
+		return false
+	}
+	if this.StaleHighReadingCount != that.StaleHighReadingCount {
 		return false
 	}
 	if this.UncontrolledCount != that.UncontrolledCount {
@@ -889,6 +924,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 	if p, q := this.MeasuredAmps, that.MeasuredAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.RebootAmps, that.RebootAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.Protocol != that.Protocol {
 		return false
 	}
@@ -931,6 +969,15 @@ func (this *Constraint) EqualVT(that *Constraint) bool {
 	}
 	if this.RemainingMs != that.RemainingMs {
 		return false
+	}
+	if len(this.EqualRuleIds) != len(that.EqualRuleIds) {
+		return false
+	}
+	for i, vx := range this.EqualRuleIds {
+		vy := that.EqualRuleIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.CapScope != that.CapScope {
 		return false
@@ -1009,6 +1056,9 @@ func (this *Blocker) EqualVT(that *Blocker) bool {
 		return false
 	}
 	if this.FallbackAmps != that.FallbackAmps {
+		return false
+	}
+	if this.Reason != that.Reason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1132,11 +1182,42 @@ func (this *Enforcement) EqualVT(that *Enforcement) bool {
 			return false
 		}
 	}
+	if !this.BaseLoadExcess.EqualVT(that.BaseLoadExcess) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Enforcement) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Enforcement)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BaseLoadExcess) EqualVT(that *BaseLoadExcess) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.CircuitId != that.CircuitId {
+		return false
+	}
+	if this.CapAmps != that.CapAmps {
+		return false
+	}
+	if this.BaseLoadAmps != that.BaseLoadAmps {
+		return false
+	}
+	if this.Source != that.Source {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BaseLoadExcess) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BaseLoadExcess)
 	if !ok {
 		return false
 	}
@@ -1411,6 +1492,13 @@ func (m *DepotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.StaleHighReadingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleHighReadingCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.OverdrawingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdrawingCount))
@@ -1904,6 +1992,13 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.RebootAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RebootAmps))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.MeasuredAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MeasuredAmps))
 		i--
@@ -2099,6 +2194,17 @@ func (m *Constraint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if len(m.EqualRuleIds) > 0 {
+		for iNdEx := len(m.EqualRuleIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EqualRuleIds[iNdEx])
+			copy(dAtA[i:], m.EqualRuleIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EqualRuleIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.RemainingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingMs))
 		i--
@@ -2223,6 +2329,13 @@ func (m *Blocker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Reason) > 0 {
+		i -= len(m.Reason)
+		copy(dAtA[i:], m.Reason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reason)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.FallbackAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FallbackAmps))
@@ -2381,6 +2494,18 @@ func (m *Enforcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseLoadExcess != nil {
+		size, err := m.BaseLoadExcess.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
 	if len(m.UnconfirmedChargerIds) > 0 {
 		for iNdEx := len(m.UnconfirmedChargerIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnconfirmedChargerIds[iNdEx])
@@ -2457,6 +2582,63 @@ func (m *Enforcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.DepotId)
 		copy(dAtA[i:], m.DepotId)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepotId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *BaseLoadExcess) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BaseLoadExcess) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BaseLoadExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Source) > 0 {
+		i -= len(m.Source)
+		copy(dAtA[i:], m.Source)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Source)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.BaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.CapAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapAmps))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.CircuitId) > 0 {
+		i -= len(m.CircuitId)
+		copy(dAtA[i:], m.CircuitId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CircuitId)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2811,6 +2993,9 @@ func (m *DepotSummary) SizeVT() (n int) {
 	if m.OverdrawingCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdrawingCount))
 	}
+	if m.StaleHighReadingCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaleHighReadingCount))
+	}
 	if m.UncontrolledCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncontrolledCount))
 	}
@@ -3002,6 +3187,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 	if m.MeasuredAmps != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MeasuredAmps))
 	}
+	if m.RebootAmps != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RebootAmps))
+	}
 	l = len(m.Protocol)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3044,6 +3232,12 @@ func (m *Constraint) SizeVT() (n int) {
 	}
 	if m.RemainingMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingMs))
+	}
+	if len(m.EqualRuleIds) > 0 {
+		for _, s := range m.EqualRuleIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	l = len(m.CapScope)
 	if l > 0 {
@@ -3105,6 +3299,10 @@ func (m *Blocker) SizeVT() (n int) {
 	}
 	if m.FallbackAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FallbackAmps))
+	}
+	l = len(m.Reason)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3182,6 +3380,34 @@ func (m *Enforcement) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BaseLoadExcess != nil {
+		l = m.BaseLoadExcess.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BaseLoadExcess) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CircuitId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CapAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CapAmps))
+	}
+	if m.BaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
+	}
+	l = len(m.Source)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4012,6 +4238,25 @@ func (m *DepotSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OverdrawingCount |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleHighReadingCount", wireType)
+			}
+			m.StaleHighReadingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleHighReadingCount |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5249,6 +5494,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MeasuredAmps = &v
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebootAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RebootAmps = &v
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
@@ -5550,6 +5815,38 @@ func (m *Constraint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EqualRuleIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EqualRuleIds = append(m.EqualRuleIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapScope", wireType)
@@ -5941,6 +6238,38 @@ func (m *Blocker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6392,6 +6721,195 @@ func (m *Enforcement) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnconfirmedChargerIds = append(m.UnconfirmedChargerIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadExcess", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BaseLoadExcess == nil {
+				m.BaseLoadExcess = &BaseLoadExcess{}
+			}
+			if err := m.BaseLoadExcess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BaseLoadExcess) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BaseLoadExcess: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BaseLoadExcess: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CircuitId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CircuitId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapAmps", wireType)
+			}
+			m.CapAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CapAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
+			}
+			m.BaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Source = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

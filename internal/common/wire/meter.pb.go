@@ -130,7 +130,9 @@ type BaseLoadReport struct {
 	// "reading" or "stale" for a circuit with a meter, and otherwise "maximum".
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// Of the latest reading, by the store's clock.
-	AgeMs         int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The reading is above max_amps on some phase, where it keeps counting when it is stale.
+	IsAboveMax    bool `protobuf:"varint,5,opt,name=is_above_max,json=isAboveMax,proto3" json:"is_above_max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *BaseLoadReport) GetAgeMs() int64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *BaseLoadReport) GetIsAboveMax() bool {
+	if x != nil {
+		return x.IsAboveMax
+	}
+	return false
 }
 
 // RevisionAge says that the leader applied every later revision within this time, by its monotonic clock.
@@ -261,12 +270,14 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\vunix_micros\x18\x06 \x01(\x03R\n" +
 	"unixMicros\x12(\n" +
 	"\x10call_unix_micros\x18\a \x01(\x03R\x0ecallUnixMicrosB\v\n" +
-	"\t_sequence\"n\n" +
+	"\t_sequence\"\x90\x01\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +
 	"\bmax_amps\x18\x02 \x01(\x05R\amaxAmps\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\"H\n" +
+	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12 \n" +
+	"\fis_above_max\x18\x05 \x01(\bR\n" +
+	"isAboveMax\"H\n" +
 	"\vRevisionAge\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +

@@ -57,6 +57,7 @@ func (m *BaseLoadReport) CloneVT() *BaseLoadReport {
 	r.MaxAmps = m.MaxAmps
 	r.Source = m.Source
 	r.AgeMs = m.AgeMs
+	r.IsAboveMax = m.IsAboveMax
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -156,6 +157,9 @@ func (this *BaseLoadReport) EqualVT(that *BaseLoadReport) bool {
 		return false
 	}
 	if this.AgeMs != that.AgeMs {
+		return false
+	}
+	if this.IsAboveMax != that.IsAboveMax {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -308,6 +312,16 @@ func (m *BaseLoadReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAboveMax {
+		i--
+		if m.IsAboveMax {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMs))
 		i--
@@ -451,6 +465,9 @@ func (m *BaseLoadReport) SizeVT() (n int) {
 	}
 	if m.AgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
+	}
+	if m.IsAboveMax {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -915,6 +932,26 @@ func (m *BaseLoadReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAboveMax", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAboveMax = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
@@ -83,6 +84,21 @@ func (s *Snapshot) checkScheduledCaps(rule *wire.Rule) (isSecured bool, unconfir
 	return excessAmps == 0, unconfirmedIDs
 }
 
+// getBlockerReason returns the wire.Blocker.Reason of a charger whose exposure is above its target.
+func (r *Reconciler) getBlockerReason(index int) string {
+	c := &r.chargers[index]
+	switch description := r.describeCharger(index); {
+	case !c.progress.IsConnected || c.progress.State == delivery.Silent && description.Fault == "":
+		return "unreachable"
+	case c.condition == silent:
+		return "uncontrolled"
+	case r.authority.GetStandingLimit(index) <= r.targets[index]:
+		return "settling"
+	default:
+		return "unacknowledged"
+	}
+}
+
 // findBlockers returns those of the chargers whose exposure exceeds their share,
 // the one with the latest expiry first.
 func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Amps) []*wire.Blocker {
@@ -96,6 +112,7 @@ func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Am
 				ExcessAmps:       int32(excessAmps),
 				LeaseRemainingMs: s.chargers[index].holdRemaining.Milliseconds(),
 				FallbackAmps:     int32(s.chargers[index].fallbackExposureAmps),
+				Reason:           s.chargers[index].blockerReason,
 			})
 		}
 	}

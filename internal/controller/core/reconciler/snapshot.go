@@ -57,6 +57,7 @@ type chargerView struct {
 	ruleVersion             unit.Revision
 	holdRemaining           time.Duration
 	description             delivery.Description
+	blockerReason           string
 
 	isConnected, isResponsive, isFenced, isSlow, lacksSteps, isWaitingForStore bool
 }
@@ -108,6 +109,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 			ruleVersion:          progress.RuleVersion,
 			holdRemaining:        max(a.GetHoldEnd(index).Sub(now), 0),
 			description:          r.describeCharger(index),
+			blockerReason:        r.getBlockerReason(index),
 			isResponsive:         progress.State != delivery.Silent,
 			isConnected:          progress.IsConnected,
 			isFenced:             a.IsFenced(index),
