@@ -2,19 +2,22 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// maxDeviceCount bounds the spare and retired devices, which stay connected.
-const maxDeviceCount = 8
+// maxDeviceCount includes the spare and retired devices, which stay connected.
+const maxDeviceCount = maxSlotCount + 3
 
-// backup is a snapshot with the rules that it holds.
+// backup is a snapshot with the rules and the readings that it holds.
 type backup struct {
 	snapshot *wire.Snapshot
 	rules    []*wire.Rule
+	// readings is indexed like world.meters.
+	readings []phaseAmps
 }
 
 // changeRule puts or deletes a rule. Each id has a fixed scope and effect, so a
@@ -42,20 +45,25 @@ func (w *world) saveRule(rule *wire.Rule) {
 	if rule.Scope != nil {
 		w.site.rules = append(w.site.rules, rule)
 	}
+	w.oracle.hasSavedSchedule = w.oracle.hasSavedSchedule || hasSchedule(rule)
 	w.oracle.updateCaps(rule.Version)
 	w.scheduleNextBoundary()
 }
 
 func (w *world) drawRule() *wire.Rule {
-	ids := w.site.ids[w.random.IntN(len(w.site.depots))]
+	depotIndex, circuitIndex := w.random.IntN(len(w.site.depots)), w.random.IntN(circuitCount)
+	ids := w.site.ids[depotIndex]
 	depotID, chargerID := ids.depot, drawOne(w.scheduler, w.site.slots...).id
-	circuitID, amps := drawOne(w.scheduler, ids.circuits[:]...), w.random.Int32N(40)
+	circuitID, amps := ids.circuits[circuitIndex], w.random.Int32N(40)
 	switch w.random.IntN(7) {
 	case 6:
+		amps += w.drawBaseLoadAllowance(depotIndex, 0)
 		return &wire.Rule{Id: "cap.fleet", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps}
 	case 0:
+		amps += w.drawBaseLoadAllowance(depotIndex, 0)
 		return &wire.Rule{Id: "cap." + depotID, Tier: "utility", Scope: &wire.Scope{Depot: depotID}, MaxAmps: &amps}
 	case 1:
+		amps += w.drawBaseLoadAllowance(depotIndex, circuitIndex)
 		return &wire.Rule{Id: "cap." + depotID + "." + circuitID, Tier: "safety", Scope: &wire.Scope{Depot: depotID, Circuit: circuitID}, MaxAmps: &amps}
 	case 2:
 		return &wire.Rule{Id: "cap." + chargerID, Tier: "operator", Scope: &wire.Scope{Charger: chargerID}, MaxAmps: &amps}
@@ -85,7 +93,10 @@ func (w *world) editTopology(edit func(*wiring)) {
 func (w *world) changeLabel() {
 	w.editTopology(func(edited *wiring) {
 		for _, depot := range edited.depots {
-			depot.Labels = map[string]string{"revision": fmt.Sprint(w.store.state.GetRevision())}
+			labels := map[string]string{}
+			maps.Copy(labels, depot.Labels)
+			labels["revision"] = fmt.Sprint(w.store.state.GetRevision())
+			depot.Labels = labels
 		}
 	})
 }
@@ -123,8 +134,8 @@ func (w *world) renameCharger() {
 	oldID := drawOne(w.scheduler, w.site.slots...).id
 	w.editTopology(func(edited *wiring) {
 		if _, config := findCharger(edited.depots, oldID); config != nil {
-			added := w.addSlot()
-			config.Id, config.SettleSeconds = added.id, int32(added.settle/time.Second)
+			added := w.addNativeSlot()
+			config.Id, config.SettleSeconds, config.MinPauseSeconds = added.id, int32(added.settle/time.Second), int32(added.minPause/time.Second)
 		}
 	})
 }
@@ -132,7 +143,7 @@ func (w *world) renameCharger() {
 // changeCharger adds, removes, moves, rephases or reconfigures a charger.
 func (w *world) changeCharger() {
 	if len(w.site.slots) < maxSlotCount && w.drawBool(0.1) {
-		w.addSlot()
+		w.addNativeSlot()
 	}
 	w.editTopology(w.editCharger)
 }
@@ -157,18 +168,20 @@ func (w *world) editCharger(edited *wiring) {
 	}
 }
 
-// changeCircuit changes a rating or a parent, or deletes or recreates a depot.
+func (w *world) changeRating() {
+	w.editTopology(func(edited *wiring) {
+		depotIndex, index := w.random.IntN(len(edited.depots)), w.random.IntN(circuitCount)
+		edited.depots[depotIndex].Circuits[index].RatingAmps = w.drawRating() + w.computeMaxBaseLoad()[depotIndex][index][0]
+	})
+}
+
+// changeCircuit changes a parent, or deletes or recreates a depot.
 func (w *world) changeCircuit() {
 	w.editTopology(func(edited *wiring) {
-		depots, isDeleted := edited.depots, &edited.isDeleted
-		index := w.random.IntN(len(depots))
-		switch circuits := depots[index].Circuits; {
-		case isDeleted[index] || w.drawBool(0.1):
-			isDeleted[index] = !isDeleted[index]
-		case w.drawBool(0.25):
-			circuits[2].Parent = drawOne(w.scheduler, circuitIDs[:2]...)
-		default:
-			drawOne(w.scheduler, circuits...).RatingAmps = w.drawRating()
+		if index := w.random.IntN(len(edited.depots)); edited.isDeleted[index] || w.drawBool(0.3) {
+			edited.isDeleted[index] = !edited.isDeleted[index]
+		} else {
+			edited.depots[index].Circuits[2].Parent = drawOne(w.scheduler, circuitIDs[:2]...)
 		}
 	})
 }
@@ -176,7 +189,7 @@ func (w *world) changeCircuit() {
 // replaceDevice connects another device under an id in use, and may retire the
 // bound one, which stays connected.
 func (w *world) replaceDevice() {
-	if len(w.devices) >= maxDeviceCount {
+	if len(w.devices)-len(w.site.slots) >= maxDeviceCount-maxSlotCount {
 		return
 	}
 	w.backup = nil
@@ -216,6 +229,9 @@ func (w *world) takeOrRestoreBackup() {
 		w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
 		w.store.restoreBackup(w.backup.snapshot)
 		w.site.rules = w.backup.rules
+		for index, m := range w.meters {
+			w.recordStaleReading(m, w.backup.readings[index])
+		}
 		w.oracle.observeRestore(w.store.state.GetRevision())
 		w.scheduleNextBoundary()
 		w.backup = drawOne(w.scheduler, w.backup, nil)
@@ -223,6 +239,9 @@ func (w *world) takeOrRestoreBackup() {
 	}
 	if !slices.ContainsFunc(w.site.slots, func(s *slot) bool { return s.isDraining || s.record != nil && s.boundKey == "" }) {
 		w.logf(label("admin"), "takes a backup")
-		w.backup = &backup{w.store.takeSnapshot(), w.site.rules}
+		w.backup = &backup{snapshot: w.store.takeSnapshot(), rules: w.site.rules}
+		for _, m := range w.meters {
+			w.backup.readings = append(w.backup.readings, m.getLatestRun().amps)
+		}
 	}
 }

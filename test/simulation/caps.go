@@ -1,35 +1,51 @@
 package simulation
 
 import (
-	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 )
 
-// capacity is a rating or the cap of a rule. A higher value holds as soon as it is
-// saved, and a lower one from when an owner reports it as enforced. A scheduled
-// one that an owner has reported as secured holds from its start.
-type capacity struct {
+// promise is what has been reported of a rating, a cap or a total. A higher value holds as soon
+// as it is saved, and a lower one from when it is reported as enforced. A scheduled one
+// that has been reported as secured holds from its start.
+type promise struct {
 	name string
+	rule *wire.Rule // nil for a rating
+
+	savedAmps, enforcedAmps int32
+	// reportedRevision is that which the latest report is known to include.
+	reportedRevision uint64
+	capSchedule
+}
+
+// capacity is a rating, or the cap of a rule in one depot.
+type capacity struct {
+	promise
 	// The scope is slot if that is not nil, and otherwise a circuit.
 	slot                     *slot
 	depotIndex, circuitIndex int
-	rule                     *wire.Rule // nil for a rating
-
-	savedAmps    int32
-	enforcedAmps int32
 	// depotID and circuitID are the ids under which owners report the circuit.
 	depotID, circuitID string
 	// minEpoch excludes the reports of owners that cannot know savedAmps.
 	minEpoch uint64
-	capSchedule
+	excess   *excess
+}
+
+// circuitTimes is indexed by site and fuse.
+type circuitTimes [maxDepotCount][circuitCount]time.Duration
+
+func (p *promise) isSafety() bool {
+	return p.rule == nil || p.rule.IsSafety()
 }
 
 // updateCaps follows a change of the site's topology or rules at revision.
 func (o *oracle) updateCaps(revision uint64) {
+	o.versions = append(o.versions, timelineEntry[siteVersion]{o.now, siteVersion{o.site.wiring, o.site.rules}})
 	previous := o.caps
 	o.caps = nil
 	for depotIndex, depot := range o.site.depots {
@@ -39,12 +55,11 @@ func (o *oracle) updateCaps(revision uint64) {
 				continue
 			}
 			rating := &capacity{
-				name:       "the rating of " + depot.Id + "/" + circuit.Id,
-				depotIndex: depotIndex, circuitIndex: circuitIndex, depotID: ids.depot, circuitID: ids.circuits[circuitIndex],
-				savedAmps: circuit.RatingAmps, enforcedAmps: circuit.RatingAmps, minEpoch: revision,
+				promise:    promise{name: "the rating of " + depot.Id + "/" + circuit.Id, savedAmps: circuit.RatingAmps, enforcedAmps: circuit.RatingAmps},
+				depotIndex: depotIndex, circuitIndex: circuitIndex, depotID: ids.depot, circuitID: ids.circuits[circuitIndex], minEpoch: revision,
 			}
 			if previous != nil { // A fuse that the topology omitted may be overdrawn already.
-				rating.enforcedAmps = math.MaxInt32
+				rating.enforcedAmps = unlimitedAmps
 			}
 			o.caps = append(o.caps, rating)
 		}
@@ -62,15 +77,84 @@ func (o *oracle) updateCaps(revision uint64) {
 			if c.isScheduled() && c.rule != old.rule {
 				continue
 			}
-			c.enforcedAmps, c.capSchedule = max(c.savedAmps, old.enforcedAmps), old.capSchedule
+			c.inherit(&old.promise)
 			hasSameIDs := c.depotID == old.depotID && c.circuitID == old.circuitID
 			if hasSameIDs && (c.rule != nil || c.savedAmps == old.savedAmps) {
 				c.minEpoch = old.minEpoch
 			}
+			if !hasSameIDs || c.savedAmps != old.savedAmps {
+				c.revision = 0
+			}
 		}
 	}
-	o.followSchedules()
 	o.updateTotals()
+	o.followSchedules()
+}
+
+func (p *promise) inherit(old *promise) {
+	p.enforcedAmps, p.reportedRevision, p.capSchedule = max(p.savedAmps, old.enforcedAmps), old.reportedRevision, old.capSchedule
+}
+
+// withdraw forgets all reports.
+func (p *promise) withdraw() {
+	p.enforcedAmps, p.secured = unlimitedAmps, nil
+}
+
+// withdrawReports forgets the reports on the caps above a charger, and ignores those of its depot's former owners.
+func (o *oracle) withdrawReports(s *slot) {
+	for _, c := range o.caps {
+		if c.slot == s || c.slot == nil && c.depotIndex == s.placement.depotIndex && s.placement.circuitMask>>c.circuitIndex&1 != 0 {
+			c.withdraw()
+			c.minEpoch = max(c.minEpoch, s.epoch)
+		}
+	}
+	for _, t := range o.totals {
+		if t.coversSite[s.placement.depotIndex] {
+			t.withdraw()
+		}
+	}
+}
+
+// markSitePending follows an event after which no owner knows which of a site's caps hold.
+func (o *oracle) markSitePending(depotIndex int) {
+	for circuit := range circuitCount {
+		o.pendingAt[depotIndex][circuit], o.safetyPendingAt[depotIndex][circuit] = o.now, o.now
+	}
+}
+
+// checkCap runs after every event. sums has the exposures, and baseLoad the latest readings.
+func (o *oracle) checkCap(c *capacity, sums, baseLoad *circuitAmps) {
+	if c.revision == 0 && o.store.state.GetUnixMicros() >= c.phaseStartMicros {
+		c.revision = o.store.state.GetRevision()
+	}
+	if c.slot != nil {
+		amps := o.getSlotExposure(c.slot)
+		if c.excess = o.observeExcess(c.excess, &c.promise, c.slot.depotID, amps); amps > c.enforcedAmps {
+			o.reportExcess(&c.promise, amps, 0)
+		}
+		return
+	}
+	var loadAmps int32
+	for phase, amps := range sums[c.depotIndex][c.circuitIndex] {
+		baseLoadAmps := baseLoad[c.depotIndex][c.circuitIndex][phase]
+		if loadAmps = max(loadAmps, amps+baseLoadAmps); amps == 0 || amps+baseLoadAmps <= c.enforcedAmps {
+			continue
+		}
+		if baseLoadAmps = o.computeLowestBaseLoad(c.reportedRevision)[c.depotIndex][c.circuitIndex][phase]; amps+baseLoadAmps > c.enforcedAmps {
+			o.reportExcess(&c.promise, amps, baseLoadAmps)
+		}
+	}
+	c.excess = o.observeExcess(c.excess, &c.promise, c.depotID, loadAmps)
+	if c.isActive && max(c.enforcedAmps, loadAmps) > c.savedAmps {
+		if o.pendingAt[c.depotIndex][c.circuitIndex] = o.now; c.isSafety() {
+			o.safetyPendingAt[c.depotIndex][c.circuitIndex] = o.now
+		}
+	}
+}
+
+func (o *oracle) reportExcess(p *promise, exposureAmps, baseLoadAmps int32) {
+	o.reportViolation(PropertyCaps, "exposure of %d A beside a base load of %d A exceeds %d A, the enforced value of %s:%s",
+		exposureAmps, baseLoadAmps, p.enforcedAmps, p.name, o.formatExposures())
 }
 
 // isSameAs is false for a rule whose ids have come to denote another circuit.
@@ -83,7 +167,7 @@ func (o *oracle) newRuleCap(rule *wire.Rule, depotID string, revision uint64) *c
 	if rule.MaxAmps == nil {
 		return nil
 	}
-	c := &capacity{name: "rule " + rule.Id, rule: rule, savedAmps: *rule.MaxAmps, enforcedAmps: math.MaxInt32}
+	c := &capacity{promise: promise{name: "rule " + rule.Id, rule: rule, savedAmps: *rule.MaxAmps, enforcedAmps: unlimitedAmps}}
 	if rule.Scope.Charger != "" {
 		c.slot = o.site.getSlot(rule.Scope.Charger)
 		return c
@@ -104,10 +188,20 @@ func (o *oracle) newRuleCap(rule *wire.Rule, depotID string, revision uint64) *c
 func (o *oracle) observeRestore(revision uint64) {
 	o.updateCaps(revision)
 	for _, c := range o.caps {
-		c.minEpoch = revision
+		if c.minEpoch, c.revision = revision, 0; c.isScheduled() {
+			c.withdraw()
+		}
 	}
-	o.forgetSchedules()
-	o.restoreRevision = revision
+	for _, t := range o.totals { // Its budgets are those of the backup.
+		t.withdraw()
+	}
+	for depotIndex := range o.site.depots {
+		o.markSitePending(depotIndex)
+	}
+	o.restoreRevision, o.restoreTimes = revision, append(o.restoreTimes, o.now)
+	for _, s := range o.stations { // One whose clock is unset has 0 A in force, whatever its profile allows.
+		s.observation.allowAfterRestore(ocppMaxAmps, ocppFallbackAmps)
+	}
 	for _, d := range o.devices {
 		seen := &d.observation
 		seen.restoreLimitAmps, seen.restoreFallbackAmps = seen.exposureAmps, d.getFallbackAmps()
@@ -120,55 +214,60 @@ func (o *oracle) observeRestore(revision uint64) {
 // pollEnforcement accepts the report of every owner, deposed ones included, because an api
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
-	var snapshot *reconciler.Snapshot
+	getSnapshot := sync.OnceValue(func() *reconciler.Snapshot { return depot.reconciler.Snapshot(owner.readClock()) })
+	isReviewDue := (o.keepsEnforcement || o.now >= depot.nextReviewAt) && o.isCurrent(depot)
+	if isReviewDue {
+		depot.nextReviewAt = o.now + pollPeriod
+	}
 	for _, c := range o.caps {
-		if !o.needsReport(c, owner, depot) {
-			continue
-		}
-		if snapshot == nil {
-			snapshot = depot.reconciler.Snapshot(owner.readClock())
-		}
 		switch {
-		case c.isScheduled() && !c.isActive:
-			if c.isSecured = snapshot.GetEnforcement(c.rule).Secured; c.isSecured {
-				o.logf(owner, "reports %s secured at %d A", c.name, c.savedAmps)
+		case !o.canReport(c, depot):
+		case !c.isActive && c.secured == nil:
+			if getSnapshot().GetEnforcement(c.rule).Secured {
+				o.recordSecured(&c.promise, owner, owner.revision)
 			}
-		case c.enforcedAmps == c.savedAmps:
-			if enforcement := snapshot.GetEnforcement(c.rule); enforcement.Applied && !enforcement.Enforced {
-				o.reportViolation(PropertyNoStop, "%v takes %s for pending, although it was enforced", owner, c.name)
+		case !c.isActive:
+			if isReviewDue && o.mustStaySecured(c.secured) && depot.isConfirmed {
+				if report := getSnapshot().GetEnforcement(c.rule); report.Scheduled && !report.Secured {
+					o.reportViolation(PropertyStatus, "%v reports %s as not secured, although it was secured", owner, c.name)
+				}
 			}
-		case c.isEnforcedIn(snapshot):
-			o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
-			c.enforcedAmps = c.savedAmps
-			o.statistics.EnforcedCapCount++
+		case c.enforcedAmps != c.savedAmps:
+			if o.isEnforcedIn(c, getSnapshot()) {
+				o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
+				c.enforcedAmps, c.reportedRevision = c.savedAmps, owner.revision
+				o.statistics.EnforcedCapCount++
+			}
+		case isReviewDue && o.keepsEnforcement && c.rule != nil:
+			if report := getSnapshot().GetEnforcement(c.rule); report.Applied && !report.Enforced {
+				o.reportViolation(PropertyStatus, "%v takes %s for pending, although it was enforced", owner, c.name)
+			}
 		}
 	}
 }
 
-func (o *oracle) needsReport(c *capacity, owner *controller, depot *ownedDepot) bool {
+// canReport is false if the owner's report may be on another value, circuit or window of the cap.
+func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
 	depotID := c.depotID
 	if c.slot != nil {
 		depotID = c.slot.depotID
 	}
-	switch {
-	case depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID:
+	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || c.rule != nil && o.mayHaveMissedJump(depot) {
 		return false
-	case c.isScheduled() && o.store.hasClockJumped, c.rule != nil && o.mayHaveMissedJump(depot):
-		return false
-	case c.isScheduled() && owner.storeUnixMicros < c.phaseStartMicros:
-		return false // The report may be on an earlier window.
-	case c.isScheduled() && !c.isActive:
-		return !c.isSecured && c.nextChangeMicros != rules.Never
 	}
-	return c.enforcedAmps != c.savedAmps || o.keepsEnforcement && c.rule != nil && o.isCurrent(depot)
+	return !c.isScheduled() || depot.confirmedAt >= c.phaseStartedAt && o.isStoreInPhase(&c.promise) && (c.isActive || c.nextChangeMicros != rules.Never)
 }
 
-func (c *capacity) isEnforcedIn(snapshot *reconciler.Snapshot) bool {
+func (o *oracle) isEnforcedIn(c *capacity, snapshot *reconciler.Snapshot) bool {
 	if c.rule != nil {
 		return snapshot.GetEnforcement(c.rule).Enforced
 	}
 	const noChargerID = "-"
-	return slices.ContainsFunc(snapshot.Report(noChargerID).Circuits, func(circuit *wire.CircuitReport) bool {
+	report := snapshot.Report(noChargerID)
+	if o.HasMeters { // A circuit's report has only its tightest phase, and only by the present readings.
+		return report.Summary.OverCapCount == 0
+	}
+	return slices.ContainsFunc(report.Circuits, func(circuit *wire.CircuitReport) bool {
 		return circuit.Id == c.circuitID && circuit.ExposureAmps <= c.savedAmps
 	})
 }

@@ -6,13 +6,10 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
-	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
-	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // controller is one process around reconcilers. It follows the contracts of
@@ -41,8 +38,6 @@ type controller struct {
 	confirmedCount         int
 	needsConfirmation      bool
 	lastProgressAt         unit.Instant
-	// storeUnixMicros is from the latest confirmation.
-	storeUnixMicros int64
 }
 
 // ownedDepot is one epoch of a depot.
@@ -51,17 +46,15 @@ type ownedDepot struct {
 	reconciler *reconciler.Reconciler
 	// layoutRevision is that of the epoch or of its latest edit.
 	layoutRevision uint64
-	hasEnded       bool
-	needsStep      bool
+	// paths is indexed by reconciler.Handle.
+	paths     []chargerPaths
+	hasEnded  bool
+	needsStep bool
 	// rootExposureAmps is the ledger's sum after the latest step.
 	rootExposureAmps unit.Amps
+	// nextReviewAt is when the oracle next asks again about the caps that were reported.
+	nextReviewAt time.Duration
 	jumpObservation
-}
-
-type attachment struct {
-	connectionID routing.ConnectionID
-	depot        *ownedDepot
-	charger      reconciler.Handle
 }
 
 func (w *world) startController(index int) {
@@ -105,6 +98,7 @@ func (c *controller) handleTick() {
 	c.requestConfirmation()
 	for _, r := range c.relays {
 		c.sendDownlink(r, emptyDownlink)
+		c.checkSilence(r)
 	}
 	for _, depot := range c.owned {
 		depot.needsStep = depot.needsStep || depot.reconciler.GetDeadline() <= c.readClock()
@@ -160,7 +154,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 	}
 	c.revision = max(c.revision, update.Revision)
 	if number := int(update.ConfirmationNumber); number > c.confirmedCount {
-		c.confirmedCount, c.lastProgressAt, c.storeUnixMicros = number, c.readClock(), update.UnixMicros
+		c.confirmedCount, c.lastProgressAt = number, c.readClock()
 		c.timeline.RecordConfirmation(c.confirmationStarts[number-1], unit.Revision(update.ConfirmedRevision))
 		for _, depot := range c.owned {
 			c.oracle.observeClockReading(depot, c.confirmationTrueStarts[number-1])
@@ -240,7 +234,7 @@ func (c *controller) stepDepots() {
 			c.oracle.reportViolation(PropertyNoPanic, "%s\n%s", failure.Message, failure.Stack)
 		}
 		for _, sent := range output.Deliveries {
-			c.deliver(c.allRelays[sent.Route.StreamID], sent.Route.ConnectionID, sent.Lane, sent.Frame)
+			c.deliver(depot.paths[sent.Route.ConnectionID].SendFrame(sent.Lane, sent.Frame, sent.IsRepetition))
 		}
 		if output.Write != nil {
 			if c.isTracing() {
@@ -284,101 +278,4 @@ func formatRecords(records []*wire.ChargerRecord) (text string) {
 		text += "]"
 	}
 	return text
-}
-
-func (c *controller) addRelay(r *relay) {
-	c.relays = append(c.relays, r)
-	message := &wire.RelayDownlink{}
-	for _, depot := range c.owned {
-		message.Claims = append(message.Claims, depot.claim)
-	}
-	c.sendDownlink(r, message)
-}
-
-func (c *controller) removeRelay(r *relay) {
-	c.relays = slices.DeleteFunc(c.relays, func(other *relay) bool { return other == r })
-	for len(r.attachments) > 0 {
-		c.detach(r, r.attachments[0].connectionID)
-	}
-	c.stepDepots()
-}
-
-func (c *controller) broadcastClaim(claim *wire.Claim) {
-	for _, r := range c.relays {
-		c.sendDownlink(r, &wire.RelayDownlink{Claims: []*wire.Claim{claim}})
-	}
-}
-
-func (c *controller) deliver(r *relay, connectionID routing.ConnectionID, lane wire.Lane, frame *chargerpb.Downlink) {
-	d := r.gateway.connections[connectionID-1].device
-	if c.isTracing() && frame.Close == nil {
-		c.logf(c, "sends %s to %v", formatFrame(frame), d)
-	}
-	if frame.Grant != nil {
-		c.oracle.observeGrant(d, d.decodeGrant(frame.Grant))
-	}
-	c.sendDownlink(r, &wire.RelayDownlink{Deliveries: []*wire.Delivery{{ConnectionId: connectionID, Lane: lane, Frame: frame}}})
-}
-
-func (c *controller) sendDownlink(r *relay, message *wire.RelayDownlink) {
-	c.sendOrdered(&r.toGateway, func() { r.gateway.handleDownlink(r, message) })
-}
-
-func (c *controller) handleUplink(r *relay, message *wire.RelayUplink) {
-	for _, request := range message.Attachments {
-		c.attach(r, request)
-	}
-	for _, relayed := range message.Statuses {
-		if target, isAttached := r.findAttachment(relayed.ConnectionId); isAttached {
-			if c.isTracing() {
-				c.logf(c, "receives %s from %v", formatStatus(relayed.Status), r.gateway.connections[relayed.ConnectionId-1].device)
-			}
-			target.depot.reconciler.HandleStatus(c.readClock(), target.charger, r.getRoute(relayed.ConnectionId), relayed.Status)
-			target.depot.needsStep = true
-		}
-	}
-	for _, connectionID := range message.DetachedConnectionIds {
-		c.detach(r, connectionID)
-	}
-	c.stepDepots()
-}
-
-func (c *controller) attach(r *relay, request *wire.Attachment) {
-	r.removeAttachment(request.ConnectionId)
-	depot := c.findDepot(request.DepotId)
-	if depot == nil || request.Epoch < uint64(depot.reconciler.GetEpoch()) {
-		return
-	}
-	handle, err := depot.reconciler.Attach(request.ChargerId, request.DeviceId)
-	if err != nil {
-		c.deliver(r, request.ConnectionId, wire.Lane_LANE_ROUTINE, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: err.Error(), Refused: true}})
-		return
-	}
-	r.attachments = append(r.attachments, attachment{request.ConnectionId, depot, handle})
-	depot.needsStep = true
-}
-
-func (c *controller) detach(r *relay, connectionID routing.ConnectionID) {
-	if target, isAttached := r.findAttachment(connectionID); isAttached {
-		target.depot.reconciler.HandleDetach(target.charger, r.getRoute(connectionID))
-		target.depot.needsStep = true
-	}
-	r.removeAttachment(connectionID)
-}
-
-func (r *relay) findAttachment(connectionID routing.ConnectionID) (target attachment, isAttached bool) {
-	for _, target := range r.attachments {
-		if target.connectionID == connectionID {
-			return target, !target.depot.hasEnded
-		}
-	}
-	return attachment{}, false
-}
-
-func (r *relay) removeAttachment(connectionID routing.ConnectionID) {
-	r.attachments = slices.DeleteFunc(r.attachments, func(a attachment) bool { return a.connectionID == connectionID })
-}
-
-func (r *relay) getRoute(connectionID routing.ConnectionID) delivery.Route {
-	return delivery.Route{StreamID: r.id, ConnectionID: connectionID, GatewayID: r.id}
 }

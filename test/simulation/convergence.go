@@ -7,11 +7,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
-	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -39,7 +34,7 @@ const (
 
 // getSlowestResponse returns the longest time from a grant until its vehicle has followed and the owner knows.
 func (w *world) getSlowestResponse() (slowest time.Duration) {
-	for _, d := range w.devices {
+	for _, d := range w.listAllDevices() {
 		slowest = max(slowest, d.getAnswerTime()+d.slot.settle)
 	}
 	return slowest
@@ -53,7 +48,26 @@ func (w *world) getConvergenceTimeout() time.Duration {
 	if w.store.hasClockJumped {
 		timeout += state.MaxClockHold
 	}
-	return timeout
+	return timeout + w.getFeatureDelay()
+}
+
+// getFeatureDelay returns how much later the schedule's features let it converge.
+func (w *world) getFeatureDelay() (delay time.Duration) {
+	if w.HasOCPP {
+		delay += ocppConvergenceTimeout
+	}
+	if w.HasMeters {
+		delay += maxReadingAge
+	}
+	if w.HasMinPause { // The vehicle whose pause ends may displace another, which then pauses too.
+		delay += 2 * maxMinPause
+	}
+	return delay
+}
+
+// getStepLead returns how long before a cap starts any reachable charger may be lowered for it.
+func (w *world) getStepLead() time.Duration {
+	return maxStepLead + 2*w.getSlowestResponse() + w.getOCPPStepLead()
 }
 
 // isNearBoundary reports whether a rule starts or ends within lead.
@@ -66,7 +80,7 @@ func (w *world) isNearBoundary(lead time.Duration) bool {
 func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
 	for start, convergedAt := w.now, w.now; w.oracle.violation == nil; {
 		w.runUntil(w.now + pollPeriod)
-		if w.isNearBoundary(maxStepLead + 2*w.getSlowestResponse() + w.getOCPPStepLead()) {
+		if w.resetOverdrawingChargers(); w.isNearBoundary(w.getStepLead()) {
 			w.runUntil(w.boundaryAt)
 			start, convergedAt = w.now, w.now
 			continue
@@ -94,18 +108,18 @@ func (w *world) findMismatch() string {
 			return s.id + " has no bound device"
 		}
 	}
-	if mismatch := cmp.Or(w.findStationMismatch(), w.findTotalMismatch()); mismatch != "" {
+	if mismatch := cmp.Or(w.findDeviceMismatch(nil), w.findTotalMismatch()); mismatch != "" {
 		return mismatch
 	}
-	if slices.ContainsFunc(w.stations, (*station).isUncontrolled) {
-		return "" // It may keep a cap from being enforced.
+	if *w.sumUncontrolledLoads() != (circuitAmps{}) {
+		return "" // They may keep a cap from being enforced.
 	}
 	for _, c := range w.oracle.caps {
 		isInScope := c.slot == nil && !w.site.isDeleted[c.depotIndex] || c.slot != nil && c.slot.record != nil
 		switch {
 		case !isInScope, c.rule != nil && w.store.hasClockJumped:
-		case c.isScheduled() && !c.isActive:
-			if !c.isSecured && w.canSecure(c) {
+		case !c.isActive:
+			if c.secured == nil && w.canSecure(c) {
 				return c.name + " is not secured"
 			}
 		case c.enforcedAmps != c.savedAmps:
@@ -126,55 +140,40 @@ func (w *world) canSecure(c *capacity) bool {
 	return c.nextChangeMicros != rules.Never && w.store.getTime(c.nextChangeMicros)-w.now < maxNotice && !hasOldFirmware
 }
 
+func (w *world) sumUncontrolledLoads() *circuitAmps {
+	var sums circuitAmps
+	for _, d := range w.listAllDevices() {
+		sums.add(d.slot.placement, d.getUncontrolledAmps())
+	}
+	return &sums
+}
+
 // findDeviceMismatch checks all devices but those that are fixed loads.
 func (w *world) findDeviceMismatch(fixedAmps map[*device]int32) string {
-	targets, fallbacks := w.computeReference(fixedAmps)
+	if slices.ContainsFunc(w.meters, func(m *circuitMeter) bool {
+		return m.getLatestRun().getState(w.now).isValid == (m.stoppedUntil > w.now)
+	}) {
+		return "a meter has just started or stopped"
+	}
+	targets, worstCaseShares := w.computeReference(w.computePresentBaseLoad(), fixedAmps), w.computeReference(w.computeWorstCaseBaseLoad(), fixedAmps)
+	for _, s := range w.stations {
+		if amps := s.charger.GetState().LimitAmps; amps != targets[s.device] && !s.isUncontrolled() {
+			return fmt.Sprintf("%v holds %d A, expected %d A", s, amps, targets[s.device])
+		}
+	}
 	for _, d := range w.devices {
-		if _, isFixed := fixedAmps[d]; isFixed {
+		if _, isFixed := fixedAmps[d]; isFixed || d.isOverdrawing {
 			continue
 		}
-		hasFallback := d.getFallbackAmps() == fallbacks[d] || d.lacksSteps && w.mayLowerOldFirmware(d)
+		_, config := findCharger(w.site.depots, d.slot.id)
+		fallbackAmps := min(targets[d], worstCaseShares[d], config.GetFallbackAmps())
+		if fallbackAmps < getLowerAmps(d.demand) {
+			fallbackAmps = 0
+		}
+		hasFallback := d.getFallbackAmps() == fallbackAmps || d.lacksSteps && w.mayLowerOldFirmware(d)
 		if d.getDrawAmps() != targets[d] || d.commandAmps != targets[d] || !hasFallback {
-			return fmt.Sprintf("%v holds %d/%d A, expected %d/%d A", d, d.getDrawAmps(), d.getFallbackAmps(), targets[d], fallbacks[d])
+			return fmt.Sprintf("%v holds %d/%d A, expected %d/%d A", d, d.getDrawAmps(), d.getFallbackAmps(), targets[d], fallbackAmps)
 		}
 	}
 	return ""
-}
-
-// computeReference allocates from the administrator's topology and rules and the
-// bound devices' true demands. Other devices get no entry, which is 0 A. The
-// allocator has its own tests; here it checks the delivery of its inputs and results.
-func (w *world) computeReference(fixedAmps map[*device]int32) (targets, fallbacks map[*device]int32) {
-	return w.computeReferenceWith(fixedAmps, w.listBudgets)
-}
-
-func (w *world) computeReferenceWith(fixedAmps map[*device]int32, listBudgets func(depotID string) []*wire.Rule) (targets, fallbacks map[*device]int32) {
-	targets, fallbacks = map[*device]int32{}, map[*device]int32{}
-	all := w.listAllDevices()
-	for _, depot := range w.site.buildConfigs() {
-		compiled := layout.New(depot, nil)
-		active := slices.DeleteFunc(slices.Clone(w.site.rules), func(rule *wire.Rule) bool {
-			return rule.Scope.Depot != "" && rule.Scope.Depot != depot.Id || !isActiveAt(rule, w.store.readWallClock())
-		})
-		var devices []*device
-		var demands []allocator.Demand
-		fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(compiled.Chargers))
-		for index, config := range compiled.Chargers {
-			d := all[slices.IndexFunc(all, func(d *device) bool { return d.slot.id == config.ID && d.slot.boundKey == d.key })]
-			devices = append(devices, d)
-			demands = append(demands, allocator.Demand{MinAmps: unit.Amps(d.demand.MinAmps), MaxAmps: unit.Amps(d.demand.MaxAmps), EnergyWh: d.demand.SessionEnergyWh})
-			if amps, isFixed := fixedAmps[d]; isFixed {
-				fixed[index] = unit.Amps(amps)
-			}
-		}
-		amps := make([]unit.Amps, len(devices))
-		allocator.New(compiled).Allocate(policy.New(compiled, append(active, listBudgets(depot.Id)...)), demands, fixed, amps)
-		for index, d := range devices {
-			targets[d], fallbacks[d] = int32(amps[index]), int32(min(amps[index], compiled.Chargers[index].FallbackAmps))
-			if fallbacks[d] < d.getLowerAmps() {
-				fallbacks[d] = 0
-			}
-		}
-	}
-	return targets, fallbacks
 }

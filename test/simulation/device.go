@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -26,8 +25,9 @@ type device struct {
 	stored charger.Persistent
 	demand charger.Demand
 	// lacksSteps is set for firmware from before S14, and linkDelay for a slow link, each way.
-	lacksSteps bool
-	linkDelay  time.Duration
+	lacksSteps    bool
+	linkDelay     time.Duration
+	isOverdrawing bool
 
 	logic      *charger.Charger
 	clock      clock
@@ -41,6 +41,9 @@ type device struct {
 	connection       *connection // nil while disconnected
 	reconnectAt      time.Duration
 	uplink, downlink impairment
+	// paths is nil for firmware without a second path.
+	paths                   *charger.Paths
+	standby, standbyRequest *connection
 
 	observation observation
 }
@@ -50,11 +53,12 @@ type command struct {
 	until time.Duration
 }
 
-// connection is a charger's connection to one gateway process.
+// connection is a charger's connection to, or its standby session with, one gateway process.
 type connection struct {
 	device      *device
 	gateway     *gateway
 	id          routing.ConnectionID
+	path        charger.Path
 	lastFrameAt time.Duration
 	// ocpp is nil for a native charger.
 	ocpp *ocppConnection
@@ -65,6 +69,9 @@ func (w *world) addDevice(s *slot) {
 	w.devices = append(w.devices, d)
 	d.demand, d.lacksSteps = w.drawDemand(), w.drawBool(w.oldFirmwareProbability)
 	d.linkDelay = drawOne(w.scheduler, 0, w.drawDuration(0, w.maxLinkDelay))
+	if w.HasSecondPath && w.drawBool(0.8) {
+		d.paths = charger.NewPaths(gatewayCount, 0)
+	}
 	d.boot(0)
 }
 
@@ -79,12 +86,14 @@ func (d *device) readClock() int64 {
 // boot loses all volatile state. Frames that are in flight still arrive.
 func (d *device) boot(downtime time.Duration) {
 	d.closeConnection(downtime)
+	d.dropStandby()
 	d.clock, d.logic = d.newClock(), charger.Boot(d.stored)
 	d.applyDelay = drawOne(d.scheduler, 0, d.drawDuration(0, d.maxApplyDelay)).Truncate(time.Microsecond)
 	d.logic.SetApplyDelay(d.applyDelay)
-	d.logf(d, "boots with %+v, drift %d ppm, apply delay %v, link delay %v, settle %v, lacks steps: %t",
-		d.stored, d.clock.driftPPM, d.applyDelay, d.linkDelay, d.slot.settle, d.lacksSteps)
+	d.logf(d, "boots with %+v, drift %d ppm, apply delay %v, link delay %v, settle %v, minimum pause %v, lacks steps: %t",
+		d.stored, d.clock.driftPPM, d.applyDelay, d.linkDelay, d.slot.settle, d.slot.minPause, d.lacksSteps)
 	previousAmps := d.getDrawAmps()
+	d.commandAmps, d.observation.limit = d.stored.FallbackAmps, charger.Limit{}
 	d.performActions(d.logic.HandleDemand(d.readClock(), d.demand))
 	d.supersededCommands = nil
 	d.oracle.observeBoot(d, previousAmps)
@@ -92,7 +101,12 @@ func (d *device) boot(downtime time.Duration) {
 
 // limitApplyDelay makes the vehicle follow within maxDelay, earlier commands too.
 func (d *device) limitApplyDelay(maxDelay time.Duration) {
-	d.applyDelay = min(d.applyDelay, maxDelay)
+	if d.applyDelay <= maxDelay {
+		return
+	}
+	// The command returns to an earlier grant until the pending ones are due, which is no decision of the owner.
+	d.oracle.recordState(d, d.commandAmps, d.getFallbackAmps(), false)
+	d.applyDelay = maxDelay
 	d.logic.SetApplyDelay(d.applyDelay)
 	for index := range d.supersededCommands {
 		d.supersededCommands[index].until = min(d.supersededCommands[index].until, d.getFollowTime())
@@ -120,12 +134,20 @@ func (d *device) isSettlingFromFallback() bool {
 	return d.slot.settle > 0 && d.getDrawAmps() <= maxFallbackAmps && d.commandAmps <= d.getFallbackAmps()
 }
 
-// getLowerAmps returns the least current at which the vehicle charges.
-func (d *device) getLowerAmps() int32 {
-	if d.demand.MaxAmps == 0 {
-		return topology.DefaultMinAmps
-	}
-	return max(topology.DefaultMinAmps, d.demand.MinAmps)
+// mayBeBound is false if the store has bound another device to the id.
+func (d *device) mayBeBound() bool {
+	return d.slot.record != nil && (d.slot.boundKey == d.key || d.slot.boundKey == "")
+}
+
+// isActive reports whether the topology gives the device a share.
+func (d *device) isActive() bool {
+	return d.mayBeBound() && !d.slot.isDraining
+}
+
+func (d *device) setDemand(demand charger.Demand) {
+	d.logf(d, "demands %+v", demand)
+	d.demand = demand
+	d.performActions(d.logic.HandleDemand(d.readClock(), demand))
 }
 
 func (d *device) getLink(direction impairment) impairment {
@@ -148,23 +170,27 @@ func (d *device) performActions(actions charger.Actions) {
 	if actions.Persist != nil {
 		d.stored = *actions.Persist
 	}
-	if actions.CommandAmps != d.commandAmps {
+	if previousAmps := d.commandAmps; actions.CommandAmps != previousAmps {
 		d.supersededCommands = slices.DeleteFunc(d.supersededCommands, func(c command) bool { return c.until <= d.now })
 		d.supersededCommands = append(d.supersededCommands, command{d.commandAmps, d.getFollowTime()})
 		d.commandAmps = actions.CommandAmps
 		if d.isTracing() {
 			d.logf(d, "commands %d A", d.commandAmps)
 		}
+		d.oracle.observeCommand(d, previousAmps)
 	}
 	d.oracle.observeLimit(d, d.logic.GetLimit())
 	if actions.Status != nil {
 		d.sendStatus(actions.Status.CloneVT())
 	}
+	if d.paths != nil {
+		actions.Deadline = min(actions.Deadline, d.advancePaths())
+	}
 
 	deadline := d.getTime(min(actions.Deadline, d.readClock()+maxTimerDelay.Microseconds()))
 	if d.connection == nil {
 		deadline = min(deadline, d.reconnectAt)
-	} else {
+	} else if d.paths == nil {
 		deadline = min(deadline, d.connection.lastFrameAt+charger.SilenceTimeout)
 	}
 	if deadline < d.timerAt || d.timerAt <= d.now {
@@ -183,7 +209,7 @@ func (d *device) handleTimer() {
 	case d.timerAt > d.now:
 	case d.connection == nil && d.reconnectAt <= d.now:
 		d.connect()
-	case d.connection != nil && d.connection.lastFrameAt+charger.SilenceTimeout <= d.now:
+	case d.connection != nil && d.paths == nil && d.connection.lastFrameAt+charger.SilenceTimeout <= d.now:
 		d.disconnect(0)
 	default:
 		d.performActions(d.logic.Advance(d.readClock()))
@@ -192,33 +218,57 @@ func (d *device) handleTimer() {
 
 func (d *device) connect() {
 	g := drawOne(d.scheduler, d.gateways[:]...)
-	if g.isStopped || g.pausedUntil > d.now {
+	if !g.isRunning(d.now) {
 		d.disconnect(maxReconnectDelay)
 		return
 	}
-	d.connection = g.accept(d)
+	if d.connection = g.accept(d); d.paths != nil {
+		d.paths.HandleConnect(d.readClock(), g.getIndex())
+		d.connection.transmit(&chargerpb.Downlink{Welcome: g.newWelcome()})
+	}
 	d.performActions(d.logic.HandleConnect(d.readClock()))
 }
 
+// goOffline ends both paths.
+func (d *device) goOffline(downtime time.Duration) {
+	d.dropStandby()
+	d.disconnect(downtime)
+}
+
 func (d *device) disconnect(downtime time.Duration) {
-	d.closeConnection(downtime)
-	d.performActions(d.logic.HandleDisconnect(d.readClock()))
+	if d.closeConnection(downtime); d.standby != nil {
+		// The Status that was under way may be lost, so the session starts like a new connection.
+		d.performActions(d.logic.HandleConnect(d.readClock()))
+	} else {
+		d.performActions(d.logic.HandleDisconnect(d.readClock()))
+	}
 }
 
 func (d *device) closeConnection(downtime time.Duration) {
 	d.reconnectAt = d.now + downtime + d.drawLogDuration(time.Millisecond, maxReconnectDelay)
 	if c := d.connection; c != nil {
 		d.logf(d, "disconnects from %v", c.gateway)
-		d.connection = nil
+		if d.connection = nil; d.paths != nil {
+			d.paths.HandleDisconnect()
+		}
 		// The gateway may learn of it late or never.
 		d.sendUnordered(d.uplink, &c.gateway.process, func() { c.gateway.handleDisconnect(c) })
 	}
 }
 
 func (d *device) sendStatus(status *chargerpb.Status) {
-	c := d.connection
-	status.SupportsSteps = !d.lacksSteps
-	willArrive := d.sendUnordered(d.getLink(d.uplink), &c.gateway.process, func() { c.gateway.handleStatus(c, status) })
+	if status.SupportsSteps = !d.lacksSteps; d.HasOverdraw {
+		status.MeasuredAmps = new(d.measureCurrent())
+	}
+	selected, willArrive := [2]bool{charger.PathConnection: true}, false
+	if d.paths != nil {
+		selected = d.paths.SelectPaths(status)
+	}
+	for path, isSelected := range selected {
+		if c := d.getPath(charger.Path(path)); isSelected {
+			willArrive = d.sendUnordered(d.getLink(d.uplink), &c.gateway.process, func() { c.gateway.handleStatus(c, status) }) || willArrive
+		}
+	}
 	if d.isTracing() {
 		d.logf(d, "sends %s, lost: %t", formatStatus(status), !willArrive)
 	}
@@ -237,8 +287,17 @@ func (c *connection) transmit(frame *chargerpb.Downlink) {
 	switch {
 	case frame.Close != nil:
 		c.notifyClose(frame.Close)
-	case frame.Heartbeat == nil && d.connection == c:
-		d.sendUnordered(d.getLink(d.downlink), nil, func() { d.handleFrame(frame) })
+	case d.getPath(c.path) != c:
+	case frame.Grant != nil || frame.Fence != nil:
+		d.sendUnordered(d.getLink(d.downlink), nil, func() {
+			c.recordFrame(frame)
+			d.handleFrame(frame)
+		})
+	case d.paths != nil:
+		d.sendUnordered(impairment{}, nil, func() {
+			c.recordFrame(frame)
+			d.performActions(d.logic.Advance(d.readClock()))
+		})
 	}
 }
 
@@ -249,13 +308,18 @@ func (c *connection) notifyClose(message *chargerpb.Close) {
 	}
 	d := c.device
 	d.sendUnordered(impairment{}, nil, func() {
-		if d.connection != c {
+		if d.getPath(c.path) != c {
 			return
 		}
-		d.logf(d, "connection closed: %s", message.Reason)
-		if message.Refused {
-			d.disconnect(refusedRetryDelay)
-		} else {
+		d.logf(d, "path %d closed: %s", c.path, message.Reason)
+		switch {
+		case message.Refused:
+			d.goOffline(refusedRetryDelay)
+		case c.path == charger.PathStandby:
+			c.recordFrame(&chargerpb.Downlink{Close: message})
+			d.standby = nil
+			d.performActions(d.logic.Advance(d.readClock()))
+		default:
 			d.disconnect(0)
 		}
 	})

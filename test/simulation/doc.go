@@ -7,6 +7,9 @@
 // A failure prints its seed and the end of its trace. Grant(5.1 v9, 7/0 A, …) is epoch 5, sequence 1,
 // rule version 9, a limit of 7 A and a fallback of 0 A. c0/4 is device 4, which uses the charger id c0.
 //
+// Each seed draws any combination of the Features: meters, totals, OCPP chargers, the second path,
+// chargers that ignore their limits, and min_pause_seconds. Scheduled caps are in all schedules.
+//
 // # Faults
 //
 //   - Chargers: Loss, duplication, reordering and delays of up to 70 s in each direction; reboots;
@@ -28,20 +31,30 @@
 // A device's exposure is the highest of what its vehicle may draw, its stored fallback, and every grant
 // that was sent and that it could still apply, lost ones included.
 //
-//   - P1 (every event): On each circuit and phase, exposure is within the rating. A lowered rating or
-//     cap counts from when any owner, even a deposed one, reports it as enforced, and a secured cap
-//     from its start. Nothing rises after a restore. After a jump of the store's clock, this holds for
-//     ratings, and for the caps and totals without schedules whose owners can have detected it.
+//   - P1 (every event): On each circuit and phase, exposure and base load are within the rating. A
+//     lowered rating, cap or total counts from when any owner, even a deposed one, reports it as enforced,
+//     and a secured one from its start. Once the store knows that a charger ignores its limits, only later
+//     reports count, and they must include its maximum. Nothing rises after a restore. A jump of the
+//     store's clock that an owner may have missed leaves only the ratings. After any other, a secured
+//     cap or total holds from its start by the slower of the two clocks.
 //   - P3 (every event): A device's rule version never decreases, across reboots too.
 //   - P5 (every event): 30 s after its last delivered Status or the store's last confirmation, a device
 //     is at its fallback. No reboot raises a limit.
 //   - ceilings (every event): The store counts each device where it is wired, at no less than its
 //     exposure.
-//   - admission (every reconciler step): The current owner never raises its root circuit's sum above
-//     the applied cap.
+//   - admission (every grant): No grant raises an exposure under an exceeded cap that its rule version includes.
+//   - status (every second): A secured cap stays secured, and no obedient charger counts as overdrawing.
+//     In stories, an enforced cap stays enforced.
+//   - history (at the end): The cap history has a gap or an excess of at least the true size for every
+//     instant of every excess, and no excess above all limits and base loads of its time.
 //   - P4 (25 s after the last fault): All drains have ended, all caps are enforced or secured, and
 //     every charger holds its reference target and fallback. Slow chargers get six answers more.
-//   - P8 (stories): No takeover, restart or lagging neighbour stops a vehicle that has room.
+//   - P7 (one story): A safety cut takes the second path around a frozen gateway.
+//   - P8 (every stop, lasting pause and expiry): Some combination of the recent rules, readings, demands
+//     and exposures of unreachable chargers leaves the vehicle no room. Under a pending safety cap, those
+//     of slow chargers count too. A lease expires only after a fault on the charger's path, or in a
+//     takeover if the charger needs over 11 s to answer. In stories, a restart of up to 10 s expires
+//     none either if it answers within 2 s.
 //
 // -mutations removes one clause of a safety rule at a time, and each must cause a violation.
 //

@@ -20,13 +20,8 @@ var actions = []action{
 	{"change rule", 6, newAdminAction((*world).changeRule)},
 	{"schedule rule", 4, newAdminAction((*world).scheduleRule)},
 	{"change label", 2, newAdminAction((*world).changeLabel)},
-	{"change charger", 2, newAdminAction((*world).changeCharger)},
-	{"change circuit", 2, newAdminAction((*world).changeCircuit)},
-	{"change ids", 3, newAdminAction((*world).changeIDs)},
-	{"rename charger", 1, newAdminAction((*world).renameCharger)},
-	{"replace device", 1, newAdminAction((*world).replaceDevice)},
-	{"isolate charger", 1, newAdminAction((*world).isolateCharger)},
-	{"take or restore backup", 2, newAdminAction((*world).takeOrRestoreBackup)},
+	{"change rating", 2, newAdminAction((*world).changeRating)},
+	{"take or restore backup", 3, newAdminAction((*world).takeOrRestoreBackup)},
 	{"impair charger link", 5, (*world).impairLink},
 	{"reboot charger", 2, (*world).rebootDevice},
 	{"disconnect charger", 2, (*world).disconnectDevice},
@@ -47,6 +42,42 @@ var actions = []action{
 	{"lose or delay depot writes", 2, (*world).impairDepotWrites},
 }
 
+// nativeActions assume that every charger is native.
+var nativeActions = []action{
+	{"change charger", 2, newAdminAction((*world).changeCharger)},
+	{"rename charger", 1, newAdminAction((*world).renameCharger)},
+	{"replace device", 1, newAdminAction((*world).replaceDevice)},
+	{"isolate charger", 1, newAdminAction((*world).isolateCharger)},
+}
+
+// circuitActions also assume that no meter reports under a circuit's id.
+var circuitActions = []action{
+	{"change circuit", 1, newAdminAction((*world).changeCircuit)},
+	{"change ids", 3, newAdminAction((*world).changeIDs)},
+}
+
+// listActions returns the actions that the schedule's features allow.
+func (w *world) listActions() []action {
+	available := slices.Clone(actions)
+	addIf := func(condition bool, added []action) {
+		if condition {
+			available = append(available, added...)
+		}
+	}
+	addIf(!w.HasOCPP, nativeActions)
+	addIf(!w.HasOCPP && !w.HasMeters, circuitActions)
+	addIf(w.HasOCPP, ocppActions)
+	addIf(w.HasMeters, meterActions)
+	addIf(w.HasTotals, totalActions)
+	addIf(w.HasOverdraw, overdrawActions)
+	if w.HasMeters {
+		// A reading ends by the store's clock or by the owner's, so one of them must run.
+		excluded := drawOne(w.scheduler, []string{"set store clock"}, []string{"pause controller", "freeze controller clock"})
+		available = slices.DeleteFunc(available, func(a action) bool { return slices.Contains(excluded, a.name) })
+	}
+	return available
+}
+
 // newAdminAction returns an action that needs the store.
 func newAdminAction(perform func(*world)) func(*world, time.Duration) {
 	return func(w *world, _ time.Duration) {
@@ -59,19 +90,15 @@ func newAdminAction(perform func(*world)) func(*world, time.Duration) {
 // injectFaults runs the schedule up to end, by which all faults have ended. Each
 // schedule enables only some actions, so that rare combinations of them are not
 // masked by the others. Actions come in bursts, to hit the windows of races.
-func (w *world) injectFaults(actions []action, end time.Duration) {
+func (w *world) injectFaults(end time.Duration) {
+	actions := w.listActions()
 	var enabled []*action
 	enableProbability := drawOne(w.scheduler, 0.25, 0.5, 0.9)
 	for index := range actions {
-		if isLoad := index < 2; isLoad || w.drawBool(enableProbability) {
+		if isLoad := index < 2 || slices.ContainsFunc(totalActions, func(a action) bool { return a.name == actions[index].name }); isLoad || w.drawBool(enableProbability) {
 			for range actions[index].weight * drawOne(w.scheduler, 1, 1, 1, 5) {
 				enabled = append(enabled, &actions[index])
 			}
-		}
-	}
-	for index := range totalActions {
-		if w.options.HasTotals {
-			enabled = append(enabled, slices.Repeat([]*action{&totalActions[index]}, totalActions[index].weight)...)
 		}
 	}
 	maxGap := drawOne(w.scheduler, 4*time.Second, 10*time.Second, 30*time.Second)
@@ -85,7 +112,6 @@ func (w *world) injectFaults(actions []action, end time.Duration) {
 		w.logf(label("schedule"), "%s (until %.6f)", next.name, until.Seconds())
 		w.statistics.ActionCounts[next.name]++
 		next.perform(w, until)
-		w.oracle.checkSafety()
 	}
 }
 
@@ -116,10 +142,7 @@ func (w *world) drawController() *controller {
 }
 
 func (w *world) changeDemand(time.Duration) {
-	d := w.drawDevice()
-	d.demand = w.drawDemand()
-	w.logf(d, "demands %+v", d.demand)
-	d.performActions(d.logic.HandleDemand(d.readClock(), d.demand))
+	w.drawDevice().setDemand(w.drawDemand())
 }
 
 func (w *world) drawImpairment(until time.Duration) impairment {
@@ -148,7 +171,7 @@ func (w *world) rebootDevice(until time.Duration) {
 }
 
 func (w *world) disconnectDevice(until time.Duration) {
-	w.drawDevice().disconnect(drawOne(w.scheduler, 0, until-w.now))
+	w.drawDevice().goOffline(drawOne(w.scheduler, 0, until-w.now))
 }
 
 func (w *world) restartGateway(until time.Duration) {

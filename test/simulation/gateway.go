@@ -32,8 +32,9 @@ type relay struct {
 	controller              *controller
 	stream                  *routing.Stream
 	toController, toGateway pipe
-	// attachments belongs to the controller.
+	// These belong to the controller.
 	attachments []attachment
+	isSilent    bool
 }
 
 func (w *world) startGateway(index int) {
@@ -43,13 +44,15 @@ func (w *world) startGateway(index int) {
 }
 
 func (g *gateway) String() string {
-	return fmt.Sprintf("gateway-%d", g.node-firstGatewayNode)
+	return fmt.Sprintf("gateway-%d", g.getIndex())
 }
 
 func (g *gateway) stop() {
 	g.isStopped = true
 	for _, c := range g.connections {
-		c.notifyClose(&chargerpb.Close{Reason: "reset"})
+		if c.path == charger.PathConnection {
+			c.notifyClose(&chargerpb.Close{Reason: "reset"})
+		}
 	}
 	for _, r := range g.relays {
 		if r != nil {
@@ -74,19 +77,19 @@ func (g *gateway) handleTick() {
 			g.relays[index] = g.openRelay(c)
 		}
 	}
-	g.flush()
+	g.sendOutput()
 }
 
 func (g *gateway) openRelay(c *controller) *relay {
 	r := &relay{
-		id:           uint64(len(g.allRelays)),
+		id:           g.relayCount,
 		gateway:      g,
 		controller:   c,
 		stream:       g.router.OpenStream(),
 		toController: pipe{sender: g.node, receiver: c.node, process: &c.process},
 		toGateway:    pipe{sender: c.node, receiver: g.node, process: &g.process},
 	}
-	g.allRelays = append(g.allRelays, r)
+	g.relayCount++
 	g.logf(g, "opens a stream to %v", c)
 	g.sendOrdered(&r.toController, func() { c.addRelay(r) })
 	return r
@@ -108,12 +111,20 @@ func (g *gateway) register(c *connection) {
 	g.logf(d, "connects to %v", g)
 	c.id = g.router.Connect(d.slot.id, []byte(d.key))
 	g.connections = append(g.connections, c)
-	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: d.slot.id}})
+	g.router.HandleFrame(c.id, &chargerpb.Uplink{Hello: &chargerpb.Hello{ProtocolVersion: charger.ProtocolVersion, ChargerId: d.slot.id, RequestsStandby: d.paths != nil}})
 	g.flush()
 }
 
 func (g *gateway) handleStatus(c *connection, status *chargerpb.Status) {
-	g.router.HandleFrame(c.id, &chargerpb.Uplink{Status: status})
+	if c.id == 0 {
+		c.id = g.router.ConnectStandby(c.device.slot.id, []byte(c.device.key))
+		g.connections = append(g.connections, c)
+	}
+	g.handleFrame(c, &chargerpb.Uplink{Status: status})
+}
+
+func (g *gateway) handleFrame(c *connection, frame *chargerpb.Uplink) {
+	g.router.HandleFrame(c.id, frame)
 	g.flush()
 }
 
@@ -130,9 +141,12 @@ func (g *gateway) handleDownlink(r *relay, message *wire.RelayDownlink) {
 // flush sends the router's output. It sometimes leaves it for the next event, as
 // a busy gateway would, so that frames and Status messages get superseded.
 func (g *gateway) flush() {
-	if !g.isHealed && g.drawBool(g.deferralProbability) {
-		return
+	if g.isHealed || !g.drawBool(g.deferralProbability) {
+		g.sendOutput()
 	}
+}
+
+func (g *gateway) sendOutput() {
 	for id, frame, found := g.router.PopFrame(); found; id, frame, found = g.router.PopFrame() {
 		g.connections[id-1].transmit(frame)
 	}

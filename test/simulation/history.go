@@ -1,109 +1,103 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// PropertyHistory is that the cap history has no exceeded cap as enforced, and omits none.
-const PropertyHistory Property = "history"
+// maxReportAge is the latest time, which no owner need have reported yet.
+const maxReportAge = 5 * time.Second
 
-const (
-	// maxRuleDelay is how late an owner may learn of a rule without a gap in the history:
-	// the store's tick, the latency and the longest interval between confirmations.
-	maxRuleDelay = 2 * time.Second
-	// maxReportAge is the latest time, which no owner need have reported yet.
-	maxReportAge       = 5 * time.Second
-	excessSamplePeriod = 200 * time.Millisecond
-)
-
-// excessLog has instants at which the devices exceeded a safety or utility cap.
-type excessLog struct {
-	// nextSampleAt has the caps that are exceeded now.
-	nextSampleAt map[*capacity]time.Duration
-	samples      []excessSample
-}
-
-type excessSample struct {
+// excess is a time in which the devices and the base load exceeded a safety or utility cap by one amount.
+type excess struct {
 	rule       *wire.Rule
 	depotID    string
-	unixMicros int64
-	excessAmps int32
+	start, end time.Duration
+	amps       int32
 }
 
-// observeExcess runs for each cap after every event.
-func (o *oracle) observeExcess(c *capacity, exposureAmps int32) {
-	log := &o.excesses
-	if exposureAmps <= c.savedAmps || !c.rule.HasCapHistory() || c.isScheduled() && !c.isActive {
-		if len(log.nextSampleAt) > 0 {
-			delete(log.nextSampleAt, c)
-		}
-		return
+// observeExcess runs after every event, for each cap and for each depot of a total. It
+// returns what replaces open, the excess as of the previous event.
+func (o *oracle) observeExcess(open *excess, p *promise, depotID string, loadAmps int32) *excess {
+	amps := loadAmps - p.savedAmps
+	if amps <= 0 || !p.rule.HasCapHistory() || !p.isActive || !o.site.hasDepot(depotID) {
+		return nil
 	}
-	if log.nextSampleAt == nil {
-		log.nextSampleAt = map[*capacity]time.Duration{}
+	if open == nil || open.amps != amps || open.depotID != depotID {
+		open = &excess{rule: p.rule, depotID: depotID, start: o.now, amps: amps}
+		o.excesses = append(o.excesses, open)
 	}
-	if sampleAt, isExceeded := log.nextSampleAt[c]; !isExceeded {
-		log.nextSampleAt[c] = o.now + maxRuleDelay
-	} else if o.now >= sampleAt {
-		depotID := c.depotID
-		if c.slot != nil {
-			depotID = c.slot.depotID
-		}
-		log.nextSampleAt[c] = o.now + excessSamplePeriod
-		// A removed depot has no rules, though its wires remain.
-		read := &wire.Read{TokenId: o.store.tokenID, Query: &wire.Read_Topology{Topology: &wire.TopologyFilter{DepotIds: []string{depotID}}}}
-		if o.store.state.Read(read).Decode().Refusal == nil {
-			log.samples = append(log.samples, excessSample{c.rule, depotID, o.store.readWallClock(), exposureAmps - c.savedAmps})
-		}
-	}
+	open.end = o.now
+	return open
 }
 
 // checkHistory ends a schedule. A clock that was set gives two instants the same time.
 func (o *oracle) checkHistory() {
-	if o.store.hasClockJumped || len(o.excesses.samples) == 0 {
+	if o.store.hasClockJumped || o.violation != nil {
 		return
 	}
 	filter := &wire.CapHistoryFilter{Until: o.store.readWallClock()}
 	result := o.store.state.Read(&wire.Read{TokenId: o.store.tokenID, Query: &wire.Read_CapHistory{CapHistory: filter}}).Decode()
-	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.Records, filter.Until)
-	if err != nil {
-		panic(err)
-	}
+	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.GetRecords(), filter.Until)
+	checkError(err)
 	for _, interval := range intervals {
 		o.logf(label("history"), "%v to %v: %s in %s, excess {%v}, gap {%v}",
 			o.store.getTime(interval.Start), o.store.getTime(interval.End), interval.Period.GetRule().GetId(), interval.DepotID, interval.Excess, interval.Gap)
 	}
-	for _, sample := range o.excesses.samples {
-		if filter.Until-sample.unixMicros > maxReportAge.Microseconds() {
-			o.checkExcessSample(sample, intervals)
+	for _, e := range o.excesses {
+		o.checkExcessIsRecorded(e, intervals)
+	}
+	for _, interval := range intervals {
+		if interval.Excess != nil && interval.Excess.Total == nil && !interval.Period.IsRun() {
+			o.checkExcessHasEvidence(interval)
 		}
 	}
 }
 
-func (o *oracle) checkExcessSample(sample excessSample, intervals []caphistory.Interval) {
-	state := "nothing"
+// checkExcessIsRecorded requires a gap, or an excess that is no smaller, for all of e. intervals is ordered by start.
+func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interval) {
+	// The store's clock is rounded to microseconds.
+	coveredUntil, end := e.start+time.Microsecond, min(e.end-time.Microsecond, o.now-maxReportAge)
 	for _, interval := range intervals {
-		isOfSample := interval.Period == nil || interval.Period.Rule.Id == sample.rule.Id && interval.DepotID == sample.depotID
-		// An owner whose clock stands still dates an excess's end by its latest confirmation, which may end a gap.
-		if isEnforced := interval.Excess == nil && interval.Gap == nil; !isEnforced && o.statistics.ActionCounts["freeze controller clock"] > 0 {
-			interval.End += caphistory.MaxConfirmationInterval.Microseconds()
-		}
-		switch {
-		case !isOfSample || sample.unixMicros < interval.Start || sample.unixMicros >= interval.End:
-		case interval.Gap != nil:
-			return
-		case interval.Excess == nil:
-			state = "it as enforced"
-		case interval.Excess.ExcessAmps < sample.excessAmps && interval.Excess.Total == nil:
-			state = "a smaller excess"
-		default:
-			o.statistics.RecordedExcessCount++
-			return
+		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && interval.DepotID == e.depotID
+		isSufficient := interval.Gap != nil || interval.Excess.GetExcessAmps() >= e.amps || interval.Excess.GetTotal() != nil
+		if isOfRule && isSufficient && o.store.getTime(interval.Start) <= coveredUntil {
+			coveredUntil = max(coveredUntil, o.store.getTime(interval.End))
 		}
 	}
-	o.reportViolation(PropertyHistory, "rule %s version %d was exceeded by %d A in %s at %v, but the history has %s",
-		sample.rule.Id, sample.rule.Version, sample.excessAmps, sample.depotID, o.store.getTime(sample.unixMicros), state)
+	if o.statistics.RecordedExcessCount++; coveredUntil < end {
+		o.reportViolation(PropertyHistory, "rule %s version %d was exceeded by %d A in %s from %v to %v, but the history has less at %v",
+			e.rule.Id, e.rule.Version, e.amps, e.depotID, e.start, e.end, coveredUntil)
+	}
+}
+
+// checkExcessHasEvidence rejects a recorded excess that no limits of that time add up to. The
+// ceilings that an owner has stored count as limits, and those that a restore assumes do not.
+func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
+	start, end := o.store.getTime(interval.Start), o.store.getTime(interval.End)+caphistory.HeartbeatPeriod
+	var boundAmps int32
+	for _, circuits := range o.computeHighestBaseLoad(0) {
+		boundAmps = max(boundAmps, slices.Max(circuits[0][:]))
+	}
+	for _, d := range o.listAllDevices() {
+		var highestAmps int32
+		oldest := d.findOldestInput(start)
+		isRestored := slices.ContainsFunc(o.restoreTimes, func(at time.Duration) bool { return at >= oldest && at <= end })
+		for _, entry := range d.observation.states.listSince(oldest) {
+			if state := &entry.value; entry.since <= end {
+				highestAmps = max(highestAmps, state.exposureAmps, state.uncontrolledAmps)
+				if !isRestored || state.limitCeilingAmps < d.slot.maxAmps || entry.since < o.restoreTimes[0] {
+					highestAmps = max(highestAmps, state.limitCeilingAmps)
+				}
+			}
+		}
+		boundAmps += highestAmps
+	}
+	if amps := interval.Excess.CapAmps + interval.Excess.ExcessAmps; amps > boundAmps {
+		o.reportViolation(PropertyHistory, "the history has %d A under rule %s in %s from %v, but all limits and base loads were at most %d A",
+			amps, interval.Period.Rule.Id, interval.DepotID, start, boundAmps)
+	}
 }

@@ -61,6 +61,9 @@ func (w *world) runClockJumpPastStart() {
 	amps, delay := w.random.Int32N(12), w.drawDuration(10*time.Second, 90*time.Second)
 	end := w.now + delay + 5*time.Second
 	rule := &wire.Rule{Id: "after-jump", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps}
+	if w.HasTotals {
+		rule.MaxAmps, rule.TotalMaxAmps = nil, &amps
+	}
 	scheduled := rule.CloneVT()
 	scheduled.Id, scheduled.StartUnixMicros = "before-jump", new(w.store.readWallClock()+delay.Microseconds())
 	w.saveRule(scheduled)

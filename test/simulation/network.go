@@ -80,3 +80,8 @@ func (n *network) sendUnordered(link impairment, target *process, receive func()
 	}
 	return true
 }
+
+// isDisruptive reports whether a message that is sent now may be lost or held.
+func (i *impairment) isDisruptive(now time.Duration) bool {
+	return i.until > now && i.lossProbability+i.delayProbability > 0
+}

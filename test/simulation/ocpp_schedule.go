@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -44,63 +43,31 @@ var ocppActions = []action{
 	{"call from the CSMS", 3, (*world).callFromCSMS},
 }
 
-var wiringActionNames = []string{
-	"change charger", "change circuit", "change ids", "rename charger", "replace device", "isolate charger", "take or restore backup",
-}
-
-// runOCPPSchedule shares one small depot between native and OCPP chargers.
-func (w *world) runOCPPSchedule() {
-	w.createOCPPSite()
-	w.runUntil(w.drawDuration(0, 10*time.Second))
-	available := slices.DeleteFunc(slices.Clone(actions), func(a action) bool { return slices.Contains(wiringActionNames, a.name) })
-	if w.options.HasOCPPRestores {
-		available = append(available, action{"restore beside OCPP chargers", 20, newAdminAction((*world).restoreBesideStations)})
-	}
-	w.injectFaults(append(available, ocppActions...), w.now+drawOne(w.scheduler, 20*time.Second, 90*time.Second, 180*time.Second))
-	w.endFaults()
-	w.checkConvergence(w.getConvergenceTimeout()+ocppConvergenceTimeout, drawOne(w.scheduler, settlingDuration, steadyDuration))
-}
-
-// restoreBesideStations exempts the stations from the check of S15, because the oracle does
-// not record what they had before a restore. All other checks cover them.
-func (w *world) restoreBesideStations() {
-	w.takeOrRestoreBackup()
-	for _, s := range w.stations {
-		s.observation.allowAfterRestore(ocppMaxAmps, ocppFallbackAmps)
-	}
-}
-
-// createOCPPSite gives each circuit room for the chargers' hardware maximums, which they draw before their setup.
-func (w *world) createOCPPSite() {
+// addStations gives each circuit room for the chargers' hardware maximums, which they draw before their setup.
+func (w *world) addStations() {
 	w.hasCSMS = w.drawBool(0.3)
 	for index := range w.gatewayClockErrors {
 		w.gatewayClockErrors[index] = drawOne(w.scheduler, 0, -maxGatewayClockError, maxGatewayClockError)
 	}
-	ratingAmps := ocppStationCount*ocppMaxAmps + w.random.Int32N(4)
-	depot := &wire.Depot{Id: depotIDs[0], Circuits: []*wire.Circuit{
-		{Id: circuitIDs[0], RatingAmps: ratingAmps},
-		{Id: circuitIDs[1], Parent: circuitIDs[0], RatingAmps: ratingAmps},
-		{Id: circuitIDs[2], Parent: circuitIDs[0], RatingAmps: ratingAmps},
-	}}
-	native := w.drawCharger(w.addSlot().id)
-	native.FallbackAmps = 0
-	depot.Chargers = append(depot.Chargers, native)
-	for range ocppStationCount {
-		added := &slot{id: fmt.Sprintf("c%d", len(w.site.slots)), settle: drawOne(w.scheduler, 0, min(w.maxSettle, 5*time.Second))}
-		w.site.slots = append(w.site.slots, added)
-		config := w.drawOCPPCharger(added)
-		depot.Chargers = append(depot.Chargers, config)
-		w.addStation(added, config, false)
-	}
-	if !w.putTopology(wiring{depots: []*wire.Depot{depot}, ids: newInitialIDs()}) {
-		panic("the store refused the initial topology")
+	stationCount := ocppStationCount / len(w.site.depots)
+	for _, depot := range w.site.depots {
+		ratingAmps := int32(stationCount)*ocppMaxAmps + w.random.Int32N(4)
+		for _, circuit := range depot.Circuits {
+			circuit.RatingAmps = ratingAmps
+		}
+		for range stationCount {
+			added := w.addSlot(min(w.maxSettle, 5*time.Second))
+			config := w.drawOCPPCharger(added)
+			depot.Chargers = append(depot.Chargers, config)
+			w.addStation(added, config, false)
+		}
 	}
 }
 
 func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
 	depot := topology.Depot{Chargers: []topology.Charger{{
 		ID: target.id, Circuit: drawOne(w.scheduler, circuitIDs[:]...), MaxAmps: ocppMaxAmps, FallbackAmps: drawOne(w.scheduler, 0, ocppFallbackAmps),
-		Protocol: topology.ProtocolOCPP, SettleSeconds: new(int32(target.settle / time.Second)), MinPauseSeconds: new(int32(0)),
+		Protocol: topology.ProtocolOCPP, SettleSeconds: new(int32(target.settle / time.Second)), MinPauseSeconds: new(int32(target.minPause / time.Second)),
 		OCPP: &topology.OCPPModel{
 			Trust:               drawOne(w.scheduler, w.drawTrust(), w.drawTrust(), w.drawTrust(), w.drawTrust(), w.drawTrust(), topology.TrustUncontrolled),
 			LeaseSeconds:        w.drawOCPPLease(),
@@ -227,11 +194,13 @@ func (w *world) callFromCSMS(time.Duration) {
 
 // listAllDevices returns the native devices, and those parts of the stations.
 func (w *world) listAllDevices() []*device {
-	all := slices.Clip(w.devices)
-	for _, s := range w.stations {
-		all = append(all, s.device)
+	if len(w.allDevices) != len(w.devices)+len(w.stations) {
+		w.allDevices = slices.Clone(w.devices)
+		for _, s := range w.stations {
+			w.allDevices = append(w.allDevices, s.device)
+		}
 	}
-	return all
+	return w.allDevices
 }
 
 // getOCPPStepLead returns how much earlier than a native charger a station may be lowered for a scheduled cap (O4).
@@ -240,21 +209,4 @@ func (w *world) getOCPPStepLead() (lead time.Duration) {
 		lead = max(lead, s.charger.Config.ReplyTimeout+s.slot.settle+5*time.Second)
 	}
 	return lead
-}
-
-// findStationMismatch is findDeviceMismatch for a site that may have OCPP chargers.
-func (w *world) findStationMismatch() string {
-	fixedAmps := map[*device]int32{}
-	for _, s := range w.stations {
-		if s.isUncontrolled() {
-			fixedAmps[s.device] = ocppMaxAmps
-		}
-	}
-	targets, _ := w.computeReference(fixedAmps)
-	for _, s := range w.stations {
-		if amps := s.charger.GetState().LimitAmps; amps != targets[s.device] && !s.isUncontrolled() {
-			return fmt.Sprintf("%v holds %d A, expected %d A", s, amps, targets[s.device])
-		}
-	}
-	return w.findDeviceMismatch(fixedAmps)
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -24,11 +25,16 @@ const (
 	PropertyOrder       Property = "P3"
 	PropertyConvergence Property = "P4"
 	PropertyLease       Property = "P5"
+	PropertyOneFailure  Property = "P7"
 	PropertyNoStop      Property = "P8"
+	// PropertyHistory is that the cap history has every excess or a gap, and invents none.
+	PropertyHistory Property = "history"
+	// PropertyStatus is that an owner withdraws no report, and distrusts no charger, without a reason.
+	PropertyStatus Property = "status"
 	// PropertyCeilings is that the store counts each device where it is wired,
 	// at no less than its exposure (S7, S12, S13).
 	PropertyCeilings Property = "ceilings"
-	// PropertyAdmission is that an owner's own sum never rises above a cap that it
+	// PropertyAdmission is that an owner raises no sum above a cap that it
 	// has applied, even before that cap is enforced (S5).
 	PropertyAdmission Property = "admission"
 	// PropertyNoPanic is that no code panics, and that no assertion of a reconciler fails.
@@ -41,6 +47,7 @@ type Violation struct {
 	Time     time.Duration
 	Property Property
 	Message  string
+	Features Features
 }
 
 func (v *Violation) Error() string {
@@ -52,8 +59,8 @@ func (v *Violation) Error() string {
 type oracle struct {
 	// hasMissedJump is set once mayHaveMissedJump was true for any owner.
 	hasMissedJump bool
-	// hasScheduledTotal is set once any total has had a schedule.
-	hasScheduledTotal bool
+	// hasSavedSchedule is set once any rule has had a schedule.
+	hasSavedSchedule bool
 	*world
 	caps            []*capacity
 	totals          []*total
@@ -62,8 +69,15 @@ type oracle struct {
 	restoreRevision uint64
 	// keepsEnforcement is set while no owner has a reason to take an enforced cap for pending.
 	keepsEnforcement bool
-	excesses         excessLog
-	violation        *Violation
+	restoreTimes     []time.Duration
+	versions         timeline[siteVersion]
+	// pendingAt is the latest time at which a cap on each fuse was not known to hold, and
+	// safetyPendingAt the same for ratings and safety caps.
+	pendingAt, safetyPendingAt circuitTimes
+	// drainingAt is the latest time at which any charger was draining.
+	drainingAt time.Duration
+	excesses   []*excess
+	violation  *Violation
 }
 
 // observation is the oracle's knowledge of one device.
@@ -81,21 +95,42 @@ type observation struct {
 	ruleVersion  uint64
 	// These bound the grants of a restored store until its confirmation.
 	restoreLimitAmps, restoreFallbackAmps int32
-	// mustKeepCharging is set while there is no reason to stop the vehicle.
-	mustKeepCharging bool
+	// mustKeepCharging and mustKeepLease are set while a story leaves no reason for a stop or an expiry.
+	mustKeepCharging, mustKeepLease bool
+	states                          timeline[deviceState]
+	// limit is the one in force.
+	limit charger.Limit
+	// longestAnswerTime covers earlier boots, which the owner's estimate may still include.
+	longestAnswerTime time.Duration
+	// pauseCheckedAt is the latest time at which the device was not paused, or was for a reason.
+	pauseCheckedAt time.Duration
+	// overdrawAmps is the device's maximum while the store knows that it ignores its limits.
+	overdrawAmps int32
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
-	if o.violation == nil {
-		o.violation = &Violation{Seed: o.options.Seed, Time: o.now, Property: property, Message: fmt.Sprintf(format, arguments...)}
+	isSafety := property == PropertyCaps || property == PropertyOrder || property == PropertyLease
+	if o.violation == nil && (isSafety || !o.options.ChecksSafetyOnly) {
+		o.violation = &Violation{o.options.Seed, o.now, property, fmt.Sprintf(format, arguments...), o.Features}
 		o.logf(label("oracle"), "%s is violated", property)
+		o.trace = nil
 	}
 }
 
 func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
 	o.statistics.GrantCount++
 	seen := &d.observation
-	seen.grants = append(seen.grants, grant)
+	if d.logic == nil {
+		seen.grants = append(seen.grants, grant)
+		o.checkStationGrant(d, grant)
+	} else {
+		o.updateExposure(d)
+		previousAmps := seen.exposureAmps
+		seen.grants = append(seen.grants, grant)
+		if o.updateExposure(d); seen.exposureAmps > previousAmps {
+			o.checkRaise(d, grant)
+		}
+	}
 	if grant.Epoch < o.restoreRevision { // Its owner has not learnt of the restore.
 		seen.allowAfterRestore(grant.LimitAmps, grant.FallbackAmps)
 	} else if o.store.isUnconfirmed && (grant.LimitAmps > seen.restoreLimitAmps || grant.FallbackAmps > seen.restoreFallbackAmps) {
@@ -117,6 +152,8 @@ func (o *oracle) observeStatus(d *device, status *chargerpb.Status, willArrive b
 
 func (o *oracle) observeBoot(d *device, previousAmps int32) {
 	d.observation.reportedEpoch, d.observation.reportedSequence = 0, 0
+	d.observation.longestAnswerTime = max(d.observation.longestAnswerTime, d.getAnswerTime())
+	o.longestResponse = max(o.longestResponse, o.getSlowestResponse())
 	if d.commandAmps > previousAmps {
 		o.reportViolation(PropertyLease, "a reboot raised %v from %d A to %d A", d, previousAmps, d.commandAmps)
 	}
@@ -128,6 +165,10 @@ func (o *oracle) observeLimit(d *device, limit charger.Limit) {
 		o.reportViolation(PropertyOrder, "%v applied rule version %d after %d", d, limit.RuleVersion, d.observation.ruleVersion)
 	}
 	d.observation.ruleVersion = max(d.observation.ruleVersion, limit.RuleVersion)
+	if previous := d.observation.limit; previous.ExpiresAt != 0 && limit.ExpiresAt == 0 && limit.ActiveAmps < previous.ActiveAmps {
+		o.checkExpiry(d)
+	}
+	d.observation.limit = limit
 }
 
 func (o *oracle) observeConfirmation() {
@@ -136,42 +177,41 @@ func (o *oracle) observeConfirmation() {
 
 // checkSafety runs after every event.
 func (o *oracle) checkSafety() {
-	var sums [maxDepotCount][circuitCount][topology.PhaseCount]int32
+	o.followSchedules()
 	for _, d := range o.devices {
 		o.updateExposure(d)
+		o.recordState(d, d.commandAmps, d.getFallbackAmps(), true)
 		o.checkLease(d)
-		if d.observation.mustKeepCharging && d.commandAmps < d.getLowerAmps() {
-			o.reportViolation(PropertyNoStop, "%v is stopped at %d A, although there is room for its minimum of %d A", d, d.commandAmps, d.getLowerAmps())
-		}
-		if !o.options.SkipsInvariants {
-			o.checkCeilings(d)
+		o.checkCeilings(d)
+		if d.observation.mustKeepCharging && d.observation.getState().isPaused() {
+			o.reportViolation(PropertyNoStop, "%v is stopped at %d A, although the story leaves room for its vehicle:%s", d, d.commandAmps, o.formatExposures())
 		}
 	}
 	for _, s := range o.stations {
 		o.checkStation(s)
+		state := s.charger.GetState()
+		o.recordState(s.device, state.LimitAmps, state.FallbackAmps, s.charger.Fault == ocppcharger.NoFault)
 	}
+	for _, d := range o.devices {
+		o.checkPause(d)
+	}
+	var sums circuitAmps
 	for _, d := range o.listAllDevices() {
-		wiring := d.observation.placement
-		for circuit := range circuitCount {
-			for phase := range topology.PhaseCount {
-				sums[wiring.depotIndex][circuit][phase] += d.observation.exposureAmps * int32(wiring.circuitMask>>circuit&(wiring.phaseMask>>phase)&1)
-			}
+		if sums.add(d.observation.placement, o.observeOverdraw(d)); d.slot.isDraining {
+			o.drainingAt = o.now
 		}
 	}
-	o.checkTotals()
+	for depotIndex := range o.site.depots {
+		if o.drainingAt == o.now { // It may count on any fuse (S13).
+			o.markSitePending(depotIndex)
+		}
+	}
+	baseLoad := o.computePresentBaseLoad()
 	for _, c := range o.caps {
-		var exposureAmps int32
-		if c.slot != nil {
-			exposureAmps = o.getSlotExposure(c.slot)
-		} else {
-			exposureAmps = slices.Max(sums[c.depotIndex][c.circuitIndex][:])
-			o.checkBaseLoad(c, sums[c.depotIndex][c.circuitIndex])
-		}
-		o.observeExcess(c, exposureAmps)
-		if exposureAmps > c.enforcedAmps {
-			o.reportViolation(PropertyCaps, "exposure of %d A exceeds %d A, the enforced value of %s:%s",
-				exposureAmps, c.enforcedAmps, c.name, o.formatExposures())
-		}
+		o.checkCap(c, &sums, baseLoad)
+	}
+	for _, t := range o.totals {
+		o.checkTotal(t, &sums, baseLoad)
 	}
 }
 
@@ -228,12 +268,12 @@ func (o *oracle) checkCeilings(d *device) {
 // checkAdmission runs after every step of a reconciler. It skips a deposed owner,
 // whose sum rises when a rebooted charger reports a fallback from the successor.
 func (o *oracle) checkAdmission(owner *controller, depot *ownedDepot) {
-	// Under readings, GetRootLoad moves between phases.
-	if o.options.HasMeters {
+	// Under readings, GetRootLoad moves between phases. An overdraw raises it without a grant.
+	if o.HasMeters || o.HasOverdraw {
 		return
 	}
 	capAmps, exposureAmps := depot.reconciler.GetRootLoad()
-	if !o.options.SkipsInvariants && exposureAmps > max(capAmps, depot.rootExposureAmps) && o.isCurrent(depot) {
+	if exposureAmps > max(capAmps, depot.rootExposureAmps) && o.isCurrent(depot) {
 		o.reportViolation(PropertyAdmission, "%v raised the exposure of %s from %d A to %d A, above the cap of %d A",
 			owner, depot.claim.DepotId, depot.rootExposureAmps, exposureAmps, capAmps)
 	}
@@ -249,7 +289,7 @@ func (o *oracle) isCurrent(depot *ownedDepot) bool {
 func (o *oracle) getSlotExposure(s *slot) (amps int32) {
 	for _, d := range o.listAllDevices() {
 		if d.slot == s {
-			amps += d.observation.exposureAmps
+			amps += max(d.observation.exposureAmps, d.observation.overdrawAmps)
 		}
 	}
 	return amps

@@ -39,6 +39,10 @@ func (p *process) pause(until time.Duration) {
 	p.pausedUntil = max(p.pausedUntil, until)
 }
 
+func (p *process) isRunning(now time.Duration) bool {
+	return !p.isStopped && p.pausedUntil <= now
+}
+
 // schedule calls run at the given time. target is nil for the environment.
 func (s *scheduler) schedule(at time.Duration, target *process, run func()) {
 	s.eventCount++

@@ -1,27 +1,39 @@
 package simulation
 
 import (
-	"math"
+	"fmt"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// capSchedule is the phase of a scheduled cap, by the store's clock.
+// capSchedule is the phase of a cap, by the store's clock. One without a schedule is always active.
 type capSchedule struct {
-	// isSecured refers to the next start.
-	isActive, isSecured bool
+	isActive bool
 	// nextChangeMicros is 0 until the phase is known, and rules.Never after the rule's end.
 	phaseStartMicros, nextChangeMicros int64
+	phaseStartedAt                     time.Duration
+	// revision includes the cap's value and its phase. It is 0 until the store is in that phase.
+	revision uint64
+	// secured is nil unless the next or present window has been reported as secured.
+	secured *securedWindow
+}
+
+// securedWindow is a time in which a cap must hold, by the store's clock.
+type securedWindow struct {
+	startMicros, endMicros int64
+	reportedAt             time.Duration
+	// startsAt is the latest true time that startMicros has denoted since the report. A charger that is cut off steps no sooner.
+	startsAt time.Duration
 }
 
 func hasSchedule(rule *wire.Rule) bool {
 	return rule != nil && (rule.StartUnixMicros != nil || rule.Daily != nil)
 }
 
-func (c *capacity) isScheduled() bool {
-	return hasSchedule(c.rule)
+func (p *promise) isScheduled() bool {
+	return hasSchedule(p.rule)
 }
 
 func isActiveAt(rule *wire.Rule, unixMicros int64) bool {
@@ -81,7 +93,6 @@ func (w *world) scheduleNextBoundary() {
 	w.boundaryAt = at
 	w.schedule(at, nil, func() {
 		if w.boundaryAt == at {
-			w.oracle.followSchedules()
 			w.sendOrdered(&w.store.log, w.store.commitDueSchedules)
 			w.scheduleNextBoundary()
 		}
@@ -90,7 +101,7 @@ func (w *world) scheduleNextBoundary() {
 
 // setStoreClock steps the clock by which rules start, as a leader with another clock does.
 func (w *world) setStoreClock(time.Duration) {
-	// A jump ends the checks of scheduled caps, so most schedules with this action go without.
+	// A jump ends the check of the history, so most schedules with this action go without.
 	if w.options.Seed%4 == 0 {
 		w.store.setClockError(drawOne[time.Duration](w.scheduler, -1, 1) * w.drawLogDuration(100*time.Millisecond, 30*time.Hour))
 	}
@@ -100,33 +111,85 @@ func (s *store) setClockError(clockError time.Duration) {
 	s.logf(s, "has a clock error of %v", clockError)
 	s.clockJumps = append(s.clockJumps, clockJump{s.now, (clockError - s.clockError).Abs()})
 	s.clockError, s.hasClockJumped = clockError, true
-	s.oracle.forgetSchedules()
+	s.oracle.observeClockJump()
 	s.scheduleNextBoundary()
 	s.sendOrdered(&s.log, func() { s.commit(&wire.Entry{}) })
 }
 
-// followSchedules moves each scheduled cap to its present phase.
-func (o *oracle) followSchedules() {
-	nowMicros := o.store.readWallClock()
+// listPromises yields those of all caps and totals.
+func (o *oracle) listPromises(yield func(*promise) bool) {
 	for _, c := range o.caps {
-		if !c.isScheduled() || nowMicros < c.nextChangeMicros {
-			continue
+		if !yield(&c.promise) {
+			return
 		}
-		isActive := isActiveAt(c.rule, nowMicros)
-		if c.enforcedAmps = math.MaxInt32; isActive && c.isSecured {
-			c.enforcedAmps = c.savedAmps
-			o.statistics.SecuredCapCount++
+	}
+	for _, t := range o.totals {
+		if !yield(&t.promise) {
+			return
 		}
-		o.logf(label("oracle"), "%s is active: %t, secured: %t, at %d", c.name, isActive, c.isSecured, nowMicros)
-		c.capSchedule = capSchedule{isActive: isActive, phaseStartMicros: nowMicros, nextChangeMicros: findNextChange(c.rule, nowMicros)}
 	}
 }
 
-// forgetSchedules drops all reports on scheduled caps.
-func (o *oracle) forgetSchedules() {
-	o.forgetTotals()
-	for _, c := range o.caps {
-		c.capSchedule = capSchedule{}
+// followSchedules moves each cap and total to its present phase.
+func (o *oracle) followSchedules() {
+	nowMicros := o.store.readWallClock()
+	for p := range o.listPromises {
+		if nowMicros >= p.nextChangeMicros {
+			p.capSchedule = capSchedule{
+				isActive: isActiveAt(p.rule, nowMicros), phaseStartMicros: nowMicros, nextChangeMicros: findNextChange(p.rule, nowMicros), phaseStartedAt: o.now, secured: p.secured,
+			}
+			if p.isScheduled() {
+				o.logf(label("oracle"), "%s is active: %t, secured: %t, at %d", p.name, p.isActive, p.secured != nil, nowMicros)
+				p.enforcedAmps = unlimitedAmps
+			}
+		}
+		switch window := p.secured; {
+		case window == nil:
+		case nowMicros >= window.endMicros || !p.isActive && p.nextChangeMicros != window.startMicros:
+			p.secured = nil
+		case nowMicros >= window.startMicros && o.now >= window.startsAt:
+			if p.secured = nil; !o.mayAnyOwnerHaveMissedJump() {
+				p.enforcedAmps = p.savedAmps
+				o.countSecuredStart(p)
+			}
+		}
+	}
+}
+
+func (o *oracle) countSecuredStart(p *promise) {
+	if p.rule.IsTotal() {
+		o.statistics.SecuredTotalCount++
+	} else {
+		o.statistics.SecuredCapCount++
+	}
+}
+
+// isStoreInPhase reports whether the state machine's clock, which lags and never runs backwards at once, is in the phase of p.
+func (o *oracle) isStoreInPhase(p *promise) bool {
+	clock := o.store.state.GetUnixMicros()
+	return clock >= p.phaseStartMicros && clock < p.nextChangeMicros
+}
+
+func (o *oracle) recordSecured(p *promise, reporter fmt.Stringer, revision uint64) {
+	o.logf(reporter, "reports %s secured at %d A", p.name, p.savedAmps)
+	startMicros := p.nextChangeMicros
+	p.secured, p.reportedRevision = &securedWindow{startMicros, findNextChange(p.rule, startMicros), o.now, o.store.getTime(startMicros)}, revision
+}
+
+// mustStaySecured is false after an event that makes an owner unsure of the chargers' steps or wires.
+func (o *oracle) mustStaySecured(window *securedWindow) bool {
+	return !o.store.hasClockJumped && o.drainingAt < window.reportedAt
+}
+
+// observeClockJump keeps what was secured. It still holds from its start by the slower of the two clocks.
+func (o *oracle) observeClockJump() {
+	for p := range o.listPromises {
+		if p.isScheduled() {
+			p.nextChangeMicros = 0
+		}
+		if p.secured != nil {
+			p.secured.startsAt = max(p.secured.startsAt, o.store.getTime(p.secured.startMicros))
+		}
 	}
 	o.followSchedules()
 }

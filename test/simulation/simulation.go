@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -15,17 +18,25 @@ type Options struct {
 	Seed uint64
 	// Trace, if not nil, receives a line for each event. It does not affect the schedule.
 	Trace io.Writer
-	// SkipsInvariants omits PropertyCeilings and PropertyAdmission, which fail
-	// earlier and more often than a circuit is overdrawn.
-	SkipsInvariants bool
-	// HasMeters selects the schedules with base loads and their readings.
+	// ChecksSafetyOnly ignores all violations but those of P1, P3 and P5. The
+	// other checks fail earlier and more often than a circuit is overdrawn.
+	ChecksSafetyOnly bool
+	// Features, unless it is the zero value, replaces those that the seed draws.
+	Features Features
+}
+
+// Features are the optional parts of an installation. A schedule may have any combination.
+type Features struct {
+	// HasMeters adds base loads and their readings.
 	HasMeters bool
-	// HasTotals selects the schedules of two depots under caps on their sum.
+	// HasTotals puts two depots under caps on their sum.
 	HasTotals bool
-	// HasOCPP selects a schedule with OCPP chargers.
-	HasOCPP bool
-	// HasOCPPRestores adds backups and restores to that schedule.
-	HasOCPPRestores bool
+	HasOCPP   bool
+	// HasSecondPath gives most native chargers a standby session.
+	HasSecondPath bool
+	// HasOverdraw gives native chargers a meter, and lets some ignore their limits.
+	HasOverdraw bool
+	HasMinPause bool
 }
 
 // Statistics show what schedules have exercised.
@@ -33,7 +44,9 @@ type Statistics struct {
 	EventCount       int
 	GrantCount       int
 	EnforcedCapCount int
-	// RecordedExcessCount counts the samples of excesses that the cap history has.
+	// PauseCount counts the pauses that P8 was checked for.
+	PauseCount int
+	// RecordedExcessCount counts the excesses that were looked up in the cap history.
 	RecordedExcessCount int
 	// SecuredCapCount counts the starts of scheduled caps that had been reported as secured.
 	SecuredCapCount int
@@ -56,12 +69,17 @@ type settings struct {
 	hasSlowChargers         bool
 	maxLinkDelay, maxSettle time.Duration
 	oldFirmwareProbability  float64
+	// maxRoundTrip is that between an owner and a charger without a slow link, before the latencies fall in endFaults.
+	maxRoundTrip time.Duration
+	// isSitePrompt is set if all chargers answer soon enough to use the current that a reading frees.
+	isSitePrompt bool
 }
 
 // world is the state of one schedule.
 type world struct {
 	network
 	settings
+	Features
 	ocppSite
 	options    Options
 	statistics Statistics
@@ -69,6 +87,8 @@ type world struct {
 	isHealed   bool
 	// isSteady is set while a story checks what a newly scheduled cap does to a steady state.
 	isSteady bool
+	// longestResponse is the highest value that getSlowestResponse has had.
+	longestResponse time.Duration
 	// boundaryAt is when the next rule starts or ends.
 	boundaryAt time.Duration
 
@@ -78,9 +98,10 @@ type world struct {
 	controllers [controllerCount]*controller
 	gateways    [gatewayCount]*gateway
 	devices     []*device
-	meters      []*circuitMeter
-	// allRelays is indexed by relay id, and keeps closed ones.
-	allRelays []*relay
+	// allDevices is the cache of listAllDevices.
+	allDevices []*device
+	meters     []*circuitMeter
+	relayCount uint64
 }
 
 // Run executes one schedule, and returns its first violation or nil.
@@ -100,26 +121,20 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 	for index := range gatewayCount {
 		w.startGateway(index)
 	}
-	if options.HasOCPP {
-		w.runOCPPSchedule()
-		return statistics, violation
-	}
-	if options.HasMeters {
-		w.runMeterSchedule()
-		return statistics, violation
-	}
 	w.createSite()
-	w.runUntil(w.drawDuration(0, 4*time.Second))
-	switch kind := w.random.Float64(); {
-	case options.HasTotals:
+	w.runUntil(w.drawDuration(0, 8*time.Second))
+	if w.HasTotals {
 		w.changeTotal()
-		w.injectFaults(actions, w.now+drawOne(w.scheduler, 20*time.Second, 90*time.Second))
-	case kind < 0.12:
+	}
+	switch kind := w.random.Float64(); {
+	case kind < 0.1:
 		w.injectLongFault()
-	case kind < 0.32:
+	case kind < 0.35:
 		w.runStory()
+	case w.HasOCPP:
+		w.injectFaults(w.now + drawOne(w.scheduler, 20*time.Second, 90*time.Second, 180*time.Second))
 	default:
-		w.injectFaults(actions, w.now+drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
+		w.injectFaults(w.now + drawOne(w.scheduler, 10*time.Second, 45*time.Second, 90*time.Second))
 	}
 	w.endFaults()
 	w.checkConvergence(w.getConvergenceTimeout(), drawOne(w.scheduler, settlingDuration, settlingDuration, settlingDuration, steadyDuration))
@@ -139,7 +154,7 @@ func newWorld(options Options) *world {
 		},
 		settings: settings{
 			reconcilerConfig:       reconciler.DefaultConfig,
-			tickPeriod:             time.Millisecond * drawOne[time.Duration](s, 100, 300, 500, 500, 1000, 1000, 1000, 1000),
+			tickPeriod:             time.Millisecond * drawOne[time.Duration](s, 100, 300, 500, 500, 800, 800, 800, 1000),
 			streamTimeout:          drawOne(s, 3*time.Second, 10*time.Second),
 			maxApplyDelay:          drawOne(s, 0, 200*time.Millisecond, 3*time.Second),
 			deferralProbability:    drawOne(s, 0, 0, 0.5),
@@ -147,7 +162,13 @@ func newWorld(options Options) *world {
 			oldFirmwareProbability: drawOne(s, 0, 0, 0, 0.5),
 		},
 	}
-	if w.hasSlowChargers = s.drawBool(0.15); w.hasSlowChargers {
+	probability := drawOne(s, 0, 0.2, 0.2, 0.5, 0.9)
+	drawFeature := func() bool { return s.drawBool(probability) }
+	w.Features = cmp.Or(options.Features, Features{drawFeature(), drawFeature(), drawFeature() && s.drawBool(0.5), drawFeature(), drawFeature(), drawFeature()})
+	if w.isSitePrompt = w.HasMeters && !w.HasOCPP && s.drawBool(0.5); w.isSitePrompt {
+		w.tickPeriod, w.maxApplyDelay, w.maxSettle, w.deferralProbability = 100*time.Millisecond, min(w.maxApplyDelay, 200*time.Millisecond), 0, 0
+		w.maxNodeLatency, w.maxChargerLatency = min(w.maxNodeLatency, 50*time.Millisecond), min(w.maxChargerLatency, 100*time.Millisecond)
+	} else if w.hasSlowChargers = s.drawBool(0.15); w.hasSlowChargers {
 		w.maxApplyDelay, w.maxLinkDelay = drawOne(s, 3*time.Second, 11*time.Second), drawOne(s, 0, 0, 1500*time.Millisecond)
 	}
 	if s.drawBool(0.5) {
@@ -155,7 +176,11 @@ func newWorld(options Options) *world {
 		w.reconcilerConfig.Authority.WriteBehindDelay = drawOne(s, 0, 100*time.Millisecond, 2*time.Second)
 	}
 	w.oracle = &oracle{world: w}
-	w.logf(label("schedule"), "seed %d, latencies up to %v and %v, %+v", options.Seed, w.maxNodeLatency, w.maxChargerLatency, w.settings)
+	w.maxRoundTrip = 2 * (w.maxNodeLatency + w.maxChargerLatency)
+	if w.deferralProbability > 0 {
+		w.maxRoundTrip += 2 * routing.SweepInterval
+	}
+	w.logf(label("schedule"), "seed %d, latencies up to %v and %v, %+v, %+v", options.Seed, w.maxNodeLatency, w.maxChargerLatency, w.Features, w.settings)
 	return w
 }
 
@@ -164,6 +189,7 @@ func (w *world) endFaults() {
 	w.logf(label("schedule"), "all faults have ended")
 	w.isHealed = true
 	w.store.confirmRestore()
+	w.settleMeters()
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)
 	w.maxChargerLatency = min(w.maxChargerLatency, 200*time.Millisecond)
 	if w.store.clockError != 0 {
@@ -179,6 +205,7 @@ func (w *world) endFaults() {
 }
 
 func (w *world) runUntil(deadline time.Duration) {
+	w.oracle.checkSafety()
 	for w.oracle.violation == nil && w.runNextEvent(deadline) {
 		w.statistics.EventCount++
 		w.oracle.checkSafety()

@@ -1,8 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
-	"os"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -16,14 +17,16 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first schedule")
-	scheduleCount = flag.Uint64("schedules", 1000, "number of schedules, with consecutive seeds")
+	scheduleCount = flag.Uint64("schedules", defaultScheduleCount, "number of schedules, with consecutive seeds")
 	printsTrace   = flag.Bool("trace-events", false, "print the whole trace of a violation, instead of its last lines")
+	keepsGoing    = flag.Bool("keep-going", false, "run all schedules, and list every violation instead of one trace")
 	isSafetyOnly  = flag.Bool("safety-only", false, "report only violations of P1, P3 and P5")
 )
 
-const traceTailLineCount = 60
-
-var safetyPromises = []Property{PropertyCaps, PropertyOrder, PropertyLease}
+const (
+	defaultScheduleCount = 1000
+	traceTailLineCount   = 60
+)
 
 func TestMain(m *testing.M) {
 	// The live heap is a few megabytes, so by default the collector would run
@@ -36,14 +39,15 @@ func TestMain(m *testing.M) {
 type summary struct {
 	Statistics
 	scheduleCount int
-	// violation is that of the lowest seed.
-	violation *Violation
+	// violations is ordered by seed.
+	violations []*Violation
 }
 
-func (s *summary) add(statistics Statistics, violation *Violation) {
+func (s *summary) add(statistics Statistics) {
 	s.scheduleCount++
 	s.EventCount += statistics.EventCount
 	s.GrantCount += statistics.GrantCount
+	s.PauseCount += statistics.PauseCount
 	s.EnforcedCapCount += statistics.EnforcedCapCount
 	s.RecordedExcessCount += statistics.RecordedExcessCount
 	s.SecuredCapCount += statistics.SecuredCapCount
@@ -53,13 +57,10 @@ func (s *summary) add(statistics Statistics, violation *Violation) {
 	for name, count := range statistics.ActionCounts {
 		s.ActionCounts[name] += count
 	}
-	if violation != nil && (s.violation == nil || violation.Seed < s.violation.Seed) {
-		s.violation = violation
-	}
 }
 
-// runSchedules uses all CPUs, and starts no further schedule after a violation.
-func runSchedules(firstSeed, count uint64, kind Options) summary {
+// runSchedules uses all CPUs. Without -keep-going, it starts no further schedule after a violation.
+func runSchedules(count uint64, features Features) summary {
 	result := summary{Statistics: Statistics{ActionCounts: map[string]int{}}}
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
@@ -67,104 +68,95 @@ func runSchedules(firstSeed, count uint64, kind Options) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: firstSeed + offset, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP, HasOCPPRestores: kind.HasOCPPRestores})
-				if violation != nil && *isSafetyOnly && !slices.Contains(safetyPromises, violation.Property) {
-					violation = nil
-				}
-				if violation != nil {
-					startedCount.Store(count)
-				}
+				statistics, violation := Run(Options{Seed: *firstSeed + offset, ChecksSafetyOnly: *isSafetyOnly, Features: features})
 				mutex.Lock()
-				result.add(statistics, violation)
+				if result.add(statistics); violation != nil && !isKnownFailure(violation) {
+					if result.violations = append(result.violations, violation); !*keepsGoing {
+						startedCount.Store(count)
+					}
+				}
 				mutex.Unlock()
 			}
 		})
 	}
 	workers.Wait()
+	slices.SortFunc(result.violations, func(a, b *Violation) int { return cmp.Compare(a.Seed, b.Seed) })
 	return result
 }
 
-func recordTrace(seed uint64, kind Options) (string, Statistics) {
+func recordTrace(seed uint64, features Features) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, SkipsInvariants: *isSafetyOnly, HasMeters: kind.HasMeters, HasTotals: kind.HasTotals, HasOCPP: kind.HasOCPP, HasOCPPRestores: kind.HasOCPPRestores})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, ChecksSafetyOnly: *isSafetyOnly, Features: features})
 	return trace.String(), statistics
 }
 
-func failWithTrace(t *testing.T, violation *Violation, kind Options) {
-	trace, _ := recordTrace(violation.Seed, kind)
-	lines := strings.SplitAfter(trace, "\n")
-	if !*printsTrace {
-		lines = lines[max(len(lines)-traceTailLineCount, 0):]
+// checkSchedules fails with the trace of the lowest seed that has a violation, or with a list of all.
+func checkSchedules(t *testing.T, count uint64, features Features) summary {
+	t.Parallel()
+	result := runSchedules(count, features)
+	t.Logf("%d schedules, %.0f simulated hours: %+v", result.scheduleCount, result.SimulatedTime.Hours(), result.Statistics)
+	if len(result.violations) == 0 {
+		return result
 	}
-	_, err := os.Stdout.WriteString(strings.Join(lines, ""))
-	require.NoError(t, err)
-	t.Fatalf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -schedules 1 -trace-events", violation, t.Name(), violation.Seed)
+	first := result.violations[0]
+	if *keepsGoing {
+		for _, violation := range result.violations {
+			fmt.Printf("%v %+v\n", violation, violation.Features)
+		}
+	} else {
+		trace, _ := recordTrace(first.Seed, features)
+		lines := strings.SplitAfter(trace, "\n")
+		if !*printsTrace {
+			lines = lines[max(len(lines)-traceTailLineCount, 0):]
+		}
+		fmt.Print(strings.Join(lines, ""))
+	}
+	t.Fatalf("%v\nreplay: go test ./test/simulation -run %s -first-seed %d -schedules 1 -trace-events", first, t.Name(), first.Seed)
+	return result
 }
 
+// TestSchedules lets each seed draw its features.
 func TestSchedules(t *testing.T) {
-	result := runSchedules(*firstSeed, *scheduleCount, Options{})
-	if result.violation != nil {
-		failWithTrace(t, result.violation, Options{})
+	result := checkSchedules(t, *scheduleCount, Features{})
+	if result.scheduleCount < defaultScheduleCount {
+		return
 	}
-	t.Logf("%d schedules, %.0f simulated hours, %d events, %d grants, %d lowered caps enforced, %d secured caps started, actions: %v", result.scheduleCount,
-		result.SimulatedTime.Hours(), result.EventCount, result.GrantCount, result.EnforcedCapCount, result.SecuredCapCount, result.ActionCounts)
-}
-
-func TestTotalSchedules(t *testing.T) {
-	result := runSchedules(*firstSeed, *scheduleCount, Options{HasTotals: true})
-	if result.violation != nil {
-		failWithTrace(t, result.violation, Options{HasTotals: true})
-	}
-	t.Logf("%d schedules, %d totals enforced, %d secured totals started", result.scheduleCount, result.EnforcedTotalCount, result.SecuredTotalCount)
-	if result.scheduleCount >= 300 {
-		require.Positive(t, result.EnforcedTotalCount)
-		require.Positive(t, result.SecuredTotalCount)
-	}
-}
-
-func TestSchedulesExerciseEveryAction(t *testing.T) {
-	result := runSchedules(1, 300, Options{})
-	for _, action := range actions {
+	for _, action := range slices.Concat(actions, nativeActions, circuitActions, ocppActions, meterActions, totalActions, overdrawActions) {
 		require.Positive(t, result.ActionCounts[action.name], action.name)
 	}
 	for _, story := range stories {
 		require.Positive(t, result.ActionCounts[story.name], story.name)
 	}
-	require.Positive(t, result.GrantCount)
-	require.Positive(t, result.SecuredCapCount)
-	require.Positive(t, result.EnforcedCapCount)
-	require.Positive(t, result.RecordedExcessCount)
+	require.NotContains(t, []int{
+		result.GrantCount, result.PauseCount, result.RecordedExcessCount,
+		result.EnforcedCapCount, result.SecuredCapCount, result.EnforcedTotalCount, result.SecuredTotalCount,
+	}, 0)
+}
+
+// The next three have one feature each, so that no other masks its faults.
+
+func TestTotalSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+4)/5, Features{HasTotals: true})
+}
+
+func TestMeterSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+4)/5, Features{HasMeters: true})
+}
+
+func TestOCPPSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+4)/5, Features{HasOCPP: true})
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	previousTrace := ""
 	for seed := range uint64(100) {
-		kind := Options{HasOCPP: seed%10 == 0}
-		expectedTrace, expectedStatistics := recordTrace(seed, kind)
-		actualTrace, _ := recordTrace(seed, kind)
+		expectedTrace, expectedStatistics := recordTrace(seed, Features{})
+		actualTrace, _ := recordTrace(seed, Features{})
 		require.Equal(t, expectedTrace, actualTrace, "seed %d", seed)
 		require.NotEqual(t, previousTrace, actualTrace)
-		untracedStatistics, _ := Run(Options{Seed: seed, HasOCPP: kind.HasOCPP, HasOCPPRestores: kind.HasOCPPRestores})
+		untracedStatistics, _ := Run(Options{Seed: seed})
 		require.Equal(t, expectedStatistics, untracedStatistics, "seed %d", seed)
 		previousTrace = actualTrace
-	}
-}
-
-// TestOCPPSchedules runs a fifth as many, because each lasts longer.
-func TestOCPPSchedules(t *testing.T) {
-	result := runSchedules(*firstSeed, (*scheduleCount+4)/5, Options{HasOCPP: true})
-	if result.violation != nil {
-		failWithTrace(t, result.violation, Options{HasOCPP: true})
-	}
-	t.Logf("%d schedules, %.0f simulated hours, %d grants", result.scheduleCount, result.SimulatedTime.Hours(), result.GrantCount)
-	for _, action := range ocppActions {
-		require.True(t, result.ActionCounts[action.name] > 0 || result.scheduleCount < 100, action.name)
-	}
-}
-
-func TestOCPPRestoreSchedules(t *testing.T) {
-	kind := Options{HasOCPP: true, HasOCPPRestores: true}
-	if result := runSchedules(*firstSeed, (*scheduleCount+4)/5, kind); result.violation != nil {
-		failWithTrace(t, result.violation, kind)
 	}
 }

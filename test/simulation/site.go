@@ -15,6 +15,8 @@ const (
 	maxSlotCount    = 6
 	circuitCount    = 3
 	maxFallbackAmps = 10
+	maxMinPause     = 20 * time.Second
+	allPhases       = 1<<topology.PhaseCount - 1
 )
 
 // The names of the physical sites and fuses, which are also their initial ids.
@@ -30,18 +32,29 @@ type site struct {
 	slots []*slot
 }
 
-// slot is a charger id, with what the store holds for it.
+// slot is a charger id.
 type slot struct {
-	id string
+	id    string
+	index int
 	// settle is how long the slot's vehicles take to follow a limit that is in force.
-	settle time.Duration
-	// depotID is the depot that counts the charger.
-	depotID string
+	settle, minPause time.Duration
 	// placement is where the charger is wired. It follows the configuration only
 	// after the drain, which is when an electrician may move it.
 	placement placement
 	// idPath has the ids of the circuits above placement, as of when the charger was last configured there.
-	idPath     []string
+	idPath []string
+	// hasOverdrawn is set once any of its devices has ignored its limits.
+	hasOverdrawn bool
+	storedCharger
+}
+
+// storedCharger is what the store holds for a slot.
+type storedCharger struct {
+	// depotID is the depot that counts the charger. Its owner may be nil.
+	depotID    string
+	owner      *controller
+	epoch      uint64
+	maxAmps    int32
 	isDraining bool
 	// record is nil if the store does not count the charger.
 	record *wire.ChargerRecord
@@ -57,11 +70,22 @@ type placement struct {
 	phaseMask   uint32
 }
 
+// listCounters yields each fuse and phase that carries the charger's current.
+func (p placement) listCounters(yield func(circuit, phase int) bool) {
+	for circuit := range circuitCount {
+		for phase := range topology.PhaseCount {
+			if p.circuitMask>>circuit&(p.phaseMask>>phase)&1 != 0 && !yield(circuit, phase) {
+				return
+			}
+		}
+	}
+}
+
 // createSite configures depots so small and tight that nearly every increase
 // needs another charger's cut.
 func (w *world) createSite() {
 	depotCount := drawOne(w.scheduler, 1, 1, maxDepotCount)
-	if w.options.HasTotals {
+	if w.HasTotals {
 		depotCount = maxDepotCount
 	}
 	for _, id := range depotIDs[:depotCount] {
@@ -71,14 +95,19 @@ func (w *world) createSite() {
 			{Id: circuitIDs[2], Parent: drawOne(w.scheduler, circuitIDs[:2]...), RatingAmps: w.drawRating()},
 		}})
 	}
-	for index := range depotCount + 1 + w.random.IntN(3) {
-		depot, config := w.site.depots[index%depotCount], w.drawCharger(w.addSlot().id)
+	nativeCount := depotCount + 1 + w.random.IntN(3)
+	if w.HasOCPP {
+		w.addStations()
+		nativeCount = depotCount
+	}
+	for index := range nativeCount {
+		depot, config := w.site.depots[index%depotCount], w.drawCharger(w.addNativeSlot().id)
 		depot.Chargers = append(depot.Chargers, config)
 		if decoded := depot.Decode(); decoded.Validate() != nil {
 			config.FallbackAmps = 0
 		}
 	}
-	if w.options.HasMeters {
+	if w.HasMeters {
 		w.addMeters()
 	}
 	w.site.ids = newInitialIDs()
@@ -89,9 +118,18 @@ func (w *world) createSite() {
 	}
 }
 
-func (w *world) addSlot() *slot {
-	added := &slot{id: fmt.Sprintf("c%d", len(w.site.slots)), settle: drawOne(w.scheduler, 0, w.maxSettle)}
+func (w *world) addSlot(maxSettle time.Duration) *slot {
+	index := len(w.site.slots)
+	added := &slot{id: fmt.Sprintf("c%d", index), index: index, settle: drawOne(w.scheduler, 0, maxSettle)}
+	if w.HasMinPause {
+		added.minPause = drawOne(w.scheduler, 0, 5*time.Second, maxMinPause)
+	}
 	w.site.slots = append(w.site.slots, added)
+	return added
+}
+
+func (w *world) addNativeSlot() *slot {
+	added := w.addSlot(w.maxSettle)
 	w.addDevice(added)
 	return added
 }
@@ -102,13 +140,14 @@ func (w *world) drawRating() int32 {
 
 func (w *world) drawCharger(id string) *wire.Charger {
 	return &wire.Charger{
-		Id:            id,
-		Circuit:       drawOne(w.scheduler, circuitIDs[:]...),
-		MaxAmps:       drawOne[int32](w.scheduler, 16, 32, 32),
-		MinAmps:       topology.DefaultMinAmps,
-		FallbackAmps:  drawOne[int32](w.scheduler, 0, 6, 6, maxFallbackAmps),
-		PhaseMask:     drawOne[uint32](w.scheduler, 0b111, 0b111, 0b111, 0b001, 0b010, 0b011),
-		SettleSeconds: int32(w.site.getSlot(id).settle / time.Second),
+		Id:              id,
+		Circuit:         drawOne(w.scheduler, circuitIDs[:]...),
+		MaxAmps:         drawOne[int32](w.scheduler, 16, 32, 32),
+		MinAmps:         topology.DefaultMinAmps,
+		FallbackAmps:    drawOne[int32](w.scheduler, 0, 6, 6, maxFallbackAmps),
+		PhaseMask:       drawOne[uint32](w.scheduler, 0b111, 0b111, 0b111, 0b001, 0b010, 0b011),
+		SettleSeconds:   int32(w.site.getSlot(id).settle / time.Second),
+		MinPauseSeconds: int32(w.site.getSlot(id).minPause / time.Second),
 	}
 }
 
@@ -146,7 +185,7 @@ func formatDepots(depots []*wire.Depot) (text string) {
 	for _, depot := range depots {
 		text += " " + depot.Id + ":"
 		for _, c := range depot.Circuits {
-			text += fmt.Sprintf(" [%s<%s %d A]", c.Id, c.Parent, c.RatingAmps)
+			text += fmt.Sprintf(" [%s<%s %d A, base load %d A]", c.Id, c.Parent, c.RatingAmps, c.MaxBaseLoadAmps)
 		}
 		for _, c := range depot.Chargers {
 			text += fmt.Sprintf(" [%s<%s %d/%d A, phases %03b]", c.Id, c.Circuit, c.MaxAmps, c.FallbackAmps, c.PhaseMask)
@@ -174,20 +213,21 @@ func (s *site) getSlot(id string) *slot {
 // recordSnapshot copies the store's view of each charger.
 func (s *site) recordSnapshot(snapshot *wire.Snapshot) {
 	for _, target := range s.slots {
-		*target = slot{id: target.id, settle: target.settle, placement: target.placement, idPath: target.idPath}
+		target.storedCharger = storedCharger{}
 	}
 	for _, depot := range snapshot.Depots {
 		for position, record := range depot.Records {
 			var target *slot
 			switch drainingIndex := position - len(depot.ActiveIndexes); {
 			case drainingIndex < 0:
-				target = s.getSlot(depot.Config.Chargers[depot.ActiveIndexes[position]].Id)
-				target.placement, target.idPath = s.findPlacement(target.id), s.findIDPath(target.id)
+				config := depot.Config.Chargers[depot.ActiveIndexes[position]]
+				target = s.getSlot(config.Id)
+				target.placement, target.idPath, target.maxAmps = s.findPlacement(target.id), s.findIDPath(target.id), config.MaxAmps
 			case depot.Draining[drainingIndex].IsForeign:
 				continue
 			default:
 				target = s.getSlot(depot.Draining[drainingIndex].Charger.Id)
-				target.isDraining = true
+				target.isDraining, target.maxAmps = true, depot.Draining[drainingIndex].Charger.MaxAmps
 			}
 			target.depotID, target.record, target.boundKey = depot.Id, record, string(record.DeviceId)
 		}

@@ -21,8 +21,9 @@ const (
 type store struct {
 	*world
 	process
-	state     *state.State
-	directory *wire.Directory
+	state       *state.State
+	directory   *wire.Directory
+	commitCount int
 	// tokenID is the administrator's token, which each restore replaces.
 	tokenID string
 	// isUnconfirmed is set from a restore until its confirmation.
@@ -209,6 +210,7 @@ func (s *store) commitWrite(write *wire.Write) uint64 {
 
 func (s *store) commit(entry *wire.Entry) *state.Effects {
 	entry.FormatVersion, entry.UnixMicros = state.FormatVersion, s.readWallClock()
+	s.commitCount++
 	effects, err := s.state.Apply(entry)
 	checkError(err)
 	for index, stream := range s.sessions {
@@ -230,6 +232,23 @@ func (s *store) commit(entry *wire.Entry) *state.Effects {
 func (s *store) publishState() {
 	s.directory = s.state.BuildDirectory(false)
 	s.site.recordSnapshot(s.takeSnapshot())
+	for _, entry := range s.directory.Depots {
+		for _, target := range s.site.slots {
+			if target.depotID == entry.Id {
+				target.owner, target.epoch = s.findRegisteredController(entry.Owner), entry.Epoch
+			}
+		}
+	}
+}
+
+// findRegisteredController returns nil unless the store knows the controller's latest process.
+func (s *store) findRegisteredController(name string) *controller {
+	for _, c := range s.controllers {
+		if c != nil && c.name == name && s.state.IsRegistered(c.getID()) {
+			return c
+		}
+	}
+	return nil
 }
 
 func (s *store) takeSnapshot() *wire.Snapshot {

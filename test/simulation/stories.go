@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
-// story starts from a steady state on a healthy network. Only there can the oracle tell
-// that a stop was needless or a release late; amid random faults either may have a reason.
+// story starts from a steady state on a healthy network. It knows its faults in advance,
+// so it can demand more than the checks that run amid random ones.
 type story struct {
 	name string
 	run  func(w *world)
@@ -25,6 +26,11 @@ var stories = []story{
 	{"cut amid edits", (*world).runCutAmidEdits},
 	{"late Status", (*world).runLateStatus},
 	{"clock jump past a start", (*world).runClockJumpPastStart},
+	{"rating lowered to a secured cap", (*world).runRatingLoweredToSecuredCap},
+	{"restore", (*world).runRestore},
+	{"start of a cap", (*world).runStartOfCap},
+	{"overdraw", (*world).runOverdraw},
+	{"cut behind a frozen gateway", (*world).runCutBehindFrozenGateway},
 }
 
 const (
@@ -32,9 +38,6 @@ const (
 	storedStateDelay = 5 * time.Second
 	// maxRestartDuration is the longest restart that may stop no vehicle.
 	maxRestartDuration = 10 * time.Second
-	// maxTakeoverAnswerTime fits into a lease twice, after the age of its anchor: a successor
-	// waits for the grant that is being applied (S11), and its own then takes as long.
-	maxTakeoverAnswerTime = 11 * time.Second
 )
 
 func (w *world) runStory() {
@@ -58,46 +61,59 @@ func (w *world) runStory() {
 	w.statistics.ActionCounts[next.name]++
 	next.run(w)
 	w.oracle.keepsEnforcement = false
-	w.endProtection()
+	for _, d := range w.devices {
+		d.endProtection()
+	}
 }
 
-// protectVehicles requires that all charging vehicles go on charging.
-func (w *world) protectVehicles() {
+// protectVehicles requires that the charging vehicles go on charging, unless they depend on a reading or
+// answer later than maxAnswerTime, and that the same chargers keep their leases.
+func (w *world) protectVehicles(maxAnswerTime time.Duration) {
 	for _, d := range w.devices {
-		d.observation.mustKeepCharging = d.demand.MaxAmps > 0 && d.commandAmps > 0
+		d.observation.mustKeepLease = d.getAnswerTime() <= maxAnswerTime
+		// Firmware without steps drops to its fallback when a reading ends.
+		d.observation.mustKeepCharging = d.observation.mustKeepLease && d.demand.MaxAmps > 0 && d.commandAmps > 0 && (!d.lacksSteps || !w.HasMeters)
+	}
+	w.exemptVehiclesWithoutShare()
+}
+
+// exemptVehiclesWithoutShare follows a change of the rules or the demands.
+func (w *world) exemptVehiclesWithoutShare() {
+	for _, baseLoad := range []*circuitAmps{w.computePresentBaseLoad(), w.computeWorstCaseBaseLoad()} {
+		for d, amps := range w.computeReference(baseLoad, nil) {
+			d.observation.mustKeepCharging = d.observation.mustKeepCharging && amps > 0
+		}
 	}
 }
 
 // protectVehiclesUntilRelease is protectVehicles for a story in which chargers go silent now. The
-// current that one gives up may admit a paused vehicle, which may then displace a running one.
+// current that one gives up may admit a paused vehicle or fill a floor, which may then displace a running one.
 func (w *world) protectVehiclesUntilRelease() {
 	const shortestRemainingLease = 10 * time.Second
-	w.protectVehicles()
-	w.exemptSlowerThan(maxTakeoverAnswerTime)
-	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.demand.MaxAmps > 0 && d.commandAmps == 0 }) {
-		w.schedule(w.now+shortestRemainingLease, nil, w.endProtection)
+	w.protectVehicles(maxTakeoverAnswerTime)
+	if slices.ContainsFunc(w.listAllDevices(), func(d *device) bool { return d.observation.getState().isPaused() }) ||
+		slices.ContainsFunc(w.site.rules, func(rule *wire.Rule) bool { return rule.FloorAmps != nil }) {
+		w.schedule(w.now+shortestRemainingLease, nil, w.allowStops)
 	}
 }
 
-func (w *world) exemptSlowerThan(answerTime time.Duration) {
-	for _, d := range w.devices {
-		d.observation.mustKeepCharging = d.observation.mustKeepCharging && d.getAnswerTime() <= answerTime
-	}
-}
-
-func (w *world) endProtection() {
+func (w *world) allowStops() {
 	for _, d := range w.devices {
 		d.observation.mustKeepCharging = false
 	}
 }
 
+func (d *device) endProtection() {
+	d.observation.mustKeepCharging, d.observation.mustKeepLease = false, false
+}
+
 // cutOff disconnects a device, or loses its messages in one direction or in both.
 func (d *device) cutOff(until time.Duration) {
-	d.observation.mustKeepCharging = false
+	d.endProtection()
 	directions := d.random.IntN(4)
 	d.logf(d, "is cut off, directions %02b", directions)
 	if directions == 0 {
-		d.disconnect(until - d.now)
+		d.goOffline(until - d.now)
 	}
 	if directions&1 != 0 {
 		d.uplink = impairment{until: until, lossProbability: 1}
@@ -120,6 +136,9 @@ func (w *world) forceTakeover() {
 // runOutageAcrossStart saves a cap up to a day ahead, and stops everything once it is secured.
 // Servers and chargers reboot meanwhile, and return shortly before or after the start.
 func (w *world) runOutageAcrossStart() {
+	if w.HasOCPP { // Its stations would try to connect all day.
+		return
+	}
 	w.saveRule(w.drawScheduledCap(w.drawLogDuration(time.Minute, maxNotice)))
 	w.isSteady = true
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
@@ -137,7 +156,7 @@ func (w *world) runOutageAcrossStart() {
 	serversReturnAt, end := drawReturn(), startsAt+10*time.Second
 	for _, d := range w.devices {
 		returnAt := drawOne(w.scheduler, max(drawReturn(), serversReturnAt), end)
-		d.disconnect(returnAt - w.now)
+		d.goOffline(returnAt - w.now)
 		if w.drawBool(0.3) {
 			w.schedule(w.drawDuration(w.now, returnAt), nil, func() { d.boot(returnAt - w.now) })
 		}
@@ -157,16 +176,17 @@ func (w *world) runOutageAcrossStart() {
 	w.runUntil(end)
 }
 
-// runLowerCapAheadOfSecuredOne schedules a cap that comes too late for the chargers that are cut off.
-func (w *world) runLowerCapAheadOfSecuredOne() {
-	scheduleCap := func(id string, amps int32, delay time.Duration) {
-		w.saveRule(&wire.Rule{
-			Id: id, Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps, StartUnixMicros: new(w.store.readWallClock() + delay.Microseconds()),
-		})
-	}
-	amps, delay := 6+w.random.Int32N(12), w.drawDuration(10*time.Second, 25*time.Second)
-	end := w.now + delay + time.Second
-	scheduleCap("later", amps, delay)
+func (w *world) scheduleFleetCap(id string, amps int32, delay time.Duration) {
+	w.saveRule(&wire.Rule{
+		Id: id, Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: &amps, StartUnixMicros: new(w.store.readWallClock() + delay.Microseconds()),
+	})
+}
+
+// cutOffUnderSecuredCap returns a cap that most chargers cannot be told more about, and a time just after its start.
+func (w *world) cutOffUnderSecuredCap() (amps int32, end time.Duration) {
+	amps, delay := 6+w.random.Int32N(18)+w.drawBaseLoadAllowance(0, 0), w.drawDuration(10*time.Second, 25*time.Second)
+	end = w.now + delay + time.Second
+	w.scheduleFleetCap("later", amps, delay)
 	w.runUntil(w.now + 3*time.Second)
 	for _, d := range w.devices {
 		if w.drawBool(0.7) {
@@ -174,8 +194,38 @@ func (w *world) runLowerCapAheadOfSecuredOne() {
 		}
 	}
 	w.runUntil(w.now + w.drawDuration(0, 3*time.Second))
-	scheduleCap("earlier", w.random.Int32N(amps+1), w.drawDuration(time.Second, 3*time.Second))
+	return amps, end
+}
+
+// runLowerCapAheadOfSecuredOne schedules a cap that comes too late for the chargers that are cut off.
+func (w *world) runLowerCapAheadOfSecuredOne() {
+	amps, end := w.cutOffUnderSecuredCap()
+	w.scheduleFleetCap("earlier", w.random.Int32N(amps+1), w.drawDuration(time.Second, 3*time.Second))
 	w.runUntil(end)
+}
+
+// runRatingLoweredToSecuredCap makes a rating that is still pending seem to imply the cap.
+func (w *world) runRatingLoweredToSecuredCap() {
+	amps, end := w.cutOffUnderSecuredCap()
+	w.editTopology(func(edited *wiring) { edited.depots[0].Circuits[0].RatingAmps = amps - w.random.Int32N(2) })
+	w.runUntil(end)
+}
+
+// runRestore restores a backup that lacks nothing, which is no reason to stop a vehicle.
+func (w *world) runRestore() {
+	if w.getSlowestResponse() < time.Second && !w.HasOCPP { // Otherwise the ratings wait for a charger's answer.
+		w.protectVehicles(maxRestartAnswerTime)
+	}
+	w.takeOrRestoreBackup()
+	w.takeOrRestoreBackup()
+	w.runUntil(w.now + w.drawDuration(time.Second, charger.LeaseDuration))
+}
+
+// runStartOfCap lets a cap start without any fault that could explain a stop.
+func (w *world) runStartOfCap() {
+	delay := w.drawDuration(time.Second, 20*time.Second)
+	w.saveRule(w.drawScheduledCap(delay))
+	w.runUntil(w.now + delay + maxStepLead)
 }
 
 func (w *world) runTakeoverWithSilentChargers() {
@@ -183,26 +233,38 @@ func (w *world) runTakeoverWithSilentChargers() {
 	w.oracle.keepsEnforcement = true
 	until := w.now + w.drawDuration(5*time.Second, 45*time.Second)
 	for range 1 + w.random.IntN(2) {
-		w.drawDevice().cutOff(until)
+		silent := w.drawDevice()
+		if silent.cutOff(until); w.drawBool(0.2) && silent.downlink.until == until {
+			// This cap stays blocked, and the next one holds at once.
+			w.saveRule(&wire.Rule{Id: "blocked", Tier: "operator", Scope: &wire.Scope{Charger: silent.slot.id}, MaxAmps: new(int32(0))})
+			w.saveCapsAgain()
+		}
+	}
+	for _, m := range w.meters {
+		m.stoppedUntil = drawOne(w.scheduler, m.stoppedUntil, math.MaxInt64)
 	}
 	for range 1 + w.random.IntN(2) {
 		w.runUntil(min(w.now+w.drawLogDuration(time.Millisecond, 15*time.Second), until))
 		if w.drawBool(0.2) {
-			// Until its owner has stored that, nobody knows that an edit left the caps enforced.
-			w.runUntil(w.now + storedStateDelay)
 			w.changeLabel()
-			w.runUntil(w.now + storedStateDelay)
 		}
 		w.forceTakeover()
 	}
 	w.runUntil(until)
 }
 
+// saveCapsAgain gives each unscheduled cap a new version with the same value.
+func (w *world) saveCapsAgain() {
+	for _, rule := range w.site.rules {
+		if rule.MaxAmps != nil && !hasSchedule(rule) {
+			w.saveRule(rule.CloneVT())
+		}
+	}
+}
+
 func (w *world) runRestartOfServers() {
-	w.protectVehicles()
+	w.protectVehicles(maxRestartAnswerTime)
 	w.oracle.keepsEnforcement = true
-	// A lease has no room for both the restart and an answer that takes seconds.
-	w.exemptSlowerThan(time.Second)
 	drawEnd := func() time.Duration {
 		return w.now + drawOne(w.scheduler, maxRestartDuration, w.drawDuration(0, maxRestartDuration))
 	}
@@ -228,19 +290,17 @@ func (w *world) runRestartOfServers() {
 // runChangeBesideLaggingChargers makes one change that is no safety cap. A vehicle that has
 // a share before and after it must not stop, however long the others take.
 func (w *world) runChangeBesideLaggingChargers() {
-	w.protectVehicles()
+	if w.protectVehicles(charger.LeaseDuration); w.HasTotals { // The new budgets are the store's choice.
+		w.allowStops()
+	}
 	if rule := w.drawRule(); rule.Tier != "safety" && w.drawBool(0.6) {
 		w.saveRule(rule)
 	} else {
 		changed := w.drawDevice()
-		changed.observation.mustKeepCharging, changed.demand = false, w.drawDemand()
-		w.logf(changed, "demands %+v", changed.demand)
-		changed.performActions(changed.logic.HandleDemand(changed.readClock(), changed.demand))
+		changed.observation.mustKeepCharging = false
+		changed.setDemand(w.drawDemand())
 	}
-	targets, _ := w.computeReference(nil)
-	for _, d := range w.devices {
-		d.observation.mustKeepCharging = d.observation.mustKeepCharging && targets[d] > 0
-	}
+	w.exemptVehiclesWithoutShare()
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
 }
 
@@ -309,5 +369,5 @@ func (w *world) runLateStatus() {
 	w.runUntil(w.now + charger.StatusPeriod)
 	d.uplink.lossProbability = 1
 	w.runUntil(until)
-	w.checkConvergence(charger.StatusPeriod+4*time.Second+3*w.getSlowestResponse(), 2*charger.StatusPeriod)
+	w.checkConvergence(charger.StatusPeriod+4*time.Second+3*w.getSlowestResponse()+w.getFeatureDelay(), 2*charger.StatusPeriod)
 }

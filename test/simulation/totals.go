@@ -2,9 +2,10 @@ package simulation
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -18,20 +19,28 @@ const (
 
 var feederLabels = map[string]string{"feeder": "east"}
 
-// totalActions are added to a schedule with Options.HasTotals.
+// totalActions are added to a schedule with Features.HasTotals.
 var totalActions = []action{
 	{"change total", 6, newAdminAction((*world).changeTotal)},
 	{"change feeder", 1, newAdminAction((*world).changeFeeder)},
 	{"move demand between depots", 12, (*world).moveDemand},
 }
 
-// total is a cap on the sum over sites. Like a capacity, a lower value holds from when the
-// store reports it as enforced, and a scheduled one from its start if it was reported as secured.
+// total is a cap on the sum over sites. The store reports on it.
 type total struct {
-	rule                    *wire.Rule
-	coversSite              [maxDepotCount]bool
-	savedAmps, enforcedAmps int32
-	capSchedule
+	promise
+	coversSite [maxDepotCount]bool
+	excesses   [maxDepotCount]*excess
+	// polledCommitCount is the store's count when the status was last read.
+	polledCommitCount int
+}
+
+func getTotalAmps(rule *wire.Rule) int32 {
+	return max(rule.GetTotalMaxAmps(), rule.GetTotalMaxWatts()/wattsPerAmp)
+}
+
+func (w *wiring) isUnderTotal(depotIndex int, rule *wire.Rule) bool {
+	return rule.IsTotal() && !w.isDeleted[depotIndex] && (rule.Scope.Fleet || w.depots[depotIndex].Labels["feeder"] != "")
 }
 
 // changeTotal saves one of two totals, which overlap and are often scheduled.
@@ -47,7 +56,11 @@ func (w *world) changeTotal() {
 	if rule.Id == "total.feeder" {
 		rule.Scope = &wire.Scope{Labels: feederLabels}
 	}
-	if amps := w.random.Int32N(40); w.drawBool(0.7) {
+	amps := w.random.Int32N(40)
+	for index := range w.site.depots {
+		amps += w.drawBaseLoadAllowance(index, 0)
+	}
+	if w.drawBool(0.7) {
 		rule.TotalMaxAmps = &amps
 	} else {
 		rule.TotalMaxWatts = new(amps*wattsPerAmp + w.random.Int32N(wattsPerAmp))
@@ -67,11 +80,11 @@ func (w *world) changeFeeder() {
 func (w *world) moveDemand(time.Duration) {
 	busyIndex := w.random.IntN(maxDepotCount)
 	for _, d := range w.devices {
-		if d.demand.MinAmps, d.demand.MaxAmps = 0, 0; d.slot.placement.depotIndex == busyIndex {
-			d.demand.MaxAmps = 32
+		demand := charger.Demand{SessionEnergyWh: d.demand.SessionEnergyWh}
+		if d.slot.placement.depotIndex == busyIndex {
+			demand.MaxAmps = 32
 		}
-		w.logf(d, "demands %+v", d.demand)
-		d.performActions(d.logic.HandleDemand(d.readClock(), d.demand))
+		d.setDemand(demand)
 	}
 }
 
@@ -83,9 +96,9 @@ func (o *oracle) updateTotals() {
 		if !rule.IsTotal() {
 			continue
 		}
-		t := &total{rule: rule, savedAmps: max(rule.GetTotalMaxAmps(), rule.GetTotalMaxWatts()/wattsPerAmp), enforcedAmps: math.MaxInt32}
-		for index, depot := range o.site.depots {
-			t.coversSite[index] = !o.site.isDeleted[index] && (rule.Scope.Fleet || depot.Labels["feeder"] != "")
+		t := &total{promise: promise{name: rule.Id, rule: rule, savedAmps: getTotalAmps(rule), enforcedAmps: unlimitedAmps}}
+		for index := range o.site.depots {
+			t.coversSite[index] = o.site.isUnderTotal(index, rule)
 		}
 		o.totals = append(o.totals, t)
 		if index := slices.IndexFunc(previous, func(old *total) bool { return old.rule.Id == rule.Id }); index >= 0 {
@@ -102,27 +115,8 @@ func (t *total) inherit(old *total) {
 		}
 	}
 	if t.rule == old.rule || !hasSchedule(t.rule) && !hasSchedule(old.rule) {
-		t.enforcedAmps, t.capSchedule = max(t.savedAmps, old.enforcedAmps), old.capSchedule
+		t.promise.inherit(&old.promise)
 	}
-}
-
-// forgetTotals drops all reports. Nothing holds by a wrong clock, or by budgets that a restore has lost.
-func (o *oracle) forgetTotals() {
-	o.totals = nil
-	o.updateTotals()
-}
-
-func (o *oracle) followTotal(t *total) {
-	nowMicros := o.store.readWallClock()
-	if nowMicros < t.nextChangeMicros {
-		return
-	}
-	isActive := isActiveAt(t.rule, nowMicros)
-	if t.enforcedAmps = math.MaxInt32; isActive && t.isSecured {
-		t.enforcedAmps = t.savedAmps
-		o.statistics.SecuredTotalCount++
-	}
-	t.capSchedule = capSchedule{isActive: isActive, phaseStartMicros: nowMicros, nextChangeMicros: findNextChange(t.rule, nowMicros)}
 }
 
 func (s *store) readTotal(ruleID string) *wire.TotalStatus {
@@ -131,58 +125,92 @@ func (s *store) readTotal(ruleID string) *wire.TotalStatus {
 
 // pollTotal takes the store's word, once the store is in the same phase as the oracle.
 func (o *oracle) pollTotal(t *total) {
-	isReported := t.isActive && t.enforcedAmps == t.savedAmps || t.isSecured
-	// The store starts a secured total by its own clock, and later versions continue its budgets.
-	o.hasScheduledTotal = o.hasScheduledTotal || hasSchedule(t.rule)
-	if isReported || o.mayAnyOwnerHaveMissedJump() || o.hasScheduledTotal && o.store.hasClockJumped {
+	isReported := t.isActive && t.enforcedAmps == t.savedAmps || !t.isActive && t.secured != nil
+	if isReported || t.polledCommitCount == o.store.commitCount || o.mayAnyOwnerHaveMissedJump() || t.isScheduled() && !o.isStoreInPhase(&t.promise) {
 		return
 	}
-	if hasSchedule(t.rule) && o.store.state.GetUnixMicros() < t.phaseStartMicros {
-		return
-	}
+	t.polledCommitCount = o.store.commitCount
 	switch status := o.store.readTotal(t.rule.Id); {
 	case t.isActive && status.GetIsEnforced():
-		o.logf(o.store, "reports %s enforced at %d A", t.rule.Id, t.savedAmps)
-		t.enforcedAmps = t.savedAmps
+		o.logf(o.store, "reports %s enforced at %d A", t.name, t.savedAmps)
+		t.enforcedAmps, t.reportedRevision = t.savedAmps, t.rule.Version
 		o.statistics.EnforcedTotalCount++
 	case !t.isActive && status.GetIsSecured():
-		o.logf(o.store, "reports %s secured at %d A", t.rule.Id, t.savedAmps)
-		t.isSecured = true
+		o.recordSecured(&t.promise, o.store, t.rule.Version)
 	}
 }
 
-// sumSites returns the sum over the selected sites on the most loaded phase.
-func (o *oracle) sumSites(isSelected func(siteIndex int) bool, getAmps func(*device) int32) int32 {
-	var sums [topology.PhaseCount]int32
-	for _, d := range o.devices {
-		for phase := range sums {
-			if wiring := d.observation.placement; isSelected(wiring.depotIndex) {
-				sums[phase] += getAmps(d) * int32(wiring.phaseMask>>phase&1)
+// sumSites returns the sum over the total's sites of the root's most loaded phase.
+func (t *total) sumSites(sums, baseLoad *circuitAmps) (sum int32) {
+	for index, isCovered := range t.coversSite {
+		if isCovered {
+			sum += getRootLoad(index, sums, baseLoad)
+		}
+	}
+	return sum
+}
+
+func getRootLoad(depotIndex int, sums, baseLoad *circuitAmps) (highest int32) {
+	for phase, amps := range sums[depotIndex][0] {
+		highest = max(highest, amps+baseLoad[depotIndex][0][phase])
+	}
+	return highest
+}
+
+// checkTotal is checkCap for a total.
+func (o *oracle) checkTotal(t *total, sums, baseLoad *circuitAmps) {
+	o.pollTotal(t)
+	loadAmps := t.sumSites(sums, baseLoad)
+	for index, isCovered := range t.coversSite {
+		if isCovered {
+			t.excesses[index] = o.observeExcess(t.excesses[index], &t.promise, o.site.ids[index].depot, loadAmps)
+		}
+	}
+	if exposureAmps := t.sumSites(sums, &noBaseLoad); loadAmps > t.enforcedAmps && exposureAmps > 0 {
+		if loadAmps = t.sumSites(sums, o.computeLowestBaseLoad(t.reportedRevision)); loadAmps > t.enforcedAmps {
+			o.reportExcess(&t.promise, exposureAmps, loadAmps-exposureAmps)
+		}
+	}
+}
+
+// mayExhaustTotal reports whether a total above a site may have no room for the base loads,
+// the fixed loads and all vehicles' minimums. Otherwise its budgets must leave room for them.
+func mayExhaustTotal(installed *wiring, activeRules []*wire.Rule, allowed *limits, baseLoad *circuitAmps, choices [][]load, depotIndex int) bool {
+	return slices.ContainsFunc(activeRules, func(rule *wire.Rule) bool {
+		if !installed.isUnderTotal(depotIndex, rule) {
+			return false
+		}
+		var sums circuitAmps
+		for _, loads := range choices {
+			highestAmps := map[placement]int32{}
+			for _, l := range loads {
+				amps := l.fixedAmps
+				if amps == notFixed && l.demand.MaxAmps > 0 {
+					amps = max(getLowerAmps(l.demand), allowed.chargers[l.slotIndex].floorAmps)
+				}
+				highestAmps[l.placement] = max(highestAmps[l.placement], amps)
+			}
+			for wires, amps := range highestAmps {
+				sums.add(wires, amps)
 			}
 		}
-	}
-	return slices.Max(sums[:])
-}
-
-func (o *oracle) checkTotals() {
-	for _, t := range o.totals {
-		o.followTotal(t)
-		o.pollTotal(t)
-		amps := o.sumSites(func(index int) bool { return t.coversSite[index] }, func(d *device) int32 { return d.observation.exposureAmps })
-		if amps > t.enforcedAmps {
-			o.reportViolation(PropertyCaps, "exposure of %d A exceeds %d A, the enforced value of %s, which has %v:%s",
-				amps, t.enforcedAmps, t.rule.Id, o.store.readTotal(t.rule.Id), o.formatExposures())
+		var neededAmps int32
+		for index := range installed.depots {
+			if installed.isUnderTotal(index, rule) || installed.isDeleted[index] {
+				neededAmps += getRootLoad(index, &sums, baseLoad)
+			}
 		}
-	}
+		return neededAmps > getTotalAmps(rule)
+	})
 }
 
-// listBudgets returns a depot's active budgets as caps. How they divide a total is the
+// listBudgets returns the active budgets as caps. How they divide a total is the
 // store's choice, which findTotalMismatch checks.
-func (w *world) listBudgets(depotID string) (caps []*wire.Rule) {
+func (w *world) listBudgets() (caps []*wire.Rule) {
 	for _, t := range w.oracle.totals {
 		for _, budget := range w.store.readTotal(t.rule.Id).GetBudgets() {
-			if budget.DepotId == depotID && !budget.IsScheduled {
-				caps = append(caps, budget.BuildRule(t.rule))
+			if !budget.IsScheduled {
+				caps = append(caps, &wire.Rule{Scope: &wire.Scope{Depot: budget.DepotId}, MaxAmps: budget.BuildRule(t.rule).MaxAmps})
 			}
 		}
 	}
@@ -195,19 +223,21 @@ func (w *world) findTotalMismatch() string {
 	if len(w.oracle.totals) == 0 {
 		return ""
 	}
-	unlimited, _ := w.computeReferenceWith(nil, func(string) []*wire.Rule { return nil })
-	getDemand := func(d *device) int32 {
-		if d.demand.MaxAmps == 0 && !w.site.depots[d.observation.placement.depotIndex].ReserveStandby {
-			return 0
+	baseLoad := w.computeWorstCaseBaseLoad()
+	var demands circuitAmps
+	for d, amps := range w.computeReferenceUnder(w.listActiveRules(), baseLoad, nil) {
+		if wires := d.slot.placement; d.demand.MaxAmps > 0 || d.getUncontrolledAmps() > 0 || w.site.depots[wires.depotIndex].ReserveStandby {
+			demands.add(wires, amps)
 		}
-		return unlimited[d]
 	}
 	var demandAmps, usableAmps [maxDepotCount]int32
 	for index := range w.site.depots {
-		demandAmps[index] = w.oracle.sumSites(func(other int) bool { return other == index }, getDemand)
+		demandAmps[index] = getRootLoad(index, &demands, baseLoad)
 		usableAmps[index] = demandAmps[index]
-		for _, budget := range w.listBudgets(w.site.ids[index].depot) {
-			usableAmps[index] = min(usableAmps[index], *budget.MaxAmps)
+		for _, budget := range w.listBudgets() {
+			if budget.Scope.Depot == w.site.ids[index].depot {
+				usableAmps[index] = min(usableAmps[index], max(*budget.MaxAmps, getRootLoad(index, w.sumUncontrolledLoads(), baseLoad)))
+			}
 		}
 	}
 	var isLimited [maxDepotCount]bool
@@ -215,7 +245,7 @@ func (w *world) findTotalMismatch() string {
 		if !isActiveAt(t.rule, w.store.readWallClock()) {
 			continue
 		}
-		if !w.store.readTotal(t.rule.Id).GetIsEnforced() {
+		if !w.store.readTotal(t.rule.Id).GetIsEnforced() && t.sumSites(w.sumUncontrolledLoads(), baseLoad) <= t.savedAmps {
 			return fmt.Sprintf("%s is not enforced: %v", t.rule.Id, w.store.readTotal(t.rule.Id))
 		}
 		freeAmps := t.savedAmps

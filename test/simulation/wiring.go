@@ -160,3 +160,12 @@ func (w *wiring) isExpressible(previous *wiring) bool {
 	}
 	return true
 }
+
+func (w *wiring) hasDepot(id string) bool {
+	for index := range w.depots {
+		if w.ids[index].depot == id && !w.isDeleted[index] {
+			return true
+		}
+	}
+	return false
+}

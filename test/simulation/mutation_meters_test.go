@@ -1,11 +1,5 @@
 package simulation
 
-import (
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
-
 const (
 	meteringFile       = "internal/controller/core/authority/metering.go"
 	nativeMeteringFile = "internal/controller/core/delivery/native_metering.go"
@@ -41,19 +35,4 @@ var meterMutations = []mutation{
 	{"S17 cap is enforced although it would not hold without the reading", []edit{
 		{"internal/controller/core/reconciler/meters.go", "if !s.policy.HasLowReading() {", "if true {"},
 	}},
-}
-
-func TestMeterSchedules(t *testing.T) {
-	kind := Options{HasMeters: true}
-	result := runSchedules(*firstSeed, (*scheduleCount+1)/2, kind)
-	if result.violation != nil {
-		failWithTrace(t, result.violation, kind)
-	}
-	t.Logf("%d schedules, %.0f simulated hours, actions: %v", result.scheduleCount, result.SimulatedTime.Hours(), result.ActionCounts)
-	if result.scheduleCount >= 300 {
-		require.Positive(t, result.ActionCounts["steady readings"])
-		for _, action := range meterActions {
-			require.Positive(t, result.ActionCounts[action.name], action.name)
-		}
-	}
 }

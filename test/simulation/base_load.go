@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"iter"
+	"slices"
+	"time"
+)
+
+const (
+	// maxReadingAge is how long a limit may rest on a reading. Like maxLease, it is not the product's constant.
+	maxReadingAge = 10 * time.Second
+	// minStaleAge is the age from which a prompt owner may take a reading for stale.
+	minStaleAge = 8 * time.Second
+	// maxCutDelay is how long a lower reading may still explain the limits while later ones are valid.
+	maxCutDelay = 45 * time.Second
+)
+
+// meterState is a meter's latest reading. One that is not valid counts only where it exceeds max_base_load_amps.
+type meterState struct {
+	amps    phaseAmps
+	isValid bool
+}
+
+// readingRun is a series of equal readings without a pause, or what a restore or a reset has left of them.
+type readingRun struct {
+	meterState
+	firstRevision uint64
+	lastSavedAt   time.Duration
+}
+
+// getState returns the run's state while no later one exists.
+func (r *readingRun) getState(now time.Duration) meterState {
+	return meterState{r.amps, r.isValid && now-r.lastSavedAt < maxReadingAge}
+}
+
+func (m *circuitMeter) getLatestRun() *readingRun {
+	return &m.runs[len(m.runs)-1].value
+}
+
+// lowerTo makes s give no more base load than other.
+func (s *meterState) lowerTo(other meterState) {
+	for phase, amps := range other.amps {
+		s.amps[phase] = min(s.amps[phase], amps)
+	}
+	s.isValid = s.isValid || other.isValid
+}
+
+// getLowestSinceRevision returns the lowest of the states that an owner at revision or later can know.
+func (m *circuitMeter) getLowestSinceRevision(revision uint64, now time.Duration) meterState {
+	lowest := m.getLatestRun().getState(now)
+	for _, run := range slices.Backward(m.runs) {
+		if lowest.lowerTo(run.value.getState(now)); run.value.firstRevision <= revision {
+			break
+		}
+	}
+	return lowest
+}
+
+// computeBaseLoad returns the other load on each fuse. One without a valid
+// reading carries its maximum, or the base load of its children if that is more.
+func (w *world) computeBaseLoad(getState func(*circuitMeter) meterState) *circuitAmps {
+	if len(w.meters) == 0 {
+		return &noBaseLoad
+	}
+	var states [maxDepotCount][circuitCount]meterState
+	for _, m := range w.meters {
+		states[m.depotIndex][m.circuitIndex] = getState(m)
+	}
+	var baseLoad circuitAmps
+	for depotIndex, depot := range w.site.depots {
+		for index, circuit := range slices.Backward(depot.Circuits) {
+			state, parent := states[depotIndex][index], slices.Index(circuitIDs[:], circuit.Parent)
+			for phase, amps := range state.amps {
+				if !state.isValid {
+					amps = max(amps, circuit.MaxBaseLoadAmps, baseLoad[depotIndex][index][phase])
+				}
+				if baseLoad[depotIndex][index][phase] = amps; parent >= 0 {
+					baseLoad[depotIndex][parent][phase] += amps
+				}
+			}
+		}
+	}
+	return &baseLoad
+}
+
+var noBaseLoad circuitAmps
+
+func (w *world) computePresentBaseLoad() *circuitAmps {
+	return w.computeBaseLoad(func(m *circuitMeter) meterState { return m.getLatestRun().getState(w.now) })
+}
+
+// computeMaxBaseLoad returns the base load by the topology alone.
+func (w *world) computeMaxBaseLoad() *circuitAmps {
+	return w.computeBaseLoad(func(*circuitMeter) meterState { return meterState{} })
+}
+
+// computeWorstCaseBaseLoad returns the base load if no further reading is saved.
+func (w *world) computeWorstCaseBaseLoad() *circuitAmps {
+	return w.computeBaseLoad(func(m *circuitMeter) meterState { return meterState{amps: m.getLatestRun().amps} })
+}
+
+// computeHighestBaseLoad returns the highest worst case since start.
+func (w *world) computeHighestBaseLoad(start time.Duration) *circuitAmps {
+	return w.computeBaseLoad(func(m *circuitMeter) (highest meterState) {
+		for _, run := range m.runs.listSince(start) {
+			for phase, amps := range run.value.amps {
+				highest.amps[phase] = max(highest.amps[phase], amps)
+			}
+		}
+		return highest
+	})
+}
+
+// computeLowestBaseLoad returns the least base load on which limits may rest now under a cap that was
+// reported at revision. A later rise above max_base_load_amps need not reach a charger that is cut off.
+func (w *world) computeLowestBaseLoad(revision uint64) *circuitAmps {
+	return w.computeBaseLoad(func(m *circuitMeter) meterState {
+		lowest := m.getLowestSinceRevision(revision, w.now)
+		recent := m.runs.listSince(w.now - maxCutDelay)
+		if slices.ContainsFunc(recent, func(run timelineEntry[readingRun]) bool { return run.value.getState(w.now).isValid }) {
+			for _, run := range recent {
+				if run.value.isValid {
+					lowest.lowerTo(run.value.meterState)
+				}
+			}
+		}
+		return lowest
+	})
+}
+
+// listBaseLoadChoices yields the base load for each combination of the meters' states since start.
+// With mayBeStale, that includes the end of every reading.
+func (w *world) listBaseLoadChoices(start time.Duration, mayBeStale bool) iter.Seq[*circuitAmps] {
+	choices := make([][]meterState, len(w.meters))
+	for index, m := range w.meters {
+		end := w.now
+		for _, run := range slices.Backward(m.runs.listSince(start)) {
+			if state := run.value.getState(start); state.isValid {
+				choices[index] = appendDistinct(choices[index], state)
+			}
+			if mayBeStale || !run.value.isValid || end-run.value.lastSavedAt >= minStaleAge {
+				choices[index] = appendDistinct(choices[index], meterState{amps: run.value.amps})
+			}
+			end = run.since
+		}
+	}
+	return func(yield func(*circuitAmps) bool) {
+		for states := range listCombinations(choices) {
+			if !yield(w.computeBaseLoad(func(m *circuitMeter) meterState { return states[slices.Index(w.meters, m)] })) {
+				return
+			}
+		}
+	}
+}
+
+func appendDistinct[T comparable](values []T, value T) []T {
+	if slices.Contains(values, value) {
+		return values
+	}
+	return append(values, value)
+}

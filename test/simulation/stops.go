@@ -1,0 +1,263 @@
+package simulation
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// This file checks P8. An owner learns its inputs late and in any order, so a pause is needless
+// only if every combination of recent rules, readings and devices admits the vehicle.
+
+const (
+	// maxTakeoverAnswerTime fits into a lease twice, after the age of its anchor: a successor
+	// waits for the grant that is being applied (S11), and its own then takes as long.
+	maxTakeoverAnswerTime = 11 * time.Second
+	// maxRestartAnswerTime is the slowest answer with which a lease outlasts a restart of the servers, or several takeovers.
+	maxRestartAnswerTime = 2 * time.Second
+	// maxPromptResponse is the response time up to which a charger's own cut enforces a cap as soon as a neighbour's pause.
+	maxPromptResponse = 50 * time.Millisecond
+)
+
+// observeCommand runs when a native device changes its command from previousAmps, other than at a boot.
+func (o *oracle) observeCommand(d *device, previousAmps int32) {
+	seen, lowerAmps := &d.observation, getLowerAmps(d.demand)
+	if d.demand.MaxAmps == 0 || previousAmps < lowerAmps || d.commandAmps >= lowerAmps {
+		return
+	}
+	// The frame that stops the vehicle can have left the owner this early.
+	sentAt := o.now - d.linkDelay - o.maxRoundTrip - o.tickPeriod
+	expiresAt := d.logic.GetLimit().ExpiresAt
+	if isLeaseEnding := d.getTime(expiresAt) <= o.now+d.getAnswerTime()+time.Second; isLeaseEnding && o.mayLoseLease(d) {
+		return
+	}
+	wasBelowMinimum := func(s *deviceState) bool { return s.limitAmps > 0 && s.isPaused() }
+	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), wasBelowMinimum) || o.mayPause(d, o.now, false) {
+		return
+	}
+	if seen.hadState(d.findOldestInput(o.now), func(s *deviceState) bool { return s.demand.MaxAmps == 0 }) {
+		o.reportViolation(PropertyNoStop, "%v stops a vehicle that has just arrived, although there is room for its minimum of %d A", d, lowerAmps)
+	}
+	o.reportViolation(PropertyNoStop, "%v stops its vehicle, although there is room for its minimum of %d A:%s", d, lowerAmps, o.formatExposures())
+}
+
+// checkStationGrant judges an OCPP charger's stop when it is sent, since a reboot or a step of its clock stops it too.
+func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
+	state := d.observation.getState()
+	if grant.LimitAmps == 0 && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) {
+		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
+	}
+}
+
+// checkPause runs after every event, and requires that a pause ends once its reason has.
+func (o *oracle) checkPause(d *device) {
+	seen := &d.observation
+	if state := seen.getState(); !state.isPaused() || !state.isReachable || o.store.isUnconfirmed {
+		seen.pauseCheckedAt = o.now
+		return
+	}
+	if o.now-seen.pauseCheckedAt < 2*charger.StatusPeriod+d.slot.minPause+slowAnswerCount*(o.longestResponse+o.maxRoundTrip) {
+		return
+	}
+	if !o.mayPause(d, seen.pauseCheckedAt, true) {
+		o.reportViolation(PropertyNoStop, "%v has been paused since %v, although there is room for its vehicle:%s", d, seen.pauseCheckedAt, o.formatExposures())
+	}
+	seen.pauseCheckedAt = o.now
+}
+
+// checkExpiry runs when the end of a lease lowers a native device's limit.
+func (o *oracle) checkExpiry(d *device) {
+	// Firmware without steps gets a shorter lease in place of a step.
+	mayBeShortened := d.lacksSteps && (len(o.meters) > 0 || o.hasSavedSchedule)
+	if !mayBeShortened && (d.observation.mustKeepLease || !o.mayLoseLease(d)) {
+		o.reportViolation(PropertyNoStop, "the lease of %v has expired, although it answers within %v", d, d.getAnswerTime())
+	}
+}
+
+func (o *oracle) mayLoseLease(d *device) bool {
+	seen, start := &d.observation, o.now-maxLease
+	takeoverCount, answerTime := len(seen.listTakeovers(start)), seen.longestAnswerTime
+	return seen.hadState(start, (*deviceState).isUnreachable) || seen.hadState(start, (*deviceState).isUnserved) ||
+		takeoverCount > 0 && answerTime > maxTakeoverAnswerTime || takeoverCount > 1 && answerTime > maxRestartAnswerTime
+}
+
+// pauseInputs selects the inputs that can explain the pause of one device.
+type pauseInputs struct {
+	*oracle
+	paused *device
+	// The owner decided between decidedAt and now, on rules and readings that were current since start.
+	decidedAt, start time.Duration
+	// isWaiting is set if the vehicle waits for an increase, for which all that the owner cannot rule out must be free.
+	isWaiting bool
+	// isForSafetyCap leaves out the other caps, and makes slow devices fixed loads too.
+	isForSafetyCap bool
+}
+
+// mayPause reports whether P8 allows a pause of d that its owner has decided on since decidedAt.
+func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bool {
+	o.statistics.PauseCount++
+	p := pauseInputs{oracle: o, paused: d, decidedAt: decidedAt, start: d.findOldestInput(decidedAt), isWaiting: isWaiting}
+	// A grant that was under way can restart a vehicle before its owner learns that it had stopped.
+	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, (*deviceState).isPaused)
+	if continuesPause || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
+		return true
+	}
+	p.isForSafetyCap = true
+	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && p.lacksRoom()
+}
+
+func (p *pauseInputs) lacksRoom() bool {
+	devices := p.listAllDevices()
+	choices := make([][]load, len(devices))
+	for index, d := range devices {
+		choices[index] = p.listLoadChoices(d)
+	}
+	pausedIndex := slices.Index(devices, p.paused)
+	for installed, activeRules := range p.listRuleChoices {
+		for baseLoad := range p.listBaseLoadChoices(p.start, !p.isPromptSince(p.start)) {
+			allowed := p.site.computeLimits(installed, activeRules, baseLoad)
+			if mayExhaustTotal(installed, activeRules, &allowed, p.computeHighestBaseLoad(p.start), choices, p.paused.slot.placement.depotIndex) {
+				return true
+			}
+			for loads := range listCombinations(choices) {
+				if admitVehicles(&allowed, loads).targets[pausedIndex] == 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// isPromptSince reports whether the paused device's owner could use every reading since start.
+func (p *pauseInputs) isPromptSince(start time.Duration) bool {
+	return p.isSitePrompt && !p.store.hasClockJumped && !p.paused.observation.hadState(start, (*deviceState).isUnreachable)
+}
+
+// listRuleChoices yields each recent topology with each set of its rules that may be in effect, by steps too.
+func (p *pauseInputs) listRuleChoices(yield func(*wiring, []*wire.Rule) bool) {
+	// A step is early by up to 3% of the time since it was sent.
+	lead := p.getStepLead() + (p.now-p.start)/32
+	fromMicros, untilMicros := p.store.readWallClock()-(p.now-p.start).Microseconds(), p.store.readWallClock()+lead.Microseconds()
+	for _, version := range slices.Backward(p.versions.listSince(p.start)) {
+		var choices [][]*wire.Rule
+		for _, rule := range version.value.rules {
+			switch {
+			case p.isForSafetyCap && (rule.MaxAmps != nil && rule.Scope.Charger == "" || rule.IsTotal()) && !rule.IsSafety():
+			case hasSchedule(rule) && (p.store.hasClockJumped || findNextChange(rule, fromMicros) <= untilMicros):
+				choices = append(choices, []*wire.Rule{rule, nil})
+			case isActiveAt(rule, fromMicros):
+				choices = append(choices, []*wire.Rule{rule})
+			}
+		}
+		for chosen := range listCombinations(choices) {
+			if !yield(&version.value.wiring, slices.DeleteFunc(slices.Clone(chosen), func(rule *wire.Rule) bool { return rule == nil })) {
+				return
+			}
+		}
+	}
+}
+
+// listLoadChoices returns each way in which the paused device's owner may count d.
+func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
+	start := d.findOldestInput(p.decidedAt)
+	mayBeFixed := d != p.paused && (d.observation.hadState(start, (*deviceState).isUnreachable) ||
+		p.isForSafetyCap && d.observation.longestAnswerTime+d.slot.settle+p.maxRoundTrip > maxPromptResponse)
+	countsCeilings := mayBeFixed && p.mayCountCeilings(d, start)
+	addChoice := func(l load) { choices = appendDistinct(choices, l) }
+	states := d.observation.states.listSince(start)
+	for index, entry := range states {
+		state := &entry.value
+		addFixed := func(amounts ...int32) {
+			for _, amps := range amounts {
+				addChoice(load{placement: state.placement, fixedAmps: amps})
+				if state.isDraining { // It counts wherever it may be wired (S13).
+					addChoice(load{placement: placement{p.paused.slot.placement.depotIndex, 1<<circuitCount - 1, allPhases}, fixedAmps: amps})
+				}
+			}
+		}
+		switch {
+		case d == p.paused && state.demand.MaxAmps == 0:
+		case state.isActive:
+			addChoice(load{d.slot.index, state.placement, state.demand, notFixed})
+		}
+		if d != p.paused && (!state.isActive || d.slot.minPause > 0 && (state.limitAmps == 0 || mayBeFixed)) {
+			addChoice(load{})
+		}
+		if state.uncontrolledAmps > 0 {
+			addFixed(state.uncontrolledAmps)
+		}
+		if mayBeFixed {
+			addFixed(state.fallbackAmps)
+			if index == len(states)-1 || states[index+1].since > p.start-p.getLongestHold(d) {
+				addFixed(state.exposureAmps, state.limitAmps)
+			}
+		}
+		if countsCeilings {
+			addFixed(state.limitCeilingAmps, state.fallbackCeilingAmps)
+		}
+	}
+	if len(choices) == 0 {
+		return []load{{d.slot.index, d.slot.placement, d.demand, notFixed}}
+	}
+	return choices
+}
+
+// getLongestHold returns for how long an owner must count a limit that an unreachable device no longer has.
+func (o *oracle) getLongestHold(d *device) time.Duration {
+	if d.logic == nil { // The lease of an OCPP charger need not be trusted.
+		return maxNotice
+	}
+	return maxLease + d.slot.settle
+}
+
+// mayCountCeilings reports whether the stored ceilings of d, which is unreachable since start, can be the
+// reason for the pause. They are all that a successor knows, but the limits under them fitted every
+// cap that was enforced. So they matter only to a cap that is not, and to a vehicle that waits.
+func (p *pauseInputs) mayCountCeilings(d *device, start time.Duration) bool {
+	takeovers := d.observation.listTakeovers(start)
+	if d.observation.hadState(start, func(s *deviceState) bool { return s.isDraining }) {
+		return true // Another depot counts it too.
+	}
+	if len(takeovers) == 0 {
+		return false
+	}
+	return p.isWaiting || p.wasPendingSince(&p.pendingAt, p.paused.slot.placement, p.paused.findOldestInput(takeovers[0])) ||
+		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool {
+			return other != d && other.observation.hadState(p.start, func(s *deviceState) bool { return s.isActive && s.isReachable && s.isPaused() })
+		})
+}
+
+// wasPendingSince reports whether pendingAt is at least start for a fuse above wires.
+func (o *oracle) wasPendingSince(pendingAt *circuitTimes, wires placement, start time.Duration) bool {
+	for circuit := range wires.listCounters {
+		if at := pendingAt[wires.depotIndex][circuit]; at > 0 && at >= start {
+			return true
+		}
+	}
+	return false
+}
+
+// listCombinations yields each way to take one element of every list. It reuses the yielded slice.
+func listCombinations[T any](lists [][]T) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		indexes, chosen := make([]int, len(lists)), make([]T, len(lists))
+		for position := 0; position >= 0; {
+			for i, index := range indexes {
+				chosen[i] = lists[i][index]
+			}
+			if !yield(chosen) {
+				return
+			}
+			for position = len(lists) - 1; position >= 0; position-- {
+				if indexes[position] = (indexes[position] + 1) % len(lists[position]); indexes[position] > 0 {
+					break
+				}
+			}
+		}
+	}
+}
