@@ -104,6 +104,10 @@ func (s *fakeStore) Write(_ context.Context, write *wire.Write) (*wire.WriteResu
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}, nil
 	}
+	if write.DryRun {
+		view := s.state.TakeView(&wire.Read{TokenId: write.TokenId, Query: &wire.Read_DryRun{DryRun: prepared.Write}})
+		return view.Read(func() bool { return false }).DryRunResult.CloneVT(), nil
+	}
 	result := s.applyLocked(&wire.Entry{Writes: []*wire.ClientWrite{prepared}}).Results[0]
 	if s.faults.lostReplyCount > 0 {
 		s.faults.lostReplyCount--

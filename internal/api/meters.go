@@ -56,11 +56,8 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 	if !input.DryRun {
 		return &output[client.WriteResult]{client.WriteResult{Version: result.Version}}, nil
 	}
-	changes, err := s.previewTargets(ctx, result)
-	if err != nil {
-		return nil, err
-	}
-	return &output[client.WriteResult]{newPreviewResult(changes)}, nil
+	preview, err := s.describeDryRun(ctx, caller, result)
+	return &output[client.WriteResult]{preview}, err
 }
 
 func convertBaseLoad(report *wire.BaseLoadReport) *client.BaseLoad {

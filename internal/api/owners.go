@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +17,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
-	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 const (
@@ -104,32 +101,4 @@ func callControllers[T any](ctx context.Context, d *directory, names iter.Seq[st
 	}
 	calls.Wait()
 	return responses
-}
-
-// previewTargets asks the owners which targets the changes of rules would alter.
-func (s *server) previewTargets(ctx context.Context, dryRun *wire.WriteResult) ([]client.TargetChange, error) {
-	pending := make(map[string]*wire.DepotPreview, len(dryRun.Previews))
-	for _, preview := range dryRun.Previews {
-		pending[preview.DepotId] = preview
-	}
-	changes := []client.TargetChange{}
-	return retryAcrossOwners(ctx, s.directory, func(ctx context.Context, d *directory) ([]client.TargetChange, error) {
-		groups := d.groupByOwner(maps.Keys(pending))
-		responses := callControllers(ctx, d, maps.Keys(groups), previewCallTimeout,
-			func(ctx context.Context, name string, owner rpc.ControllerClient) (*wire.PreviewResponse, error) {
-				depots := convertAll(groups[name], func(id string) *wire.DepotPreview { return pending[id] })
-				return owner.Preview(ctx, &wire.PreviewRequest{Depots: depots, Wide: dryRun.WidePreview})
-			})
-		for name, response := range responses {
-			changes = append(changes, convertAll(response.Changes, convertTargetChange)...)
-			for _, id := range groups[name] {
-				delete(pending, id)
-			}
-		}
-		if len(pending) > 0 {
-			return nil, fmt.Errorf("no preview of depot %s", slices.Sorted(maps.Keys(pending))[0])
-		}
-		slices.SortFunc(changes, compareImpact)
-		return changes, nil
-	})
 }

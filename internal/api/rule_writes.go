@@ -166,7 +166,7 @@ func locateInBatch(refusal *wire.Refusal, operations []*wire.RuleOperation, putC
 	switch rootField, _, _ := strings.Cut(refusal.Field, "."); {
 	case rootField == "If-Match":
 		refusal.Field = "if_versions." + operations[index].Id
-	case rootField != "id" && rootField != "tier" && rootField != "scope":
+	case !slices.Contains([]string{"id", "tier", "scope", "end_time", "daily"}, rootField):
 	case index < putCount:
 		refusal.Field = fmt.Sprintf("put[%d].%s", index, refusal.Field)
 	default:
@@ -184,11 +184,7 @@ func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters 
 	if !parameters.DryRun {
 		return &ruleWriteOutput{Status: http.StatusOK, ETag: formatETag(result.Version), Body: client.WriteResult{Version: result.Version, Notices: notices}}, nil
 	}
-	changes, err := s.previewTargets(ctx, result)
-	if err != nil {
-		return nil, err
-	}
-	preview := newPreviewResult(changes)
+	preview, err := s.describeDryRun(ctx, caller, result)
 	preview.Notices = notices
-	return &ruleWriteOutput{Status: http.StatusOK, Body: preview}, nil
+	return &ruleWriteOutput{Status: http.StatusOK, Body: preview}, err
 }

@@ -73,9 +73,7 @@ func TestPreviewCountsPausedVehiclesAndListsThemFirst(t *testing.T) {
 	}
 	actual := slices.Clone(expected)
 	slices.Reverse(actual)
-	slices.SortFunc(actual, compareImpact)
-	assert.Equal(t, expected, actual)
-	assert.Equal(t, 1, newPreviewResult(actual).PausedCount)
+	assert.Equal(t, &client.Effect{TargetChanges: expected, PausedCount: 1}, newEffect(actual))
 }
 
 func TestDepotStatusFollowsAChangeOfOwner(t *testing.T) {

@@ -125,7 +125,11 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 		if err != nil {
 			return nil, err
 		}
-		response.Changes = append(response.Changes, snapshot.Preview(change, wide)...)
+		if request.ReturnsDemands {
+			response.Demands = append(response.Demands, snapshot.PreviewDemand(change, wide))
+		} else {
+			response.Changes = append(response.Changes, snapshot.Preview(change, wide)...)
+		}
 	}
 	return response, nil
 }

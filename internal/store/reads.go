@@ -57,7 +57,11 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 			return &wire.ReadResult{DryRunResult: &wire.WriteResult{Refusal: refusal}}, nil
 		}
 	}
-	result := s.machine.takeView(read).Read(func() bool { return ctx.Err() != nil })
+	view := s.machine.takeView(read)
+	if read.GetDryRun() != nil || read.GetBudgets() != nil {
+		view.AdvanceClock(time.Now().UnixMicro())
+	}
+	result := view.Read(func() bool { return ctx.Err() != nil })
 	if result == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}

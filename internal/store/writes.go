@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -85,13 +86,16 @@ func (w *writeStream) handleBatch(batch *wire.WriteRequests) {
 	}
 }
 
-// prepareWrite adds the checks that depend on this host's connections and time zone database.
+// prepareWrite adds the checks that depend on this host's connections, clock and time zone database.
 func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string) error) (*wire.ClientWrite, *wire.Refusal) {
 	prepared, refusal := state.PrepareWrite(write)
 	if refusal != nil {
 		return nil, refusal
 	}
 	if refusal := s.checkCredentialWrite(write); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := s.machine.checkOccurrences(prepared, time.Now()); refusal != nil {
 		return nil, refusal
 	}
 	for _, depot := range write.GetTopology().GetPutDepots() {
@@ -103,6 +107,19 @@ func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string)
 		}
 	}
 	return prepared, nil
+}
+
+// checkOccurrences holds the state's lock for one operation at a time, so that a batch delays no entry.
+func (m *machine) checkOccurrences(prepared *wire.ClientWrite, now time.Time) *wire.Refusal {
+	for _, index := range state.ListOccurrenceChecks(prepared.Write, now) {
+		m.mutex.Lock()
+		refusal := m.state.CheckOccurrence(prepared, index, now)
+		m.mutex.Unlock()
+		if refusal != nil {
+			return refusal
+		}
+	}
+	return nil
 }
 
 func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane) {

@@ -36,11 +36,14 @@ type WriteResult struct {
 	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
 	CapScope      CapScope       `json:"cap_scope,omitempty" enum:"each_depot"`
 	DryRun        bool           `json:"dry_run,omitempty"`
-	// TargetChanges is set after a dry run of a rule write. Vehicles that would
-	// be paused come first, then the other vehicles, each by the size of the cut.
+	// TargetChanges and PausedCount are set after a dry run of rules or of a reading. They are
+	// its Effect, as if every saved rule that has not ended were active now.
 	TargetChanges []TargetChange `json:"target_changes,omitzero"`
-	// PausedCount counts the TargetChanges that would pause a vehicle.
-	PausedCount int `json:"paused_count,omitempty"`
+	PausedCount   int            `json:"paused_count,omitempty"`
+	// Immediate is set if a saved rule starts later in some depot. It is then what saving does now.
+	Immediate *Effect `json:"immediate,omitempty"`
+	// Schedules says, after a dry run, when each rule with a schedule is active before and after the write.
+	Schedules []ScheduleChange `json:"schedules,omitempty"`
 	// Notices has a line for each number of the request that was rounded.
 	Notices []string `json:"notices,omitempty"`
 	// Warnings describes what is valid in a topology, but probably not intended.
@@ -49,16 +52,6 @@ type WriteResult struct {
 	AddedDepots   []string `json:"added_depots,omitempty"`
 	ChangedDepots []string `json:"changed_depots,omitempty"`
 	RemovedDepots []string `json:"removed_depots,omitempty"`
-}
-
-// TargetChange is the effect that a rule write would have on one charger.
-type TargetChange struct {
-	Depot         string `json:"depot"`
-	Charger       string `json:"charger"`
-	OldTargetAmps int32  `json:"old_target_amps"`
-	NewTargetAmps int32  `json:"new_target_amps"`
-	// Plugged is false for an idle charger, whose target is a standby current.
-	Plugged bool `json:"plugged"`
 }
 
 func newWriteRequest(method, path string, body any, options WriteOptions) request {

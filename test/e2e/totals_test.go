@@ -37,10 +37,7 @@ func TestTotalFollowsDemandAcrossDepotsAndFailovers(t *testing.T) {
 	assert.Contains(t, c.runCLI("explain e1"), "limited to 60 A by rule feeder, which caps each depot")
 	assert.Contains(t, c.runCLI("rule list"), "max_watts=41400 (each depot)")
 
-	// A dry run estimates each depot's demand from its stored targets.
-	c.runCLI("rule delete feeder")
-	c.waitForLimits(limits{"e1": 32, "e2": 32})
-	c.waitForOutput(setRule+" --total-max-watts 41400 --dry-run", `west +w1 +32 A +20 A`)
+	assert.Regexp(t, `west +w1 +32 A +20 A\s+east +e1 +30 A +20 A\s+east +e2 +30 A +20 A`, c.runCLI(setRule+" --total-max-watts 41400 --dry-run"))
 	assert.Contains(t, c.runCLI(setRule+" --total-max-watts 41400 --wait --wait-timeout 2m"), "enforced")
 	assert.LessOrEqual(t, c.getCharger("e1").ActiveAmps+c.getCharger("e2").ActiveAmps+c.getCharger("w1").ActiveAmps, int32(60))
 	c.waitForLimits(limits{"e1": 20, "e2": 20, "w1": 20, "o1": 32})

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,11 +17,11 @@ import (
 )
 
 type ruleApplyOptions struct {
-	path                  string
-	filter                client.RuleFilter
-	isDryRun, shouldPrune bool
-	loosenedRuleIDs       []string
-	replacedRuleIDs       []string
+	path                              string
+	filter                            client.RuleFilter
+	isDryRun, shouldPrune, skipsEnded bool
+	loosenedRuleIDs                   []string
+	replacedRuleIDs                   []string
 }
 
 // applyResult is the JSON output of a diff or an apply. WriteResult is nil if
@@ -50,6 +53,7 @@ rule which --replace-rule does not name, or if an affected rule changes meanwhil
 	flags.StringVar(&options.filter.IDPrefix, "prefix", "", "limit the file and --prune to ids with this `prefix`")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "show the differences and the targets that would change, and save nothing")
 	flags.BoolVar(&options.shouldPrune, "prune", false, "delete stored rules that the file lacks")
+	flags.BoolVar(&options.skipsEnded, "skip-ended", false, "do not add the rules whose end_time has passed, instead of refusing the file")
 	flags.StringSliceVar(&options.loosenedRuleIDs, "loosen-safety-rule", nil, "`ids` of safety rules that this may loosen or delete")
 	flags.StringSliceVar(&options.replacedRuleIDs, "replace-rule", nil, "`ids` of rules that this may give another scope or tier")
 	setFlagCompletion(command, "replace-rule", s.completeIDs(listRuleIDs))
@@ -74,6 +78,9 @@ func (s *session) applyRules(ctx context.Context, options ruleApplyOptions) erro
 	if err = errors.Join(checkLoosening(changes, options.loosenedRuleIDs), checkRetargeting(changes, options.replacedRuleIDs)); err == nil {
 		result.WriteResult, err = s.api.ApplyRuleBatch(ctx, newRuleBatch(changes), client.WriteOptions{DryRun: options.isDryRun})
 	}
+	if client.HasStatus(err, http.StatusUnprocessableEntity) && slices.ContainsFunc(changes, addsEndedRule) {
+		err = fmt.Errorf("%w; to apply the file without the rules that have ended, add --skip-ended", err)
+	}
 	return cmp.Or(err, s.printResult(result, func(r *report) {
 		r.startTable("ACTION", "RULE", "OLD", "NEW")
 		for _, change := range changes {
@@ -96,7 +103,15 @@ func (s *session) planRuleChanges(ctx context.Context, file *rules.File, options
 			return nil, newExitError(ExitRefused, "%s: rule %q does not match --tier %q and --prefix %q", options.path, entry.ID, filter.Tier, filter.IDPrefix)
 		}
 	}
-	return diffRules(stored, file.Rules, options.shouldPrune), nil
+	changes := diffRules(stored, file.Rules, options.shouldPrune)
+	if options.skipsEnded {
+		changes = slices.DeleteFunc(changes, addsEndedRule)
+	}
+	return changes, nil
+}
+
+func addsEndedRule(change ruleChange) bool {
+	return change.Old == nil && change.New.EndTime != nil && change.New.EndTime.Before(time.Now())
 }
 
 func checkLoosening(changes []ruleChange, allowedIDs []string) error {

@@ -148,16 +148,7 @@ func (r *report) addPendingDepots(depots []client.PendingDepot) {
 func (r *report) addRuleWriteResult(result *client.WriteResult) {
 	switch {
 	case result.DryRun:
-		if len(result.TargetChanges) > 0 {
-			r.startTable("DEPOT", "CHARGER", "OLD TARGET", "NEW TARGET")
-		}
-		for _, change := range result.TargetChanges {
-			r.addRow(change.Depot, change.Charger, formatAmps(change.OldTargetAmps), formatAmps(change.NewTargetAmps))
-		}
-		r.addLine("Dry run: nothing was saved. Targets that would change: %d.", len(result.TargetChanges))
-		if result.PausedCount > 0 {
-			r.addLine("Vehicles that would be paused: %d.", result.PausedCount)
-		}
+		r.addDryRun(result)
 	case result.Status != "":
 		r.addLine("Saved as version %d: %s.", result.Version, result.Status)
 		r.addPendingDepots(result.PendingDepots)

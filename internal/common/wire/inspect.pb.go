@@ -1444,11 +1444,13 @@ func (x *BaseLoadExcess) GetSource() string {
 }
 
 type PreviewRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Depots        []*DepotPreview        `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
-	Wide          *WideRuleUpdate        `protobuf:"bytes,2,opt,name=wide,proto3" json:"wide,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Depots []*DepotPreview        `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
+	Wide   *WideRuleUpdate        `protobuf:"bytes,2,opt,name=wide,proto3" json:"wide,omitempty"`
+	// Asks for the demands instead of the target changes.
+	ReturnsDemands bool `protobuf:"varint,3,opt,name=returns_demands,json=returnsDemands,proto3" json:"returns_demands,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PreviewRequest) Reset() {
@@ -1493,6 +1495,13 @@ func (x *PreviewRequest) GetWide() *WideRuleUpdate {
 		return x.Wide
 	}
 	return nil
+}
+
+func (x *PreviewRequest) GetReturnsDemands() bool {
+	if x != nil {
+		return x.ReturnsDemands
+	}
+	return false
 }
 
 // DepotPreview is a hypothetical change of one depot's active rules.
@@ -1568,6 +1577,7 @@ func (x *DepotPreview) GetReading() *Reading {
 type PreviewResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*TargetChange        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Demands       []*DemandPreview       `protobuf:"bytes,2,rep,name=demands,proto3" json:"demands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1619,75 @@ func (x *PreviewResponse) GetChanges() []*TargetChange {
 	return nil
 }
 
+func (x *PreviewResponse) GetDemands() []*DemandPreview {
+	if x != nil {
+		return x.Demands
+	}
+	return nil
+}
+
+// DemandPreview is what an owner would report to the totals after a change.
+type DemandPreview struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DepotId string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
+	Demand  *DepotDemand           `protobuf:"bytes,2,opt,name=demand,proto3" json:"demand,omitempty"`
+	// As in a BudgetUsage.
+	FixedAmps     int32 `protobuf:"varint,3,opt,name=fixed_amps,json=fixedAmps,proto3" json:"fixed_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemandPreview) Reset() {
+	*x = DemandPreview{}
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandPreview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandPreview) ProtoMessage() {}
+
+func (x *DemandPreview) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandPreview.ProtoReflect.Descriptor instead.
+func (*DemandPreview) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DemandPreview) GetDepotId() string {
+	if x != nil {
+		return x.DepotId
+	}
+	return ""
+}
+
+func (x *DemandPreview) GetDemand() *DepotDemand {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
+func (x *DemandPreview) GetFixedAmps() int32 {
+	if x != nil {
+		return x.FixedAmps
+	}
+	return 0
+}
+
 type TargetChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DepotId       string                 `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
@@ -1623,7 +1702,7 @@ type TargetChange struct {
 
 func (x *TargetChange) Reset() {
 	*x = TargetChange{}
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1714,7 @@ func (x *TargetChange) String() string {
 func (*TargetChange) ProtoMessage() {}
 
 func (x *TargetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_inspect_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1727,7 @@ func (x *TargetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TargetChange.ProtoReflect.Descriptor instead.
 func (*TargetChange) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_inspect_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TargetChange) GetDepotId() string {
@@ -1690,7 +1769,7 @@ var File_ampgrant_wire_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\"\x13\n" +
+	"\x1eampgrant/wire/v1/inspect.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x13\n" +
 	"\x11ListDepotsRequest\"L\n" +
 	"\x12ListDepotsResponse\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\x06depots\"\xcd\b\n" +
@@ -1835,17 +1914,24 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"circuit_id\x18\x01 \x01(\tR\tcircuitId\x12\x19\n" +
 	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12$\n" +
 	"\x0ebase_load_amps\x18\x03 \x01(\x05R\fbaseLoadAmps\x12\x16\n" +
-	"\x06source\x18\x04 \x01(\tR\x06source\"~\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\"\xa7\x01\n" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
-	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\"\xbd\x01\n" +
+	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\x12'\n" +
+	"\x0freturns_demands\x18\x03 \x01(\bR\x0ereturnsDemands\"\xbd\x01\n" +
 	"\fDepotPreview\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x123\n" +
 	"\tput_rules\x18\x02 \x03(\v2\x16.ampgrant.wire.v1.RuleR\bputRules\x12(\n" +
 	"\x10deleted_rule_ids\x18\x03 \x03(\tR\x0edeletedRuleIds\x123\n" +
-	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\"K\n" +
+	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingR\areading\"\x86\x01\n" +
 	"\x0fPreviewResponse\x128\n" +
-	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\"\xb2\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.TargetChangeR\achanges\x129\n" +
+	"\ademands\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.DemandPreviewR\ademands\"\x80\x01\n" +
+	"\rDemandPreview\x12\x19\n" +
+	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x125\n" +
+	"\x06demand\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x12\x1d\n" +
+	"\n" +
+	"fixed_amps\x18\x03 \x01(\x05R\tfixedAmps\"\xb2\x01\n" +
 	"\fTargetChange\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -1866,7 +1952,7 @@ func file_ampgrant_wire_v1_inspect_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_inspect_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ampgrant_wire_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*ListDepotsRequest)(nil),      // 0: ampgrant.wire.v1.ListDepotsRequest
 	(*ListDepotsResponse)(nil),     // 1: ampgrant.wire.v1.ListDepotsResponse
@@ -1886,39 +1972,43 @@ var file_ampgrant_wire_v1_inspect_proto_goTypes = []any{
 	(*PreviewRequest)(nil),         // 15: ampgrant.wire.v1.PreviewRequest
 	(*DepotPreview)(nil),           // 16: ampgrant.wire.v1.DepotPreview
 	(*PreviewResponse)(nil),        // 17: ampgrant.wire.v1.PreviewResponse
-	(*TargetChange)(nil),           // 18: ampgrant.wire.v1.TargetChange
-	nil,                            // 19: ampgrant.wire.v1.DepotSummary.LabelsEntry
-	(*Rule)(nil),                   // 20: ampgrant.wire.v1.Rule
-	(*BaseLoadReport)(nil),         // 21: ampgrant.wire.v1.BaseLoadReport
-	(*WideRuleUpdate)(nil),         // 22: ampgrant.wire.v1.WideRuleUpdate
-	(*Reading)(nil),                // 23: ampgrant.wire.v1.Reading
+	(*DemandPreview)(nil),          // 18: ampgrant.wire.v1.DemandPreview
+	(*TargetChange)(nil),           // 19: ampgrant.wire.v1.TargetChange
+	nil,                            // 20: ampgrant.wire.v1.DepotSummary.LabelsEntry
+	(*Rule)(nil),                   // 21: ampgrant.wire.v1.Rule
+	(*BaseLoadReport)(nil),         // 22: ampgrant.wire.v1.BaseLoadReport
+	(*WideRuleUpdate)(nil),         // 23: ampgrant.wire.v1.WideRuleUpdate
+	(*Reading)(nil),                // 24: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),            // 25: ampgrant.wire.v1.DepotDemand
 }
 var file_ampgrant_wire_v1_inspect_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.ListDepotsResponse.depots:type_name -> ampgrant.wire.v1.DepotSummary
-	19, // 1: ampgrant.wire.v1.DepotSummary.labels:type_name -> ampgrant.wire.v1.DepotSummary.LabelsEntry
+	20, // 1: ampgrant.wire.v1.DepotSummary.labels:type_name -> ampgrant.wire.v1.DepotSummary.LabelsEntry
 	2,  // 2: ampgrant.wire.v1.DepotReport.summary:type_name -> ampgrant.wire.v1.DepotSummary
 	6,  // 3: ampgrant.wire.v1.DepotReport.circuits:type_name -> ampgrant.wire.v1.CircuitReport
 	7,  // 4: ampgrant.wire.v1.DepotReport.chargers:type_name -> ampgrant.wire.v1.ChargerReport
-	20, // 5: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
+	21, // 5: ampgrant.wire.v1.DepotReport.active_rules:type_name -> ampgrant.wire.v1.Rule
 	5,  // 6: ampgrant.wire.v1.DepotReport.samples:type_name -> ampgrant.wire.v1.ExposureSample
-	21, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
+	22, // 7: ampgrant.wire.v1.CircuitReport.base_load:type_name -> ampgrant.wire.v1.BaseLoadReport
 	8,  // 8: ampgrant.wire.v1.ChargerReport.constraint:type_name -> ampgrant.wire.v1.Constraint
 	9,  // 9: ampgrant.wire.v1.ChargerReport.pending_increase:type_name -> ampgrant.wire.v1.PendingIncrease
 	10, // 10: ampgrant.wire.v1.PendingIncrease.blockers:type_name -> ampgrant.wire.v1.Blocker
-	20, // 11: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
+	21, // 11: ampgrant.wire.v1.GetEnforcementRequest.rule:type_name -> ampgrant.wire.v1.Rule
 	13, // 12: ampgrant.wire.v1.GetEnforcementResponse.depots:type_name -> ampgrant.wire.v1.Enforcement
 	10, // 13: ampgrant.wire.v1.Enforcement.blockers:type_name -> ampgrant.wire.v1.Blocker
 	14, // 14: ampgrant.wire.v1.Enforcement.base_load_excess:type_name -> ampgrant.wire.v1.BaseLoadExcess
 	16, // 15: ampgrant.wire.v1.PreviewRequest.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	22, // 16: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	20, // 17: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
-	23, // 18: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
-	18, // 19: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	23, // 16: ampgrant.wire.v1.PreviewRequest.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	21, // 17: ampgrant.wire.v1.DepotPreview.put_rules:type_name -> ampgrant.wire.v1.Rule
+	24, // 18: ampgrant.wire.v1.DepotPreview.reading:type_name -> ampgrant.wire.v1.Reading
+	19, // 19: ampgrant.wire.v1.PreviewResponse.changes:type_name -> ampgrant.wire.v1.TargetChange
+	18, // 20: ampgrant.wire.v1.PreviewResponse.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	25, // 21: ampgrant.wire.v1.DemandPreview.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_inspect_proto_init() }
@@ -1928,6 +2018,7 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 	}
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
+	file_ampgrant_wire_v1_total_proto_init()
 	file_ampgrant_wire_v1_inspect_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1935,7 +2026,7 @@ func file_ampgrant_wire_v1_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_inspect_proto_rawDesc), len(file_ampgrant_wire_v1_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,7 +134,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8, 0}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Write is one atomic change on behalf of a token. The state machine
@@ -843,11 +843,14 @@ type WriteResult struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if the write was refused and changed nothing.
 	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// For a dry run of a rule batch: the effect on each depot's active rules,
-	// as if every schedule in the batch were active.
-	Previews []*DepotPreview `protobuf:"bytes,3,rep,name=previews,proto3" json:"previews,omitempty"`
-	// Its effect on the fleet and label rules. previews lists the depots that they cover.
-	WidePreview   *WideRuleUpdate `protobuf:"bytes,10,opt,name=wide_preview,json=widePreview,proto3" json:"wide_preview,omitempty"`
+	// For a dry run of rules or of a reading: its effect, as if every saved rule that has not ended were active.
+	Preview *Preview `protobuf:"bytes,11,opt,name=preview,proto3" json:"preview,omitempty"`
+	// Set if a saved rule starts later in some depot: the effect with only those that are active now.
+	ImmediatePreview *Preview `protobuf:"bytes,12,opt,name=immediate_preview,json=immediatePreview,proto3" json:"immediate_preview,omitempty"`
+	// For a dry run: the edits whose old or new rule has a schedule.
+	ScheduleEdits []*ScheduleEdit `protobuf:"bytes,13,rep,name=schedule_edits,json=scheduleEdits,proto3" json:"schedule_edits,omitempty"`
+	// The time by which a dry run has judged schedules.
+	UnixMicros    int64 `protobuf:"varint,14,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,16 +899,226 @@ func (x *WriteResult) GetRefusal() *Refusal {
 	return nil
 }
 
-func (x *WriteResult) GetPreviews() []*DepotPreview {
+func (x *WriteResult) GetPreview() *Preview {
 	if x != nil {
-		return x.Previews
+		return x.Preview
 	}
 	return nil
 }
 
-func (x *WriteResult) GetWidePreview() *WideRuleUpdate {
+func (x *WriteResult) GetImmediatePreview() *Preview {
 	if x != nil {
-		return x.WidePreview
+		return x.ImmediatePreview
+	}
+	return nil
+}
+
+func (x *WriteResult) GetScheduleEdits() []*ScheduleEdit {
+	if x != nil {
+		return x.ScheduleEdits
+	}
+	return nil
+}
+
+func (x *WriteResult) GetUnixMicros() int64 {
+	if x != nil {
+		return x.UnixMicros
+	}
+	return 0
+}
+
+// Preview is a hypothetical change of the depots' active rules or readings.
+type Preview struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It includes the depots that the changed fleet and label rules cover.
+	Depots []*DepotPreview `protobuf:"bytes,1,rep,name=depots,proto3" json:"depots,omitempty"`
+	Wide   *WideRuleUpdate `protobuf:"bytes,2,opt,name=wide,proto3" json:"wide,omitempty"`
+	// Set, without demands, if the change may move the budgets of a total.
+	BudgetQuery   *BudgetQuery `protobuf:"bytes,3,opt,name=budget_query,json=budgetQuery,proto3" json:"budget_query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preview) Reset() {
+	*x = Preview{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preview) ProtoMessage() {}
+
+func (x *Preview) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preview.ProtoReflect.Descriptor instead.
+func (*Preview) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Preview) GetDepots() []*DepotPreview {
+	if x != nil {
+		return x.Depots
+	}
+	return nil
+}
+
+func (x *Preview) GetWide() *WideRuleUpdate {
+	if x != nil {
+		return x.Wide
+	}
+	return nil
+}
+
+func (x *Preview) GetBudgetQuery() *BudgetQuery {
+	if x != nil {
+		return x.BudgetQuery
+	}
+	return nil
+}
+
+// BudgetQuery asks for the budgets that the depots would reach after a change.
+type BudgetQuery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PutTotals []*Rule                `protobuf:"bytes,1,rep,name=put_totals,json=putTotals,proto3" json:"put_totals,omitempty"`
+	// The totals that the change replaces or deletes.
+	RemovedTotalIds []string `protobuf:"bytes,2,rep,name=removed_total_ids,json=removedTotalIds,proto3" json:"removed_total_ids,omitempty"`
+	// Other depots keep the demand that they have reported.
+	Demands       []*DemandPreview `protobuf:"bytes,3,rep,name=demands,proto3" json:"demands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BudgetQuery) Reset() {
+	*x = BudgetQuery{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BudgetQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BudgetQuery) ProtoMessage() {}
+
+func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BudgetQuery.ProtoReflect.Descriptor instead.
+func (*BudgetQuery) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BudgetQuery) GetPutTotals() []*Rule {
+	if x != nil {
+		return x.PutTotals
+	}
+	return nil
+}
+
+func (x *BudgetQuery) GetRemovedTotalIds() []string {
+	if x != nil {
+		return x.RemovedTotalIds
+	}
+	return nil
+}
+
+func (x *BudgetQuery) GetDemands() []*DemandPreview {
+	if x != nil {
+		return x.Demands
+	}
+	return nil
+}
+
+// ScheduleEdit is the edit of one rule in the depots of one time zone.
+type ScheduleEdit struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RuleId   string                 `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	TimeZone string                 `protobuf:"bytes,2,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// Each is absent unless its scope has a depot in the time zone. Only their schedules are set.
+	OldRule       *Rule `protobuf:"bytes,3,opt,name=old_rule,json=oldRule,proto3" json:"old_rule,omitempty"`
+	NewRule       *Rule `protobuf:"bytes,4,opt,name=new_rule,json=newRule,proto3" json:"new_rule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleEdit) Reset() {
+	*x = ScheduleEdit{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleEdit) ProtoMessage() {}
+
+func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleEdit.ProtoReflect.Descriptor instead.
+func (*ScheduleEdit) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ScheduleEdit) GetRuleId() string {
+	if x != nil {
+		return x.RuleId
+	}
+	return ""
+}
+
+func (x *ScheduleEdit) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *ScheduleEdit) GetOldRule() *Rule {
+	if x != nil {
+		return x.OldRule
+	}
+	return nil
+}
+
+func (x *ScheduleEdit) GetNewRule() *Rule {
+	if x != nil {
+		return x.NewRule
 	}
 	return nil
 }
@@ -927,7 +1140,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1152,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1165,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1009,6 +1222,7 @@ type Read struct {
 	//	*Read_Audit
 	//	*Read_ChargerId
 	//	*Read_DryRun
+	//	*Read_Budgets
 	//	*Read_Devices
 	//	*Read_CapHistory
 	//	*Read_Shortfalls
@@ -1019,7 +1233,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1245,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1258,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Read) GetTokenId() string {
@@ -1115,6 +1329,15 @@ func (x *Read) GetDryRun() *Write {
 	return nil
 }
 
+func (x *Read) GetBudgets() *BudgetQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Read_Budgets); ok {
+			return x.Budgets
+		}
+	}
+	return nil
+}
+
 func (x *Read) GetDevices() *DeviceFilter {
 	if x != nil {
 		if x, ok := x.Query.(*Read_Devices); ok {
@@ -1172,6 +1395,10 @@ type Read_DryRun struct {
 	DryRun *Write `protobuf:"bytes,10,opt,name=dry_run,json=dryRun,proto3,oneof"`
 }
 
+type Read_Budgets struct {
+	Budgets *BudgetQuery `protobuf:"bytes,11,opt,name=budgets,proto3,oneof"`
+}
+
 type Read_Devices struct {
 	Devices *DeviceFilter `protobuf:"bytes,20,opt,name=devices,proto3,oneof"`
 }
@@ -1196,6 +1423,8 @@ func (*Read_ChargerId) isRead_Query() {}
 
 func (*Read_DryRun) isRead_Query() {}
 
+func (*Read_Budgets) isRead_Query() {}
+
 func (*Read_Devices) isRead_Query() {}
 
 func (*Read_CapHistory) isRead_Query() {}
@@ -1218,7 +1447,7 @@ type RuleFilter struct {
 
 func (x *RuleFilter) Reset() {
 	*x = RuleFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1459,7 @@ func (x *RuleFilter) String() string {
 func (*RuleFilter) ProtoMessage() {}
 
 func (x *RuleFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1472,7 @@ func (x *RuleFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleFilter.ProtoReflect.Descriptor instead.
 func (*RuleFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RuleFilter) GetTier() string {
@@ -1298,7 +1527,7 @@ type TopologyFilter struct {
 
 func (x *TopologyFilter) Reset() {
 	*x = TopologyFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1539,7 @@ func (x *TopologyFilter) String() string {
 func (*TopologyFilter) ProtoMessage() {}
 
 func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1552,7 @@ func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFilter.ProtoReflect.Descriptor instead.
 func (*TopologyFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyFilter) GetDepotIds() []string {
@@ -1345,7 +1574,7 @@ type DeviceFilter struct {
 
 func (x *DeviceFilter) Reset() {
 	*x = DeviceFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1586,7 @@ func (x *DeviceFilter) String() string {
 func (*DeviceFilter) ProtoMessage() {}
 
 func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1599,7 @@ func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceFilter.ProtoReflect.Descriptor instead.
 func (*DeviceFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeviceFilter) GetDepotId() string {
@@ -1407,7 +1636,7 @@ type DeviceBinding struct {
 
 func (x *DeviceBinding) Reset() {
 	*x = DeviceBinding{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1648,7 @@ func (x *DeviceBinding) String() string {
 func (*DeviceBinding) ProtoMessage() {}
 
 func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1661,7 @@ func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceBinding.ProtoReflect.Descriptor instead.
 func (*DeviceBinding) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeviceBinding) GetChargerId() string {
@@ -1480,7 +1709,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1721,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1734,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditFilter) GetRuleId() string {
@@ -1564,8 +1793,10 @@ type ReadResult struct {
 	// The limit cut the result short.
 	Truncated bool `protobuf:"varint,9,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// For a charger_id query: the depot that counts the charger now.
-	ChargerDepotId    string             `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
-	DryRunResult      *WriteResult       `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
+	ChargerDepotId string       `protobuf:"bytes,10,opt,name=charger_depot_id,json=chargerDepotId,proto3" json:"charger_depot_id,omitempty"`
+	DryRunResult   *WriteResult `protobuf:"bytes,15,opt,name=dry_run_result,json=dryRunResult,proto3" json:"dry_run_result,omitempty"`
+	// For a budgets query: the budgets that would change, as rules.
+	BudgetPreviews    []*DepotPreview    `protobuf:"bytes,18,rep,name=budget_previews,json=budgetPreviews,proto3" json:"budget_previews,omitempty"`
 	AuditGaps         []*AuditGap        `protobuf:"bytes,16,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
 	LatestAuditNumber uint64             `protobuf:"varint,17,opt,name=latest_audit_number,json=latestAuditNumber,proto3" json:"latest_audit_number,omitempty"`
 	Devices           []*DeviceBinding   `protobuf:"bytes,20,rep,name=devices,proto3" json:"devices,omitempty"`
@@ -1581,7 +1812,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1824,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1837,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResult) GetRefusal() *Refusal {
@@ -1686,6 +1917,13 @@ func (x *ReadResult) GetDryRunResult() *WriteResult {
 	return nil
 }
 
+func (x *ReadResult) GetBudgetPreviews() []*DepotPreview {
+	if x != nil {
+		return x.BudgetPreviews
+	}
+	return nil
+}
+
 func (x *ReadResult) GetAuditGaps() []*AuditGap {
 	if x != nil {
 		return x.AuditGaps
@@ -1761,7 +1999,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +2011,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +2024,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditEntry) GetNumber() uint64 {
@@ -1878,7 +2116,7 @@ type AuditGap struct {
 
 func (x *AuditGap) Reset() {
 	*x = AuditGap{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2128,7 @@ func (x *AuditGap) String() string {
 func (*AuditGap) ProtoMessage() {}
 
 func (x *AuditGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2141,7 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditGap) GetTier() string {
@@ -1945,7 +2183,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2195,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2208,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -2027,7 +2265,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2277,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2290,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -2096,7 +2334,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2346,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2359,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -2168,7 +2406,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2418,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2431,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Recovery) GetTokenId() string {
@@ -2289,13 +2527,30 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x02\n" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
-	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12:\n" +
-	"\bpreviews\x18\x03 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\bpreviews\x12C\n" +
-	"\fwide_preview\x18\n" +
-	" \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\vwidePreview\"\x81\x03\n" +
+	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x123\n" +
+	"\apreview\x18\v \x01(\v2\x19.ampgrant.wire.v1.PreviewR\apreview\x12F\n" +
+	"\x11immediate_preview\x18\f \x01(\v2\x19.ampgrant.wire.v1.PreviewR\x10immediatePreview\x12E\n" +
+	"\x0eschedule_edits\x18\r \x03(\v2\x1e.ampgrant.wire.v1.ScheduleEditR\rscheduleEdits\x12\x1f\n" +
+	"\vunix_micros\x18\x0e \x01(\x03R\n" +
+	"unixMicrosJ\x04\b\x03\x10\x04J\x04\b\n" +
+	"\x10\v\"\xb9\x01\n" +
+	"\aPreview\x126\n" +
+	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
+	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\x12@\n" +
+	"\fbudget_query\x18\x03 \x01(\v2\x1d.ampgrant.wire.v1.BudgetQueryR\vbudgetQuery\"\xab\x01\n" +
+	"\vBudgetQuery\x125\n" +
+	"\n" +
+	"put_totals\x18\x01 \x03(\v2\x16.ampgrant.wire.v1.RuleR\tputTotals\x12*\n" +
+	"\x11removed_total_ids\x18\x02 \x03(\tR\x0fremovedTotalIds\x129\n" +
+	"\ademands\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.DemandPreviewR\ademands\"\xaa\x01\n" +
+	"\fScheduleEdit\x12\x17\n" +
+	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x1b\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x121\n" +
+	"\bold_rule\x18\x03 \x01(\v2\x16.ampgrant.wire.v1.RuleR\aoldRule\x121\n" +
+	"\bnew_rule\x18\x04 \x01(\v2\x16.ampgrant.wire.v1.RuleR\anewRule\"\x81\x03\n" +
 	"\aRefusal\x122\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1e.ampgrant.wire.v1.Refusal.CodeR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -2311,7 +2566,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\x8f\x04\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xca\x04\n" +
 	"\x04Read\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x19\n" +
 	"\arule_id\x18\x02 \x01(\tH\x00R\x06ruleId\x124\n" +
@@ -2321,7 +2576,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"charger_id\x18\x06 \x01(\tH\x00R\tchargerId\x122\n" +
 	"\adry_run\x18\n" +
-	" \x01(\v2\x17.ampgrant.wire.v1.WriteH\x00R\x06dryRun\x12:\n" +
+	" \x01(\v2\x17.ampgrant.wire.v1.WriteH\x00R\x06dryRun\x129\n" +
+	"\abudgets\x18\v \x01(\v2\x1d.ampgrant.wire.v1.BudgetQueryH\x00R\abudgets\x12:\n" +
 	"\adevices\x18\x14 \x01(\v2\x1e.ampgrant.wire.v1.DeviceFilterH\x00R\adevices\x12E\n" +
 	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.CapHistoryFilterH\x00R\n" +
 	"capHistory\x12C\n" +
@@ -2358,7 +2614,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12&\n" +
 	"\fafter_number\x18\x05 \x01(\x04H\x00R\vafterNumber\x88\x01\x01\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\tR\x04tierB\x0f\n" +
-	"\r_after_number\"\xa8\a\n" +
+	"\r_after_number\"\xf1\a\n" +
 	"\n" +
 	"ReadResult\x123\n" +
 	"\arefusal\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x12\x1a\n" +
@@ -2372,7 +2628,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\ttruncated\x18\t \x01(\bR\ttruncated\x12(\n" +
 	"\x10charger_depot_id\x18\n" +
 	" \x01(\tR\x0echargerDepotId\x12C\n" +
-	"\x0edry_run_result\x18\x0f \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\fdryRunResult\x129\n" +
+	"\x0edry_run_result\x18\x0f \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\fdryRunResult\x12G\n" +
+	"\x0fbudget_previews\x18\x12 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x0ebudgetPreviews\x129\n" +
 	"\n" +
 	"audit_gaps\x18\x10 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x12.\n" +
 	"\x13latest_audit_number\x18\x11 \x01(\x04R\x11latestAuditNumber\x129\n" +
@@ -2449,7 +2706,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
@@ -2461,82 +2718,96 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*TopologyChange)(nil),   // 7: ampgrant.wire.v1.TopologyChange
 	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
 	(*WriteResult)(nil),      // 9: ampgrant.wire.v1.WriteResult
-	(*Refusal)(nil),          // 10: ampgrant.wire.v1.Refusal
-	(*Read)(nil),             // 11: ampgrant.wire.v1.Read
-	(*RuleFilter)(nil),       // 12: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),   // 13: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),     // 14: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),    // 15: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),      // 16: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),       // 17: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),       // 18: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 19: ampgrant.wire.v1.AuditGap
-	(*Directory)(nil),        // 20: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil),  // 21: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),       // 22: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),         // 23: ampgrant.wire.v1.Recovery
-	nil,                      // 24: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                      // 25: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),          // 26: ampgrant.wire.v1.Reading
-	(*Rule)(nil),             // 27: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 28: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 29: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 30: ampgrant.wire.v1.WideRuleUpdate
-	(*CapHistoryFilter)(nil), // 31: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 32: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 33: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 34: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 35: ampgrant.wire.v1.TotalStatus
+	(*Preview)(nil),          // 10: ampgrant.wire.v1.Preview
+	(*BudgetQuery)(nil),      // 11: ampgrant.wire.v1.BudgetQuery
+	(*ScheduleEdit)(nil),     // 12: ampgrant.wire.v1.ScheduleEdit
+	(*Refusal)(nil),          // 13: ampgrant.wire.v1.Refusal
+	(*Read)(nil),             // 14: ampgrant.wire.v1.Read
+	(*RuleFilter)(nil),       // 15: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),   // 16: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),     // 17: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),    // 18: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),      // 19: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),       // 20: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),       // 21: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 22: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),        // 23: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil),  // 24: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),       // 25: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),         // 26: ampgrant.wire.v1.Recovery
+	nil,                      // 27: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                      // 28: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),          // 29: ampgrant.wire.v1.Reading
+	(*Rule)(nil),             // 30: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 31: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 32: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 33: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),    // 34: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil), // 35: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 36: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 37: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 38: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 39: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	26, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	29, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
 	0,  // 4: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
 	4,  // 5: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	27, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	30, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
 	5,  // 7: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
 	6,  // 8: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
 	6,  // 9: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	28, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	31, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
 	5,  // 11: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	24, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	10, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	29, // 14: ampgrant.wire.v1.WriteResult.previews:type_name -> ampgrant.wire.v1.DepotPreview
-	30, // 15: ampgrant.wire.v1.WriteResult.wide_preview:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	1,  // 16: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	12, // 17: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	13, // 18: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	16, // 19: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
-	2,  // 20: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	14, // 21: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	31, // 22: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	32, // 23: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	10, // 24: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	27, // 25: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	28, // 26: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	18, // 27: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 28: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	19, // 29: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	15, // 30: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	33, // 31: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	34, // 32: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	35, // 33: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	27, // 34: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	27, // 35: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	28, // 36: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	28, // 37: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	21, // 38: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	22, // 39: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
-	8,  // 40: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	23, // 41: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	25, // 42: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	13, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	10, // 14: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	10, // 15: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	12, // 16: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	32, // 17: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	33, // 18: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	11, // 19: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	30, // 20: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	34, // 21: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	30, // 22: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	30, // 23: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	1,  // 24: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
+	15, // 25: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	16, // 26: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	19, // 27: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	2,  // 28: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
+	11, // 29: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	17, // 30: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	35, // 31: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	36, // 32: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	13, // 33: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	30, // 34: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	31, // 35: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	21, // 36: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 37: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	32, // 38: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	22, // 39: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	18, // 40: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	37, // 41: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	38, // 42: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	39, // 43: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	30, // 44: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	30, // 45: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	31, // 46: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	31, // 47: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	24, // 48: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	25, // 49: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	8,  // 50: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
+	26, // 51: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	28, // 52: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_proto_init() }
@@ -2564,25 +2835,26 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[9].OneofWrappers = []any{
+	file_ampgrant_wire_v1_store_proto_msgTypes[12].OneofWrappers = []any{
 		(*Read_RuleId)(nil),
 		(*Read_Rules)(nil),
 		(*Read_Topology)(nil),
 		(*Read_Audit)(nil),
 		(*Read_ChargerId)(nil),
 		(*Read_DryRun)(nil),
+		(*Read_Budgets)(nil),
 		(*Read_Devices)(nil),
 		(*Read_CapHistory)(nil),
 		(*Read_Shortfalls)(nil),
 	}
-	file_ampgrant_wire_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,11 @@ func (d *Depot) ResolveVoltage() int32 {
 	return cmp.Or(d.GetVoltage(), topology.DefaultVoltage)
 }
 
+// ResolveTimeZone returns the name of a depot's time zone, or its default.
+func ResolveTimeZone(name string) string {
+	return cmp.Or(name, "UTC")
+}
+
 // ResolveProtocol returns Protocol or its default.
 func (c *Charger) ResolveProtocol() topology.Protocol {
 	return cmp.Or(topology.Protocol(c.Protocol), topology.ProtocolNative)

@@ -116,6 +116,24 @@ func (s Schedule) FindNextStart(after time.Time, location *time.Location) (start
 	return s.FindNextChange(after, location)
 }
 
+// OccursInEveryZone reports whether the rule is certain to be active at or after from, whatever the time zone.
+func (s Schedule) OccursInEveryZone(from time.Time) bool {
+	firstMicros := max(s.startMicros, from.UnixMicro())
+	if s.window.weekdays == 0 {
+		return s.endMicros > firstMicros
+	}
+	// A change to daylight-saving time can skip the window of one week.
+	return s.endMicros > firstMicros+2*microsPerWeek+microsPerDay
+}
+
+// FindFirstActiveInstant returns from if the rule is active then in location, and otherwise its next start.
+func (s Schedule) FindFirstActiveInstant(from time.Time, location *time.Location) (instant time.Time, exists bool) {
+	if s.IsActiveAt(from, location) {
+		return from, true
+	}
+	return s.FindNextChange(from, location)
+}
+
 // FindNextChange returns the first instant later than after at which the rule
 // turns active or inactive in location.
 func (s Schedule) FindNextChange(after time.Time, location *time.Location) (change time.Time, exists bool) {

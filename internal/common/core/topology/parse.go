@@ -1,9 +1,6 @@
 package topology
 
 import (
-	"time"
-	_ "time/tzdata" // Time zones work on a host without a time zone database.
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 )
@@ -28,16 +25,4 @@ func (f *Fleet) ValidateOnHost() error {
 		errs.AddElement("depots", index, f.Depots[index].CheckTimeZone())
 	}
 	return errs.Err()
-}
-
-// CheckTimeZone checks that the depot's time zone exists, unless Validate refuses
-// its form. The answer depends on the host, so a replicated state machine must not call it.
-func (d *Depot) CheckTimeZone() error {
-	if !isTimeZoneName(d.TimeZone) {
-		return nil
-	}
-	if _, err := time.LoadLocation(d.TimeZone); err != nil {
-		return newTimeZoneError(d.TimeZone)
-	}
-	return nil
 }

@@ -119,30 +119,3 @@ func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Am
 	slices.SortStableFunc(blockers, func(a, b *wire.Blocker) int { return cmp.Compare(b.LeaseRemainingMs, a.LeaseRemainingMs) })
 	return blockers
 }
-
-// Preview returns the targets that a change of the active rules would alter, once all cuts are in force.
-// wide is nil unless the change includes other wide rules.
-func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []*wire.TargetChange {
-	p := newPlanner(s.layout)
-	s.allocatePreview(p, s.policy)
-	oldTargets := slices.Clone(p.targets)
-	limits := s.policy.Clone()
-	if wide != nil {
-		limits.SetWideRules(wide.Select(s.summary.Labels, s.timeZone))
-	}
-	limits.Apply(change.PutRules, change.DeletedRuleIds)
-	if change.Reading != nil {
-		limits.SetBaseLoad(s.previewReading(change.Reading))
-	}
-	s.allocatePreview(p, limits)
-	var changes []*wire.TargetChange
-	for index, amps := range p.targets {
-		if amps != oldTargets[index] {
-			changes = append(changes, &wire.TargetChange{
-				DepotId: s.summary.DepotId, ChargerId: s.layout.Chargers[index].ID,
-				OldTargetAmps: int32(oldTargets[index]), NewTargetAmps: int32(amps), Plugged: s.chargers[index].demand.MaxAmps > 0,
-			})
-		}
-	}
-	return changes
-}

@@ -256,5 +256,5 @@ func (r *Reconciler) getWorstCaseHold() unit.Amps {
 	if !r.policy.HasLowReading() {
 		return 0
 	}
-	return r.getRootAmps(r.layout.SumMaxBaseLoad(), r.authority.GetWorstCaseSums())
+	return getRootAmps(r.layout, r.layout.SumMaxBaseLoad(), r.authority.GetWorstCaseSums())
 }

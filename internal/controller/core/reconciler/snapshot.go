@@ -17,7 +17,7 @@ import (
 
 // Snapshot is a copy of what queries need, so that they run without the reconciler.
 // Taking one costs time in proportion to the depot's chargers, whatever its rules.
-// Its methods may run concurrently, except that calls of Preview must not overlap.
+// Its methods may run concurrently, except that calls of Preview and PreviewDemand must not overlap.
 type Snapshot struct {
 	summary       *wire.DepotSummary
 	layout        *layout.Layout
@@ -34,6 +34,9 @@ type Snapshot struct {
 	chargers []chargerView
 	demands  []allocator.Demand
 	loads    []load
+	// silentAmps and budgetIDs are the inputs of a demandModel.
+	silentAmps []unit.Amps
+	budgetIDs  []string
 
 	scheduled       schedule.Rules
 	calendar        schedule.Calendar
@@ -87,6 +90,8 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 		chargers:        make([]chargerView, len(r.chargers)),
 		demands:         slices.Clone(r.demands),
 		loads:           r.appendLoads(make([]load, 0, len(r.chargers))),
+		silentAmps:      r.listSilentAmps(a.GetExposureAfterSteps),
+		budgetIDs:       slices.Clone(r.totals.budgetIDs),
 		scheduled:       r.future.rules.Clone(),
 		calendar:        r.future.getCalendar(),
 		storeTime:       a.GetClock().GetPassedTime(),

@@ -6,7 +6,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -60,7 +59,7 @@ func (r *Reconciler) reportBudgets(now unit.Instant) {
 		return
 	}
 	if t.demand == nil || t.demandRevision != r.shared.Revision {
-		t.demand, t.demandRevision = r.computeDemand(), r.shared.Revision
+		t.demand, t.demandRevision = r.newDemandModel().computeDemand(r.policy, t.budgetIDs), r.shared.Revision
 	}
 	report := &wire.BudgetReport{Demand: t.demand}
 	for _, id := range t.budgetIDs {
@@ -81,8 +80,8 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 		bounds, _ := a.GetBounds()
 		baseLoad := r.policy.BaseLoad
 		return &wire.BudgetUsage{
-			Version: budget.Version, HeldAmps: int32(max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold())),
-			FixedAmps:    int32(max(r.sumFixed(baseLoad, a.GetExposureAfterSteps), r.sumFixed(maxBaseLoad, a.GetExposureAfterSteps))),
+			Version: budget.Version, HeldAmps: int32(max(unit.Amps(*budget.MaxAmps), getRootAmps(r.layout, baseLoad, bounds), r.getWorstCaseHold())),
+			FixedAmps:    int32(r.newDemandModel().sumHighestFixed(baseLoad)),
 			BaseLoadAmps: int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root))), MaxBaseLoadAmps: maxBaseLoadAmps,
 		}
 	}
@@ -96,89 +95,19 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 		return usage
 	}
 	usage.HeldFromUnixMicros, usage.BaseLoadAmps, usage.MaxBaseLoadAmps = int64(startsAt), maxBaseLoadAmps, maxBaseLoadAmps
-	usage.FixedAmps = int32(r.sumFixed(maxBaseLoad, func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) }))
+	model := demandModel{planner: r.planner, fixed: r.listSilentAmps(func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) })}
+	usage.FixedAmps = int32(model.sumFixed(maxBaseLoad))
 	// The latest horizon up to the start has the budget's cap, or a lower one. Without any, the rating
 	// is within the budget, but a lowered rating may still be pending.
 	bounds, _ := a.GetBounds()
-	boundAmps := max(r.layout.Circuits[r.layout.Root].RatingAmps, r.getRootAmps(r.policy.BaseLoad, bounds))
+	boundAmps := max(r.layout.Circuits[r.layout.Root].RatingAmps, getRootAmps(r.layout, r.policy.BaseLoad, bounds))
 	for position, h := range f.plan.Horizons {
 		if h.StartsAt <= startsAt {
-			boundAmps = r.getRootAmps(maxBaseLoad, a.GetHorizonSums(position))
+			boundAmps = getRootAmps(r.layout, maxBaseLoad, a.GetHorizonSums(position))
 		}
 	}
 	usage.HeldAmps = max(usage.HeldAmps, int32(boundAmps))
 	return usage
-}
-
-// getRootAmps returns the current on the root's most loaded phase.
-func (r *Reconciler) getRootAmps(baseLoad, sums layout.Counters) (amps unit.Amps) {
-	for phase, baseLoadAmps := range r.layout.GetPhases(baseLoad, r.layout.Root) {
-		amps = max(amps, baseLoadAmps+r.layout.GetPhases(sums, r.layout.Root)[phase])
-	}
-	return amps
-}
-
-func (r *Reconciler) sumChargers(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
-	sums := r.layout.NewCounters()
-	for index := range r.chargers {
-		if amps := getAmps(index); amps > 0 {
-			sums.Add(&r.layout.Chargers[index], amps)
-		}
-	}
-	return r.getRootAmps(baseLoad, sums)
-}
-
-// sumFixed counts the silent chargers only.
-func (r *Reconciler) sumFixed(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
-	return r.sumChargers(baseLoad, func(index int) unit.Amps {
-		if r.chargers[index].condition != silent {
-			return 0
-		}
-		return getAmps(index)
-	})
-}
-
-// computeDemand allocates as if the depot had no budgets.
-func (r *Reconciler) computeDemand() *wire.DepotDemand {
-	limits := r.policy.Clone()
-	limits.Apply(nil, r.totals.budgetIDs)
-	fixed, targets := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(r.chargers)), make([]unit.Amps, len(r.chargers))
-	for index := range r.chargers {
-		if r.chargers[index].condition == silent {
-			fixed[index] = r.authority.GetExposureAfterSteps(index)
-		}
-	}
-	r.planner.allocator.Allocate(limits, r.demands, fixed, targets)
-
-	fixedAmps := r.sumFixed(limits.BaseLoad, r.authority.GetExposureAfterSteps)
-	sumBesideFixed := func(getAmps func(index int) unit.Amps) unit.Amps {
-		return r.sumChargers(limits.BaseLoad, func(index int) unit.Amps {
-			if fixed[index] != allocator.NotFixed {
-				return fixed[index]
-			}
-			return getAmps(index)
-		}) - fixedAmps
-	}
-	demand := &wire.DepotDemand{
-		StandbyAmps:  int32(sumBesideFixed(func(index int) unit.Amps { return targets[index] })),
-		FallbackAmps: int32(sumBesideFixed(func(index int) unit.Amps { return r.layout.Chargers[index].FallbackAmps })),
-	}
-	demand.VehicleAmps = int32(sumBesideFixed(func(index int) unit.Amps {
-		if r.demands[index].MaxAmps == 0 && !r.layout.ReserveStandby {
-			return 0
-		}
-		return targets[index]
-	}))
-	demand.MinimumAmps = int32(sumBesideFixed(func(index int) unit.Amps {
-		if r.demands[index].MaxAmps == 0 || targets[index] == 0 {
-			return 0
-		}
-		lowerAmps := r.planner.getLowerAmps(index, r.demands)
-		demand.AddVehicle(int32(lowerAmps), r.demands[index].EnergyWh)
-		// Admission gives each vehicle its floor before it admits the next.
-		return min(max(lowerAmps, limits.Chargers[index].FloorAmps), targets[index])
-	}))
-	return demand
 }
 
 // addBudgetBlockers names the chargers that exceed the depot's budget of a total. Only

@@ -25,7 +25,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
-		return s.previewRuleBatch(token, edits)
+		return s.previewRuleBatch(edits)
 	}
 	s.revision++
 	s.recordBatchAudit(token.Id, edits)

@@ -56,6 +56,15 @@ func (s *State) repeatRefusal(write *wire.Write, caller *wire.Token) *wire.Refus
 		"an earlier transmission of this call was refused, so nothing was saved; make a new call")
 }
 
+// isRepetition reports whether a write with the same idempotency key has been applied.
+func (s *State) isRepetition(prepared *wire.ClientWrite, caller *wire.Token) bool {
+	if len(prepared.KeyHash) != keyHashBytes {
+		return false
+	}
+	earlier, exists := s.selectKeyTables(prepared.Write, caller).findRecord(keyHash(prepared.KeyHash))
+	return exists && earlier.version != refusedVersion
+}
+
 // keyTables are the tables that keep a write's key. reserved may be nil.
 type keyTables struct {
 	shared, reserved *idempotencyTable

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -203,7 +202,7 @@ func findCapLoosening(rule *wire.Rule, before, after *configView) string {
 
 // findSiteLoosening compares the settings of a depot by which rules are interpreted.
 func findSiteLoosening(rule *wire.Rule, before, after *wire.Depot) string {
-	if rule.Daily != nil && cmp.Or(before.TimeZone, "UTC") != cmp.Or(after.TimeZone, "UTC") {
+	if rule.Daily != nil && wire.ResolveTimeZone(before.TimeZone) != wire.ResolveTimeZone(after.TimeZone) {
 		return "its daily window shifts with the time_zone of depot " + after.Id
 	}
 	if isInWatts := rule.MaxWatts != nil || rule.TotalMaxWatts != nil; isInWatts && after.ResolveVoltage() < before.ResolveVoltage() {

@@ -1,59 +1,131 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// batchPreview collects the effect of a batch on the depots' active rules, as if every
-// schedule in the batch were active.
-type batchPreview struct {
-	state  *State
-	depots map[string]*wire.DepotPreview
-	wide   *wire.WideRuleUpdate
-	// wideScopes has the formatted labels of the scopes whose depots are listed.
-	wideScopes map[string]bool
-}
-
-func (s *State) previewRuleBatch(caller *wire.Token, edits []ruleEdit) *wire.WriteResult {
-	preview := &batchPreview{state: s, depots: map[string]*wire.DepotPreview{}, wide: s.newWideUpdate(), wideScopes: map[string]bool{}}
+// previewRuleBatch describes a batch that has passed all checks.
+func (s *State) previewRuleBatch(edits []ruleEdit) *wire.WriteResult {
+	// The applier needs only the refusal of a dry run, and a preview may visit every depot.
+	if !s.isView() {
+		return &wire.WriteResult{}
+	}
+	scopes := &scopeCache{state: s, wideScopes: map[string]*scopeTargets{}}
+	whenActive, immediate := newBatchPreview(s, false), newBatchPreview(s, true)
+	result := &wire.WriteResult{UnixMicros: s.clock.unixMicros}
 	for index := range edits {
 		if s.isQueryCanceled() {
 			break
 		}
-		preview.addEdit(&edits[index])
+		edit := &edits[index]
+		oldTargets, newTargets := scopes.findTargets(edit.oldRule), scopes.findTargets(edit.newRule)
+		for _, preview := range [...]*batchPreview{whenActive, immediate} {
+			preview.removeRule(edit.oldRule.rule, oldTargets)
+			preview.putRule(edit.newRule.rule, newTargets)
+		}
+		result.ScheduleEdits = appendScheduleEdits(result.ScheduleEdits, edit, oldTargets.timeZones, newTargets.timeZones)
 	}
-	preview.addBudgets(caller, edits)
-	result := &wire.WriteResult{Previews: getSortedValues(preview.depots)}
-	if len(preview.wideScopes) > 0 {
-		result.WidePreview = preview.wide
+	result.Preview = whenActive.build()
+	if slices.ContainsFunc(result.ScheduleEdits, s.clock.startsLater) {
+		result.ImmediatePreview = immediate.build()
 	}
 	return result
 }
 
-// addEdit relies on deletions being applied before puts.
-func (p *batchPreview) addEdit(edit *ruleEdit) {
-	oldRule, newRule := edit.oldRule.rule, edit.newRule.rule
-	switch {
-	case edit.isUpdate:
-	case oldRule.IsWide():
-		p.listWideScope(oldRule.Scope)
-		p.wide.DeletedRuleIds = append(p.wide.DeletedRuleIds, oldRule.Id)
-	default:
-		for _, depot := range p.state.appendActiveDepots(nil, edit.oldRule) {
-			preview := p.getDepot(depot.id)
-			preview.DeletedRuleIds = append(preview.DeletedRuleIds, oldRule.Id)
+// scopeTargets has the depots of a scope, and their distinct time zones in order.
+type scopeTargets struct {
+	depots    []*depot
+	timeZones []string
+}
+
+// scopeCache resolves each fleet or label scope of a batch once.
+type scopeCache struct {
+	state *State
+	// wideScopes is by formatted labels.
+	wideScopes map[string]*scopeTargets
+}
+
+func (c *scopeCache) findTargets(resolved resolvedRule) *scopeTargets {
+	if !resolved.rule.IsWide() {
+		return c.state.findTargets(resolved)
+	}
+	key := formatLabels(resolved.rule.Scope.Labels)
+	if c.wideScopes[key] == nil {
+		c.wideScopes[key] = c.state.findTargets(resolved)
+	}
+	return c.wideScopes[key]
+}
+
+func (s *State) findTargets(resolved resolvedRule) *scopeTargets {
+	targets := &scopeTargets{depots: s.appendTargetDepots(nil, resolved)}
+	for _, depot := range targets.depots {
+		zone := wire.ResolveTimeZone(depot.summary.timeZone)
+		if index, exists := slices.BinarySearch(targets.timeZones, zone); !exists {
+			targets.timeZones = slices.Insert(targets.timeZones, index, zone)
 		}
 	}
-	if newRule.IsWide() {
-		p.listWideScope(newRule.Scope)
-		unscheduled := newRule.CloneVT()
-		unscheduled.StartUnixMicros, unscheduled.EndUnixMicros, unscheduled.Daily = nil, nil, nil
-		p.wide.PutRules = append(p.wide.PutRules, unscheduled)
+	return targets
+}
+
+// batchPreview collects the effect of a batch on the depots' active rules. Owners apply
+// its deletions before its puts.
+type batchPreview struct {
+	state *State
+	// followsSchedules leaves out a saved rule where it starts later. Otherwise it counts as active.
+	followsSchedules bool
+	depots           map[string]*wire.DepotPreview
+	wide             *wire.WideRuleUpdate
+	listedScopes     map[*scopeTargets]bool
+	budgetQuery      *wire.BudgetQuery
+}
+
+func newBatchPreview(s *State, followsSchedules bool) *batchPreview {
+	return &batchPreview{
+		state: s, followsSchedules: followsSchedules, depots: map[string]*wire.DepotPreview{},
+		wide: s.newWideUpdate(), listedScopes: map[*scopeTargets]bool{}, budgetQuery: &wire.BudgetQuery{},
+	}
+}
+
+// removeRule accepts an absent rule, which has no targets.
+func (p *batchPreview) removeRule(rule *wire.Rule, targets *scopeTargets) {
+	if rule.IsWide() {
+		p.listDepots(targets)
+		p.wide.DeletedRuleIds = append(p.wide.DeletedRuleIds, rule.Id)
+		// In an edit of effects only, rule has the new ones.
+		if stored, _ := p.state.rules.wide.Get(rule.Id); stored.IsTotal() {
+			p.budgetQuery.RemovedTotalIds = append(p.budgetQuery.RemovedTotalIds, rule.Id)
+		}
 		return
 	}
-	for _, depot := range p.state.appendTargetDepots(nil, edit.newRule) {
+	for _, depot := range targets.depots {
 		preview := p.getDepot(depot.id)
-		preview.PutRules = append(preview.PutRules, newRule)
+		preview.DeletedRuleIds = append(preview.DeletedRuleIds, rule.Id)
+	}
+}
+
+func (p *batchPreview) putRule(rule *wire.Rule, targets *scopeTargets) {
+	if rule == nil || p.state.clock.hasRuleEnded(rule) {
+		return
+	}
+	if hasSchedule(rule) && !p.followsSchedules {
+		rule = rule.CloneVT()
+		rule.StartUnixMicros, rule.EndUnixMicros, rule.Daily = nil, nil, nil
+	}
+	if rule.IsTotal() {
+		p.budgetQuery.PutTotals = append(p.budgetQuery.PutTotals, rule)
+	}
+	if rule.IsWide() {
+		p.listDepots(targets)
+		p.wide.PutRules = append(p.wide.PutRules, rule)
+		return
+	}
+	for _, depot := range targets.depots {
+		if p.state.clock.isRuleActive(rule, depot) {
+			preview := p.getDepot(depot.id)
+			preview.PutRules = append(preview.PutRules, rule)
+		}
 	}
 }
 
@@ -64,18 +136,33 @@ func (p *batchPreview) getDepot(id string) *wire.DepotPreview {
 	return p.depots[id]
 }
 
-func (p *batchPreview) listWideScope(scope *wire.Scope) {
-	key := formatLabels(scope.Labels)
-	if p.wideScopes[key] {
+func (p *batchPreview) listDepots(targets *scopeTargets) {
+	if p.listedScopes[targets] {
 		return
 	}
-	p.wideScopes[key] = true
-	for summary := range p.state.iterateLabeledDepots(scope.Labels) {
-		p.getDepot(summary.id)
+	p.listedScopes[targets] = true
+	for _, depot := range targets.depots {
+		p.getDepot(depot.id)
 	}
-	for _, depot := range p.state.sortedDepots {
-		if scope.Fleet && depot.summary != nil {
-			p.getDepot(depot.id)
-		}
+}
+
+func (p *batchPreview) build() *wire.Preview {
+	preview := p.state.newPreview(getSortedValues(p.depots)...)
+	if len(p.listedScopes) > 0 {
+		preview.Wide = p.wide
 	}
+	if len(p.budgetQuery.PutTotals)+len(p.budgetQuery.RemovedTotalIds) > 0 {
+		preview.BudgetQuery = p.budgetQuery
+	}
+	return preview
+}
+
+// newPreview asks for the budgets if a total covers one of the depots, because any
+// change of that depot's demand moves current to or from the others.
+func (s *State) newPreview(depots ...*wire.DepotPreview) *wire.Preview {
+	preview := &wire.Preview{Depots: depots}
+	if slices.ContainsFunc(depots, func(changed *wire.DepotPreview) bool { return s.depots[changed.DepotId].demand != nil }) {
+		preview.BudgetQuery = &wire.BudgetQuery{}
+	}
+	return preview
 }

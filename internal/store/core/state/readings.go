@@ -54,7 +54,7 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 		}
 	}
 	if write.DryRun {
-		return &wire.WriteResult{Previews: []*wire.DepotPreview{{DepotId: target.id, Reading: saved}}}
+		return &wire.WriteResult{Preview: s.newPreview(&wire.DepotPreview{DepotId: target.id, Reading: saved})}
 	}
 	s.revision++
 	target.readings = append(target.listReadingsExcept(isReplaced), saved)

@@ -127,10 +127,8 @@ func TestDryRunPreviewsAndChangesNothing(t *testing.T) {
 	version := h.requireSaved(newRuleWrite("utility", "cap", newRule("utility", northScope)))
 	scheduled := newRule("utility", southScope)
 	scheduled.Daily = &wire.DailyWindow{Start: "22:00", End: "23:00"}
-	write := newRuleWrite("utility", "cap", scheduled)
-	write.DryRun = true
 
-	previews := h.submitWrite(write).Previews
+	previews := h.previewWrite(newRuleWrite("utility", "cap", scheduled)).Preview.Depots
 
 	require.Len(t, previews, 2)
 	assert.Equal(t, []string{"cap"}, previews[0].DeletedRuleIds)

@@ -55,18 +55,10 @@ func listEditedIDs(edits []ruleEdit) map[string]bool {
 	return isEdited
 }
 
-// changesTotals reports whether a batch saves, replaces or deletes a total.
-func (t *totalTable) changesTotals(batch *wire.RuleBatch) bool {
-	return slices.ContainsFunc(batch.GetOperations(), func(operation *wire.RuleOperation) bool {
-		return operation.Rule.IsTotal() || t.findTotal(operation.Id) != nil
-	})
-}
-
-// cloneForRead copies the totals that a query or dry run reads.
+// cloneForRead copies the totals that a query reads.
 func (t *totalTable) cloneForRead(read *wire.Read) (clone totalTable) {
-	readsAll := t.changesTotals(read.GetDryRun().GetRules())
 	for _, total := range t.list {
-		if readsAll || total.rule.Id == read.GetRuleId() {
+		if read.GetBudgets() != nil || total.rule.Id == read.GetRuleId() {
 			clone.list = append(clone.list, total.clone())
 		}
 	}
@@ -104,41 +96,4 @@ func (s *State) isTotalHeld(total *total, isSelected func(*wire.Budget) bool) bo
 		free.Take(s.depots[budget.DepotId].listWeights(total.rule, 0), budget.HeldAmps)
 	}
 	return slices.Min(free) >= 0
-}
-
-// addBudgets adds the budgets that the depots would reach, if the batch changes any total.
-func (p *batchPreview) addBudgets(caller *wire.Token, edits []ruleEdit) {
-	s, isEdited := p.state, listEditedIDs(edits)
-	var totals []*total
-	for _, rule := range p.wide.PutRules {
-		if rule.IsTotal() {
-			totals = append(totals, s.buildTotal(rule, s.totals.findTotal(rule.Id)))
-		}
-	}
-	isChanged := len(totals) > 0
-	for _, total := range s.totals.list {
-		if !isEdited[total.rule.Id] {
-			totals = append(totals, total.clone())
-			continue
-		}
-		isChanged = true
-		for _, budget := range total.budgets {
-			preview := p.getDepot(budget.DepotId)
-			preview.DeletedRuleIds = append(preview.DeletedRuleIds, wire.GetBudgetID(total.rule.Id))
-		}
-	}
-	if !isChanged {
-		return
-	}
-	for _, entry := range s.planBudgets(totals).entries {
-		budget := entry.budget
-		isUnchanged := budget.Amps == entry.goalAmps && budget.Version != 0
-		// An overlapping total may pass current to depots that the caller cannot see.
-		if isUnchanged || budget.IsScheduled || !s.canAccessDepot(caller, budget.DepotId) {
-			continue
-		}
-		budget.Amps = entry.goalAmps
-		preview := p.getDepot(budget.DepotId)
-		preview.PutRules = append(preview.PutRules, budget.BuildRule(entry.total.rule))
-	}
 }

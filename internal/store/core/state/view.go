@@ -56,7 +56,7 @@ func (s *State) TakeView(read *wire.Read) *View {
 		copied.removedBindings = maps.Clone(s.removedBindings)
 	}
 	copied.totals = s.totals.cloneForRead(read)
-	readsRecords := !isTopologyOrAudit && !isAboutRules || s.totals.changesTotals(read.GetDryRun().GetRules())
+	readsRecords := !isTopologyOrAudit && !isAboutRules
 	for index, depot := range s.sortedDepots {
 		if view.depots[index] = *depot; !readsRecords {
 			view.depots[index].records = nil
@@ -67,16 +67,25 @@ func (s *State) TakeView(read *wire.Read) *View {
 	return view
 }
 
+// AdvanceClock makes a dry run judge schedules at unixMicros, as the write's entry would.
+// The state's clock is that of its latest entry, which may be a minute old.
+func (v *View) AdvanceClock(unixMicros int64) {
+	v.state.clock.unixMicros = max(v.state.clock.unixMicros, unixMicros)
+}
+
 // Read answers the view's query, or returns nil if isCanceled has reported true. It
 // may run concurrently with any method of the State. Call it once.
 func (v *View) Read(isCanceled func() bool) *wire.ReadResult {
 	v.linkDepots()
 	v.state.isCanceled = isCanceled
 	var result *wire.ReadResult
-	if write := v.read.GetDryRun(); write != nil {
-		write.DryRun = true
-		result = &wire.ReadResult{DryRunResult: v.state.applyKeyedWrite(&wire.ClientWrite{Write: write})}
-	} else {
+	switch query := v.read.Query.(type) {
+	case *wire.Read_DryRun:
+		query.DryRun.DryRun = true
+		result = &wire.ReadResult{DryRunResult: v.state.applyKeyedWrite(&wire.ClientWrite{Write: query.DryRun})}
+	case *wire.Read_Budgets:
+		result = v.state.previewBudgets(v.read.TokenId, query.Budgets)
+	default:
 		result = v.state.Read(v.read).Decode()
 	}
 	if isCanceled() {
@@ -96,7 +105,11 @@ func (v *View) linkDepots() {
 	}
 }
 
+func (s *State) isView() bool {
+	return s.isCanceled != nil
+}
+
 // isQueryCanceled lets a scan end early. It is false outside a View.
 func (s *State) isQueryCanceled() bool {
-	return s.isCanceled != nil && s.isCanceled()
+	return s.isView() && s.isCanceled()
 }

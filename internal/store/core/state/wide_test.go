@@ -43,11 +43,11 @@ func TestADryRunOfWideRulesListsThemOnce(t *testing.T) {
 	}
 
 	deletion := preview("cap", nil)
-	assert.Equal(t, []string{"cap"}, deletion.WidePreview.DeletedRuleIds)
-	require.Len(t, deletion.Previews, 1)
-	assert.True(t, deletion.Previews[0].EqualVT(&wire.DepotPreview{DepotId: "south"}))
+	assert.Equal(t, []string{"cap"}, deletion.Preview.Wide.DeletedRuleIds)
+	require.Len(t, deletion.Preview.Depots, 1)
+	assert.True(t, deletion.Preview.Depots[0].EqualVT(&wire.DepotPreview{DepotId: "south"}))
 
 	addition := preview("tariff", scheduled)
-	assert.Len(t, addition.Previews, 2)
-	assert.Nil(t, addition.WidePreview.PutRules[0].Daily, "a preview shows the rule as active")
+	assert.Len(t, addition.Preview.Depots, 2)
+	assert.Nil(t, addition.Preview.Wide.PutRules[0].Daily, "a preview shows the rule as active")
 }

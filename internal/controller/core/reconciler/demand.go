@@ -1,0 +1,98 @@
+package reconciler
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// demandModel computes what a depot asks of the totals, for reports and for previews.
+type demandModel struct {
+	planner *planner
+	demands []allocator.Demand
+	// fixed has the current of each silent charger, and allocator.NotFixed for the others.
+	fixed []unit.Amps
+}
+
+func (r *Reconciler) newDemandModel() demandModel {
+	return demandModel{r.planner, r.demands, r.listSilentAmps(r.authority.GetExposureAfterSteps)}
+}
+
+func (r *Reconciler) listSilentAmps(getAmps func(index int) unit.Amps) []unit.Amps {
+	fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(r.chargers))
+	for index := range r.chargers {
+		if r.chargers[index].condition == silent {
+			fixed[index] = getAmps(index)
+		}
+	}
+	return fixed
+}
+
+// getRootAmps returns the current on the root's most loaded phase.
+func getRootAmps(depot *layout.Layout, baseLoad, sums layout.Counters) (amps unit.Amps) {
+	for phase, baseLoadAmps := range depot.GetPhases(baseLoad, depot.Root) {
+		amps = max(amps, baseLoadAmps+depot.GetPhases(sums, depot.Root)[phase])
+	}
+	return amps
+}
+
+// sumChargers returns the root's current if each charger that is not silent draws getAmps.
+func (m demandModel) sumChargers(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
+	depot := m.planner.layout
+	sums := depot.NewCounters()
+	for index, amps := range m.fixed {
+		if amps == allocator.NotFixed {
+			amps = getAmps(index)
+		}
+		if amps > 0 {
+			sums.Add(&depot.Chargers[index], amps)
+		}
+	}
+	return getRootAmps(depot, baseLoad, sums)
+}
+
+// sumFixed counts the silent chargers only.
+func (m demandModel) sumFixed(baseLoad layout.Counters) unit.Amps {
+	return m.sumChargers(baseLoad, func(int) unit.Amps { return 0 })
+}
+
+// sumHighestFixed is sumFixed now or after all readings end, whichever is higher.
+func (m demandModel) sumHighestFixed(baseLoad layout.Counters) unit.Amps {
+	return max(m.sumFixed(baseLoad), m.sumFixed(m.planner.layout.SumMaxBaseLoad()))
+}
+
+// computeDemand allocates as if the depot had no budgets.
+func (m demandModel) computeDemand(budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
+	depot, limits, targets := m.planner.layout, budgeted.Clone(), make([]unit.Amps, len(m.demands))
+	limits.Apply(nil, budgetIDs)
+	m.planner.allocator.Allocate(limits, m.demands, m.fixed, targets)
+
+	fixedAmps := m.sumFixed(limits.BaseLoad)
+	sumBesideFixed := func(getAmps func(index int) unit.Amps) int32 {
+		return int32(m.sumChargers(limits.BaseLoad, getAmps) - fixedAmps)
+	}
+	demand := &wire.DepotDemand{
+		StandbyAmps:  sumBesideFixed(func(index int) unit.Amps { return targets[index] }),
+		FallbackAmps: sumBesideFixed(func(index int) unit.Amps { return depot.Chargers[index].FallbackAmps }),
+	}
+	demand.VehicleAmps = sumBesideFixed(func(index int) unit.Amps {
+		if m.demands[index].MaxAmps == 0 && !depot.ReserveStandby {
+			return 0
+		}
+		return targets[index]
+	})
+	demand.MinimumAmps = sumBesideFixed(func(index int) unit.Amps {
+		if m.demands[index].MaxAmps == 0 || targets[index] == 0 {
+			return 0
+		}
+		lowerAmps := m.planner.getLowerAmps(index, m.demands)
+		demand.AddVehicle(int32(lowerAmps), m.demands[index].EnergyWh)
+		// Admission gives each vehicle its floor before it admits the next.
+		return min(max(lowerAmps, limits.Chargers[index].FloorAmps), targets[index])
+	})
+	return demand
+}

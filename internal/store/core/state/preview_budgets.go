@@ -1,0 +1,64 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// previewBudgets divides the totals as they would be after a change, and returns the
+// budgets that differ. It modifies the totals and depots, so it needs a View.
+func (s *State) previewBudgets(tokenID string, query *wire.BudgetQuery) *wire.ReadResult {
+	caller, refusal := s.authenticate(tokenID)
+	if refusal != nil {
+		return &wire.ReadResult{Refusal: refusal}
+	}
+	preview := newBatchPreview(s, true)
+	var totals []*total
+	for _, rule := range query.PutTotals {
+		totals = append(totals, s.buildTotal(rule, s.totals.findTotal(rule.Id)))
+	}
+	for _, total := range s.totals.list {
+		if !slices.Contains(query.RemovedTotalIds, total.rule.Id) {
+			totals = append(totals, total)
+			continue
+		}
+		for _, budget := range total.budgets {
+			depot := preview.getDepot(budget.DepotId)
+			depot.DeletedRuleIds = append(depot.DeletedRuleIds, wire.GetBudgetID(total.rule.Id))
+		}
+	}
+	// The order decides who gets the remainder of a division.
+	slices.SortFunc(totals, func(a, b *total) int { return cmp.Compare(a.rule.Id, b.rule.Id) })
+	s.assumeDemands(totals, query.Demands)
+	for _, entry := range s.planBudgets(totals).entries {
+		budget := entry.budget
+		isUnchanged := budget.Amps == entry.goalAmps && budget.Version != 0
+		// An overlapping total may pass current to depots that the caller cannot see.
+		if isUnchanged || budget.IsScheduled || !s.canAccessDepot(caller, budget.DepotId) {
+			continue
+		}
+		budget.Amps = entry.goalAmps
+		depot := preview.getDepot(budget.DepotId)
+		depot.PutRules = append(depot.PutRules, budget.BuildRule(entry.total.rule))
+	}
+	return &wire.ReadResult{BudgetPreviews: getSortedValues(preview.depots)}
+}
+
+// assumeDemands treats demands as the owners' reports on their budgets.
+func (s *State) assumeDemands(totals []*total, demands []*wire.DemandPreview) {
+	demandsByDepot := make(map[string]*wire.DemandPreview, len(demands))
+	for _, demand := range demands {
+		demandsByDepot[demand.DepotId] = demand
+	}
+	for _, total := range totals {
+		for _, budget := range total.budgets {
+			if report := demandsByDepot[budget.DepotId]; report != nil {
+				s.depots[budget.DepotId].demand = report.Demand
+				budget.FixedAmps, budget.HeldAmps = report.FixedAmps, max(budget.HeldAmps, report.FixedAmps)
+				budget.ReportedVersion = s.revision
+			}
+		}
+	}
+}
