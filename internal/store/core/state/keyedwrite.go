@@ -38,10 +38,16 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	result := s.applyWrite(write, caller)
 	if result.Refusal == nil {
 		tables.addRecord(idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
-	} else if write.CallUnixMicros != 0 {
+	} else if write.CallUnixMicros != 0 && endsCall(write, result.Refusal) {
 		tables.addRecord(idempotencyRecord{key: key, bodyHash: uint64(write.CallUnixMicros), version: refusedVersion})
 	}
 	return result
+}
+
+// endsCall is false if the difference that an api node has computed from a request is
+// outdated. That node then sends another one within the same call.
+func endsCall(write *wire.Write, refusal *wire.Refusal) bool {
+	return len(write.GetTopology().GetRequestSha256()) == 0 || refusal.Code != wire.Refusal_CODE_VERSION_MISMATCH
 }
 
 // repeatRefusal refuses a write even if it would succeed by now. Otherwise the delayed
