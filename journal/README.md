@@ -32,6 +32,7 @@ then; [docs/](../docs) describes it as it is.
 - [Failure detection in the store](failure-detection.md)
 - [A second path around a silent gateway](second-path.md)
 - [Getting past a frozen api node](client-failover.md)
+- [Dry runs that match the write](previews.md)
 - [Storm: 20,000 reconnects beside a takeover](storm.md)
 - [The tails on cellular links](cellular.md)
 - [Faults on separate machines](separate-machines.md)
