@@ -59,7 +59,7 @@ func (c *depotChecker) accountForCaps(exposures []exposureChange) {
 	for index := range windows {
 		window := &windows[index]
 		for _, limit := range window.operation.rule.listCaps(c.depot) {
-			if c.depot.nodes[limit.node].maxBaseLoadAmps == 0 {
+			if !c.countExemption(exemptCapHistoryWindow, c.depot.nodes[limit.node].maxBaseLoadAmps > 0) {
 				window.addExcesses(sumsByNode[limit.node], limit.amps)
 			}
 		}
@@ -73,9 +73,9 @@ func (o *Options) needsCapAccount() bool {
 
 // addTotalExcesses gives the excesses of each total to its windows in every depot. It
 // skips a daily one, which is not active in all time zones at once.
-func addTotalExcesses(checkers []*depotChecker, o *operation) {
+func addTotalExcesses(checkers []*depotChecker, o *operation, results *checkResults) {
 	limits := o.rule.listTotalLimits()
-	if len(limits) != 1 || o.rule.schedule != nil && o.rule.schedule.dailyStart != "" {
+	if results.countExemption(exemptCapHistoryWindow, len(limits) != 1 || o.rule.schedule != nil && o.rule.schedule.dailyStart != "") {
 		return
 	}
 	sums := sumSeries(checkers, o.rule, limits[0], func(l *feederLoad) series { return l.exposure })
@@ -167,12 +167,12 @@ func (w *capWindow) appendLastingExcesses(excesses []CapExcess, depotID string) 
 }
 
 // mergeCapAccounts returns nil unless the options ask for the account.
-func (v *verification) mergeCapAccounts(checkers []*depotChecker) *CapAccount {
+func (v *verification) mergeCapAccounts(checkers []*depotChecker, results *checkResults) *CapAccount {
 	if !v.options.needsCapAccount() {
 		return nil
 	}
 	for _, o := range v.totalOperations {
-		addTotalExcesses(checkers, o)
+		addTotalExcesses(checkers, o, results)
 	}
 	merged := &CapAccount{Excesses: []CapExcess{}, Checks: map[string]Counts{}}
 	for _, checker := range checkers {

@@ -82,7 +82,7 @@ func (c *depotChecker) compareCapHistory(windows []capWindow) {
 		if !exported.Until.IsZero() {
 			checked.end = min(checked.end, exported.Until.UnixNano()-maxReportAge)
 		}
-		if checked.start < checked.end && !missingSet.overlaps(window.interval) {
+		if !c.countExemption(exemptCapHistoryWindow, checked.start >= checked.end || missingSet.overlaps(window.interval)) {
 			c.compareWindow(window, checked, byRule[ruleID])
 		}
 	}
@@ -123,7 +123,7 @@ func (c *depotChecker) checkRecordedCause(recorded *RecordedInterval, excesses [
 	switch duration := span.end - span.start; {
 	case recorded.State == "exceeded" && duration >= minListedExcess && recorded.Excess.Total == nil:
 		isReal := slices.ContainsFunc(excesses, func(excess interval) bool { return excess.getOverlap(span) > 0 })
-		c.countComparison(checkHistoryCauses, isReal || followsFault, "the history has rule %s as exceeded from %s to %s, without an excess or a fault",
+		c.countComparison(checkHistoryCauses, isReal || c.countExemption(exemptCapHistoryCause, followsFault), "the history has rule %s as exceeded from %s to %s, without an excess or a fault",
 			recorded.Rule, formatTime(span.start), formatTime(span.end))
 	case recorded.State == "gap" && duration >= maxReportAge && recorded.Rule != "":
 		c.countComparison(checkHistoryCauses, c.run.unhealthy.overlaps(span), "the history of rule %s has a gap from %s to %s, without a fault",

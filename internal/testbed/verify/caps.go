@@ -79,11 +79,14 @@ func (c *depotChecker) listEnforcements(steps []ruleStep) []enforcement {
 			}
 		}
 		holds := interval{start + c.clocks.errorBound, end - c.clocks.errorBound}
-		if o.rule.isTotal() && holds.start < holds.end && (step.isWrite || c.hadNotice(c.depot.root, o.write.saveWindow.end, start)) {
+		mustHold := func(node int) bool {
+			return holds.start < holds.end && (step.isWrite || !c.countExemption(exemptStartWithoutNotice, !c.hadNotice(node, o.write.saveWindow.end, start)))
+		}
+		if o.rule.isTotal() && mustHold(c.depot.root) {
 			c.totalHolds = append(c.totalHolds, enforcement{check: checkTotals, interval: holds, operation: o})
 		}
 		for _, limit := range o.rule.listCaps(c.depot) {
-			if holds.start < holds.end && (step.isWrite || c.hadNotice(limit.node, o.write.saveWindow.end, start)) {
+			if mustHold(limit.node) {
 				enforcements = append(enforcements, enforcement{kind, holds, limit, o})
 			}
 		}
@@ -165,7 +168,7 @@ func (c *capChecker) applyChange(change exposureChange) {
 			c.checkEnforcement(e, change.time, sums[i])
 		}
 	}
-	if change.raisingGrant == nil {
+	if change.raisingGrant == nil || c.countExemption(exemptRenewal, change.isReserved) {
 		return
 	}
 	c.raises = append(c.raises, raise{change.raisingGrant, sums})
@@ -216,7 +219,8 @@ func (c *capChecker) checkRaise(r raise, rules *ruleSet) {
 func (c *capChecker) mayBeLifted(o *operation, needed nodeCap, now int64) bool {
 	// A grant does not show whether its owner has seen a scheduled activation.
 	// An owner that has not seen it for a whole lease can no longer grant.
-	if !o.rule.schedule.isActive(c.depot, max(o.write.sent, now-leaseDuration)) || !o.rule.schedule.isActive(c.depot, now+c.clocks.errorBound) {
+	if !o.rule.schedule.isActive(c.depot, now+c.clocks.errorBound) ||
+		c.countExemption(exemptRaiseNearScheduledStart, !o.rule.schedule.isActive(c.depot, max(o.write.sent, now-leaseDuration))) {
 		return true
 	}
 	now += c.clocks.errorBound

@@ -128,7 +128,7 @@ func TestRaisingGrants(t *testing.T) {
 			s.putRule("cap", formatCap(20))
 			s.setLimit("a", 6)
 			s.sendGrant("a", 10, func(g *chargerpb.Grant) { g.SeenClock = seenClock })
-		}},
+		}, expectedExemption: "raise_within_reservation"},
 		{name: "cut is revised after the owner has seen its acknowledgement", record: func(s *scenario) {
 			s.putRule("cap", formatCap(20))
 			s.setLimit("a", 6)

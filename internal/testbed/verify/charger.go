@@ -4,6 +4,9 @@ import "slices"
 
 // checkCharger checks P3 and P5, which concern one charger at a time.
 func (c *depotChecker) checkCharger(events *chargerEvents) {
+	for i := range events.grants {
+		c.checkFallback(events, &events.grants[i])
+	}
 	if events.charger.ocpp != nil {
 		c.checkOCPPCharger(events)
 		return
@@ -26,15 +29,12 @@ func (c *depotChecker) checkCharger(events *chargerEvents) {
 		c.checkLease(events, current, end)
 		highestVersion, previous = max(highestVersion, current.ruleVersion), current
 	}
-	for i := range events.grants {
-		c.checkFallback(events, &events.grants[i])
-	}
 }
 
 // checkFallback rejects a fallback that holds current at which the vehicle cannot charge.
 func (c *depotChecker) checkFallback(events *chargerEvents, g *grant) {
 	seen := events.findReportedState(g.getEchoedStatus())
-	if seen == nil || g.fallbackAmps == 0 {
+	if g.fallbackAmps == 0 || c.countExemption(exemptFallback, seen == nil) {
 		return
 	}
 	if lowerAmps := events.charger.getLowerAmps(seen); c.countCheck(checkFallbackMinimum, g.fallbackAmps < lowerAmps) {

@@ -71,8 +71,9 @@ var checkNames = [checkCount]struct{ promise, name string }{
 
 // checkResults collects the results of checks. Each goroutine has its own.
 type checkResults struct {
-	counts     [checkCount]Counts
-	violations [checkCount][]Violation
+	counts       [checkCount]Counts
+	violations   [checkCount][]Violation
+	exemptCounts [exemptionCount]int
 }
 
 // countCheck counts one evaluation of c and returns isViolated.
@@ -100,6 +101,9 @@ func (t *checkResults) merge(other *checkResults) {
 		t.counts[c].add(other.counts[c])
 		t.listViolations(c, other.violations[c]...)
 	}
+	for reason, count := range other.exemptCounts {
+		t.exemptCounts[reason] += count
+	}
 }
 
 func (c *Counts) add(other Counts) {
@@ -109,6 +113,10 @@ func (c *Counts) add(other Counts) {
 
 func (t *checkResults) fillReport(report *Report) {
 	report.Promises, report.Violations = map[string]Promise{}, []Violation{}
+	report.ExemptCounts = map[string]int{}
+	for reason, name := range exemptionNames {
+		report.ExemptCounts[name] = t.exemptCounts[reason]
+	}
 	for c, names := range checkNames {
 		promise, exists := report.Promises[names.promise]
 		if !exists {

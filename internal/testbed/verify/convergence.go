@@ -69,14 +69,13 @@ type referenceReplay struct {
 }
 
 // replayReference fills the changes, cuts, usage and recovery times of the checker.
-func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleStep) {
+func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleStep, bounds []bound) {
 	rules := newRuleSet(c.depot)
 	r := &referenceReplay{
 		depotChecker: c, rules: rules, allocator: newAllocator(rules),
 		tracked: make([]referenceCharger, len(c.chargers)), cutTracker: newCutTracker(c.depot), baseLoads: c.listReferenceBaseLoads(),
 	}
 	r.slow, r.early = c.newSlowTracker(rules), newEarlySteps(c.depot)
-	bounds := c.listBounds()
 	for index := range r.tracked {
 		r.tracked[index].boundAmps = noBound
 	}
@@ -224,7 +223,7 @@ func (r *referenceReplay) updateTargets(now int64, cause *change) {
 		}
 		r.accountUsage(tracked, now)
 		tracked.target = target
-		if tracked.state == nil || tracked.state.isImpaired {
+		if tracked.state == nil || r.countExemption(exemptImpairedTarget, tracked.state.isImpaired) {
 			continue
 		}
 		if cause != nil && (cause.arrival == nil || cause.arrival == tracked.state) {
@@ -313,14 +312,17 @@ func (r *referenceReplay) checkEnd() {
 		// Simulators outlive the controllers at shutdown, so only the time until
 		// the last request or marker counts.
 		lastSeconds := interval{r.run.clientEnd - maxFinalMismatch, r.run.span.end}
-		if tracked.state != nil && r.isCheckable(lastSeconds) && r.countCheck(checkFinalLimits, tracked.mismatchStart < lastSeconds.start) {
+		if tracked.state == nil || r.countExemption(exemptFinalLimit, tracked.state.isImpaired || !r.isCheckable(lastSeconds)) {
+			continue
+		}
+		if r.countCheck(checkFinalLimits, tracked.mismatchStart < lastSeconds.start) {
 			r.addViolation(checkFinalLimits, tracked.mismatchStart, "charger %s stayed away from its reference target until the end, where it holds %d A instead of %d A",
 				r.depot.chargers[index].id, tracked.state.activeAmps, tracked.target)
 		}
 	}
 	canCheck := r.isCheckable(interval{r.run.span.end - convergenceLimit, r.run.span.end})
 	for _, c := range r.changes {
-		if c.affectedCount == 0 || c.end == never && (!canCheck || !r.run.isLongBeforeEnd(c)) {
+		if c.affectedCount == 0 || r.countExemption(exemptChangeAtEnd, c.end == never && (!canCheck || !r.run.isLongBeforeEnd(c))) {
 			continue
 		}
 		if index := unconverged[c]; r.countCheck(checkConvergence, c.end == never) {

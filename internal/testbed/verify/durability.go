@@ -20,9 +20,8 @@ const (
 )
 
 // checkDurability checks P2. Requests whose times differ by less than tolerance
-// count as concurrent. It returns the number of acknowledged operations that no
-// later read covers.
-func checkDurability(log *ruleLog, tolerance int64, results *checkResults) (unreadCount int) {
+// count as concurrent.
+func checkDurability(log *ruleLog, tolerance int64, results *checkResults) {
 	checkVersions(log, tolerance, results)
 	chunks := slices.Collect(slices.Chunk(log.rules, ruleChunkSize))
 	checkers := make([]ruleChecker, len(chunks))
@@ -37,9 +36,7 @@ func checkDurability(log *ruleLog, tolerance int64, results *checkResults) (unre
 	})
 	for i := range checkers {
 		results.merge(&checkers[i].checkResults)
-		unreadCount += checkers[i].unreadCount
 	}
-	return unreadCount
 }
 
 // checkVersions checks that versions are unique and follow real time across rules.
@@ -67,8 +64,7 @@ func (w *write) String() string {
 
 type ruleChecker struct {
 	checkResults
-	tolerance   int64
-	unreadCount int
+	tolerance int64
 }
 
 // checkReads compares each read with the writes. Linearizability implies most
@@ -121,7 +117,7 @@ func (c *ruleChecker) countCoveredWrites(history *ruleHistory) {
 		if o.write.saveWindow.end < lastRead {
 			c.counts[checkReadBack].CheckedCount++
 		} else if o.write.outcome == outcomeAcknowledged {
-			c.unreadCount++
+			c.exemptCounts[exemptUnreadWrite]++
 		}
 	}
 	for _, o := range history.refused {

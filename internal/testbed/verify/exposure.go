@@ -17,8 +17,9 @@ type exposureChange struct {
 	time    int64
 	charger int32
 	amps    int32
-	// raisingGrant is set if a grant caused the change and needed headroom for it.
+	// raisingGrant is set if a grant caused the change. With isReserved, it needed no headroom for that.
 	raisingGrant *grant
+	isReserved   bool
 }
 
 // exposureTracker replays the events of one charger.
@@ -66,17 +67,17 @@ func (t *exposureTracker) setState(next *state) {
 		t.settling = append(t.settling, settlingLimit{t.state.activeAmps, next.time + settle})
 	}
 	t.state = next
-	t.updateExposure(next.time, nil)
+	t.updateExposure(next.time)
 }
 
 func (t *exposureTracker) addGrant(index int) {
 	g := &t.events.grants[index]
 	t.expireGrants(g.time)
 	t.inFlight = append(t.inFlight, g)
-	if amps, _ := t.getGrantedAmps(g, g.time); amps > t.amps && amps > t.events.getReservedAmps(index) {
-		t.updateExposure(g.time, g)
-	} else {
-		t.updateExposure(g.time, nil)
+	previousAmps := t.amps
+	if t.updateExposure(g.time); t.amps > previousAmps {
+		raise := &t.changes[len(t.changes)-1]
+		raise.raisingGrant, raise.isReserved = g, t.amps <= t.events.getReservedAmps(index)
 	}
 }
 
@@ -125,11 +126,11 @@ func (t *exposureTracker) expireGrants(now int64) {
 		if expiry >= now {
 			return
 		}
-		t.updateExposure(expiry, nil)
+		t.updateExposure(expiry)
 	}
 }
 
-func (t *exposureTracker) updateExposure(now int64, raisingGrant *grant) {
+func (t *exposureTracker) updateExposure(now int64) {
 	t.inFlight = slices.DeleteFunc(t.inFlight, func(g *grant) bool { return t.getExpiry(g) <= now })
 	t.settling = slices.DeleteFunc(t.settling, func(limit settlingLimit) bool { return limit.until <= now })
 	t.updatedAt = now
@@ -143,7 +144,7 @@ func (t *exposureTracker) updateExposure(now int64, raisingGrant *grant) {
 	}
 	if amps != t.amps {
 		t.amps = amps
-		t.changes = append(t.changes, exposureChange{now, int32(t.events.charger.index), amps, raisingGrant})
+		t.changes = append(t.changes, exposureChange{time: now, charger: int32(t.events.charger.index), amps: amps})
 	}
 }
 

@@ -148,6 +148,7 @@ func (b *figureBuilder) computeFigures(log *ruleLog, results *checkResults) {
 
 	byWrite := mergeByWrite(b.writes)
 	b.countEffects(byWrite)
+	results.exemptCounts[exemptChangeUnmeasured] = report.UnmeasuredChangeCount
 	b.checkHealthyConvergence(byWrite, results)
 	changes := byWrite
 	if b.options.LatencyPerDepot {
@@ -231,7 +232,7 @@ func (b *figureBuilder) countEffects(byWrite []result) {
 // past the limit.
 func (b *figureBuilder) checkHealthyConvergence(byWrite []result, results *checkResults) {
 	healthy := summarizeSamples(selectSamples(byWrite, func(r result) bool {
-		return !b.run.unhealthy.overlaps(interval{r.start, r.start + convergenceLimit})
+		return !results.countExemption(exemptChangeInFault, b.run.unhealthy.overlaps(interval{r.start, r.start + convergenceLimit}))
 	}))
 	b.report.HealthyConvergenceMs = healthy
 	results.counts[checkConvergenceP99].CheckedCount = healthy.Count

@@ -103,7 +103,7 @@ func (c *depotChecker) checkOCPPCharger(events *chargerEvents) {
 			c.addViolation(checkGrantedLimit, current.time, "charger %s holds %d A with fallback %d A under %s, which no controller granted",
 				id, current.activeAmps, current.fallbackAmps, current.key)
 		}
-		if isGranted && model.isLeased {
+		if isGranted && !c.countExemption(exemptUntrustedLease, !model.isLeased) {
 			end := c.run.span.end
 			if i+1 < len(events.states) {
 				end = events.states[i+1].time

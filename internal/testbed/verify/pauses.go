@@ -80,11 +80,13 @@ func (c *depotChecker) appendBounds(bounds []bound, index int) []bound {
 // checkRestart covers a stop that an owner granted and heard of. One by an expiry, a step
 // or a reboot may cross a grant that is already on its way.
 func (c *depotChecker) checkRestart(events *chargerEvents, restart *state, stoppedAt, pausedUntil int64) {
-	if events.charger.minPause == 0 || pausedUntil == 0 || !c.isCheckable(interval{stoppedAt - maxInputAge, restart.time}) {
+	if events.charger.minPause == 0 || pausedUntil == 0 {
 		return
 	}
 	stop := &events.states[events.findState(stoppedAt)]
-	if applied := events.getAppliedGrant(stop); applied == nil || applied.limitAmps > 0 || !stop.isReachable() {
+	applied := events.getAppliedGrant(stop)
+	isSeen := applied != nil && applied.limitAmps == 0 && stop.isReachable() && c.isCheckable(interval{stoppedAt - maxInputAge, restart.time})
+	if c.countExemption(exemptRestart, !isSeen) {
 		return
 	}
 	// The owner's clock may be 1% fast.

@@ -23,6 +23,8 @@ type Report struct {
 	Violations []Violation `json:"violations"`
 	// Warnings names what the history did not allow to be checked.
 	Warnings []string `json:"warnings"`
+	// ExemptCounts has, for each reason, the number of events that a check did not judge.
+	ExemptCounts map[string]int `json:"exempt_counts"`
 
 	Figures
 

@@ -259,6 +259,8 @@ type promiseCase struct {
 	expectedChecks []string
 	// expectedMessage is a part of the first violation's message.
 	expectedMessage string
+	// expectedExemption names a reason that must be counted.
+	expectedExemption string
 }
 
 func runPromiseCases(t *testing.T, cases []promiseCase) {
@@ -268,6 +270,9 @@ func runPromiseCases(t *testing.T, cases []promiseCase) {
 			c.record(s)
 			report := s.finish(Options{})
 			assertViolatedChecks(t, report, c.expectedChecks...)
+			if c.expectedExemption != "" {
+				assert.Positive(t, report.ExemptCounts[c.expectedExemption], report.FormatPromises())
+			}
 			if c.expectedMessage != "" {
 				require.NotEmpty(t, report.Violations)
 				assert.Contains(t, report.Violations[0].Message, c.expectedMessage)

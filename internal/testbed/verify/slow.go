@@ -40,10 +40,6 @@ type slowTracker struct {
 }
 
 func (c *depotChecker) newSlowTracker(rules *ruleSet) *slowTracker {
-	// What a slow charger gets beside a reading depends on whether its owner knows it to be slow.
-	if len(c.readings) > 0 {
-		return nil
-	}
 	var answerMs int16
 	var settle int64
 	for _, events := range c.chargers {
@@ -52,7 +48,8 @@ func (c *depotChecker) newSlowTracker(rules *ruleSet) *slowTracker {
 			answerMs = max(answerMs, events.states[i].slowAnswerMs)
 		}
 	}
-	if answerMs == 0 {
+	// What a slow charger gets beside a reading depends on whether its owner knows it to be slow.
+	if answerMs == 0 || c.countExemption(exemptSlowCharger, len(c.readings) > 0) {
 		return nil
 	}
 	count := len(c.chargers)
@@ -97,7 +94,7 @@ func (t *slowTracker) updateTargets(now int64) {
 	isDetermined := !slices.ContainsFunc(t.states, func(s *state) bool { return !s.isHealthy() })
 	for index, s := range t.states {
 		target := t.allocator.targets[index]
-		isMismatched := isDetermined && s.slowAnswerMs > 0 && s.activeAmps != target
+		isMismatched := s != nil && s.slowAnswerMs > 0 && s.activeAmps != target && !t.countExemption(exemptSlowCharger, !isDetermined)
 		if !isMismatched || target != t.targets[index] {
 			t.endMismatch(index, now)
 		}
@@ -120,7 +117,7 @@ func (t *slowTracker) checkMismatches(now int64) {
 func (t *slowTracker) endMismatch(index int, now int64) {
 	start := t.mismatchStarts[index]
 	t.mismatchStarts[index] = never
-	if start != never && t.isCheckable(interval{start, now}) && t.countCheck(checkSlowChargers, now-start > t.timeout) {
+	if start != never && !t.countExemption(exemptSlowCharger, !t.isCheckable(interval{start, now})) && t.countCheck(checkSlowChargers, now-start > t.timeout) {
 		t.addViolation(checkSlowChargers, start, "slow charger %s did not reach its target of %d A for %.3f s, expected at most %.3f s",
 			t.depot.chargers[index].id, t.targets[index], convertToMs(now-start)/1000, convertToMs(t.timeout)/1000)
 	}

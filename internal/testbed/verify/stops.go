@@ -46,35 +46,43 @@ func (s series) getRange(during interval) (lowest, highest int32) {
 // under the worst combination of recent inputs.
 type stopChecker struct {
 	*depotChecker
-	// caps and safetyCaps are by node, and the others by charger.
-	caps, safetyCaps, floors, exposures []series
+	// These are by node. The caps leave room for the maximum base load, and extraBaseLoads has what readings add to that.
+	caps, safetyCaps, extraBaseLoads []series
+	// These are by charger.
+	floors, exposures []series
 }
 
 func (c *depotChecker) checkStops(exposures []exposureChange, steps []ruleStep) {
-	// The checker's caps leave room for the maximum base load, and for no more.
-	if slices.ContainsFunc(c.readings, func(r reading) bool { return slices.Max(r.amps[:]) > c.depot.nodes[r.node].maxBaseLoadAmps }) {
-		return
-	}
 	var checker *stopChecker
 	for index := range c.chargers {
 		events := &c.chargers[index]
 		for i := 1; i < len(events.states); i++ {
 			previous, current := &events.states[i-1], &events.states[i]
 			isStop := previous.activeAmps > 0 && current.activeAmps == 0 && previous.demandMaxAmps > 0 && current.demandMaxAmps > 0
-			// The end of a lease is a matter of P5.
-			if applied := events.getAppliedGrant(current); isStop && current.isReachable() && applied != nil && applied.limitAmps == 0 {
-				if checker == nil {
-					checker = c.newStopChecker(exposures, steps)
-				}
-				checker.checkStop(events.charger, applied)
+			applied := events.getAppliedGrant(current)
+			if !isStop || c.countExemption(exemptStopUnreachable, !current.isReachable()) ||
+				c.countExemption(exemptStopWithoutGrant, applied == nil || applied.limitAmps > 0) || c.countExemption(exemptStopUnderTotal, c.isUnderTotal()) {
+				continue
 			}
+			if checker == nil {
+				checker = c.newStopChecker(exposures, steps)
+			}
+			checker.checkStop(events.charger, applied)
 		}
 	}
 }
 
 func (c *depotChecker) newStopChecker(exposures []exposureChange, steps []ruleStep) *stopChecker {
 	nodeCount, chargerCount := len(c.depot.nodes), len(c.chargers)
-	checker := &stopChecker{c, make([]series, nodeCount), make([]series, nodeCount), make([]series, chargerCount), make([]series, chargerCount)}
+	checker := &stopChecker{
+		depotChecker: c, caps: make([]series, nodeCount), safetyCaps: make([]series, nodeCount), extraBaseLoads: make([]series, nodeCount),
+		floors: make([]series, chargerCount), exposures: make([]series, chargerCount),
+	}
+	for _, change := range c.listReferenceBaseLoads() {
+		for node, amps := range change.baseLoad {
+			checker.extraBaseLoads[node].setValue(change.time, max(slices.Max(amps[:])-c.depot.nodes[node].maxBaseLoadAmps, 0))
+		}
+	}
 	for _, change := range exposures {
 		checker.exposures[change.charger].setValue(change.time, change.amps)
 	}
@@ -117,12 +125,21 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant) {
 	}
 	// An owner does not know what was enforced before a restore, and the history has no
 	// scheduled start after its end.
-	if c.undetermined.overlaps(recent) || c.run.unconfirmed.overlaps(recent) || recent.end > c.run.span.end {
+	if c.countExemption(exemptStopUndetermined, c.undetermined.overlaps(recent)) || c.countExemption(exemptStopAfterRestore, c.run.unconfirmed.overlaps(recent)) ||
+		c.countExemption(exemptStopAtEnd, recent.end > c.run.span.end) {
 		return
 	}
 	// The owner may have taken away the standby current of a charger that it knew as idle.
 	isIdle := func(s state) bool { return s.demandMaxAmps == 0 }
-	if slices.ContainsFunc(c.chargers[stopped.index].listStates(interval{recent.start, g.time}), isIdle) {
+	if c.countExemption(exemptStopOnArrival, slices.ContainsFunc(c.chargers[stopped.index].listStates(interval{recent.start, g.time}), isIdle)) {
+		return
+	}
+	// Under a cap that is still pending a successor goes by the stored ceilings, which the history lacks.
+	hasCapChanged := func(node int) bool {
+		lowest, highest := c.caps[node].getRange(recent)
+		return lowest < highest
+	}
+	if c.countExemption(exemptStopUnderNewCap, isNearFault && slices.ContainsFunc(stopped.path, hasCapChanged)) {
 		return
 	}
 	lacksRoom := func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault) }
@@ -132,15 +149,13 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant) {
 }
 
 func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNearFault bool) bool {
-	capAmps, highestCapAmps := c.caps[node].getRange(recent)
+	capAmps, _ := c.caps[node].getRange(recent)
 	safetyAmps, _ := c.safetyCaps[node].getRange(recent)
-	if isNearFault && capAmps < highestCapAmps {
-		return false // A successor goes by the stored ceilings under a cap that is still pending.
-	}
+	_, extraAmps := c.extraBaseLoads[node].getRange(recent)
 	for _, phase := range stopped.phases {
 		// exposureAmps is what a safety cap is enforced against, and neededAmps lacks
 		// what slow chargers are certain to give up.
-		var exposureAmps, neededAmps int32
+		exposureAmps, neededAmps := extraAmps, extraAmps
 		for _, index := range c.depot.nodes[node].chargers {
 			if !slices.Contains(c.depot.chargers[index].phases, phase) {
 				continue

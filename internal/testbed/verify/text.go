@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// FormatPromises returns a table of the checks, then the violations and warnings.
+// FormatPromises returns a table of the checks, then the violations, exemptions and warnings.
 func (r *Report) FormatPromises() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -24,6 +24,11 @@ func (r *Report) FormatPromises() string {
 	table.Flush()
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "violation: %s\n", violation)
+	}
+	for _, reason := range exemptionNames {
+		if count := r.ExemptCounts[reason]; count > 0 {
+			fmt.Fprintf(&text, "exempt: %s: %d\n", reason, count)
+		}
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(&text, "warning: %s\n", warning)

@@ -44,8 +44,10 @@ func (v *verification) checkPromises() *Report {
 	report.EventCount, report.SkippedEventCount = v.countEvents()
 	report.IsLoadCutOff = v.run.isLoadCutOff
 	var results checkResults
-	unreadCount := checkDurability(v.log, v.getRequestTolerance(), &results)
+	results.exemptCounts[exemptAfterCutoff] = report.SkippedEventCount
+	checkDurability(v.log, v.getRequestTolerance(), &results)
 	checkers := v.checkDepots()
+	report.CapAccount = v.mergeCapAccounts(checkers, &results)
 	figures := figureBuilder{options: v.options, run: v.run, report: report}
 	for _, checker := range checkers {
 		results.merge(&checker.checkResults)
@@ -53,9 +55,8 @@ func (v *verification) checkPromises() *Report {
 	}
 	v.checkTotals(checkers, &results, &figures)
 	figures.computeFigures(v.log, &results)
-	report.Warnings = v.listWarnings(checkers, unreadCount)
+	report.Warnings = v.listWarnings(checkers, &results)
 	results.fillReport(report)
-	report.CapAccount = v.mergeCapAccounts(checkers)
 	report.Warnings = append(report.Warnings, v.listCutoffWarnings(report)...)
 	return report
 }
@@ -87,21 +88,21 @@ func (v *verification) checkDepots() []*depotChecker {
 	return checkers
 }
 
-func (v *verification) listWarnings(checkers []*depotChecker, unreadCount int) []string {
+func (v *verification) listWarnings(checkers []*depotChecker, results *checkResults) []string {
 	warnings := append([]string{}, v.clocks.warnings...)
 	addWarning := func(count int, format string) {
 		if count > 0 {
 			warnings = append(warnings, fmt.Sprintf(format, count))
 		}
 	}
-	var truncatedCount, silentCount, reversedCount, undeterminedCount, totalCount int
+	var truncatedCount, reversedCount, undeterminedCount, totalCount int
 	for _, file := range v.files {
 		if file.isTruncated {
 			truncatedCount++
 		}
 	}
 	for _, checker := range checkers {
-		silentCount, reversedCount = silentCount+checker.silentCount, reversedCount+checker.reversedCount
+		reversedCount += checker.reversedCount
 		if len(checker.undetermined) > 0 {
 			undeterminedCount++
 		}
@@ -110,9 +111,9 @@ func (v *verification) listWarnings(checkers []*depotChecker, unreadCount int) [
 		}
 	}
 	addWarning(truncatedCount, "%d event files are shorter than their headers say; their last events are missing")
-	addWarning(silentCount, "%d chargers have no recorded state")
+	addWarning(results.exemptCounts[exemptChargerWithoutState], "%d chargers have no recorded state")
 	addWarning(reversedCount, "%d grants were applied before they were sent, so the clocks disagree")
-	addWarning(unreadCount, "%d acknowledged puts and deletes were not read back")
+	addWarning(results.exemptCounts[exemptUnreadWrite], "%d acknowledged puts and deletes were not read back")
 	addWarning(totalCount, "%d depots are under a total at some time, so P4 and P8 are not checked in them")
 	addWarning(undeterminedCount, "writes with unknown outcome leave the reference targets of %d depots undetermined for some time")
 	if v.run.unhealthy.overlaps(interval{v.run.span.end - convergenceLimit, v.run.span.end}) {
@@ -139,9 +140,8 @@ type depotChecker struct {
 	// These two are set for a depot under a total.
 	feederLoad feederLoad
 	totalHolds []enforcement
-	// silentCount counts the chargers without a state, and reversedCount the
-	// grants that were applied before they were sent.
-	silentCount, reversedCount int
+	// reversedCount counts the grants that were applied before they were sent.
+	reversedCount int
 
 	capWindows []capWindow
 	capAccount CapAccount
@@ -153,9 +153,7 @@ func (c *depotChecker) checkDepot() {
 	var exposures []exposureChange
 	for i := range c.chargers {
 		events := &c.chargers[i]
-		if len(events.states) == 0 {
-			c.silentCount++
-		}
+		c.countExemption(exemptChargerWithoutState, len(events.states) == 0)
 		c.reversedCount += c.clocks.correctCharger(events, c.files)
 		c.checkCharger(events)
 		c.activity.countEvents(events, c.run.measured)
@@ -168,10 +166,11 @@ func (c *depotChecker) checkDepot() {
 	c.accountForCaps(exposures)
 	steps := c.listSteps(c.savedRules)
 	c.checkCaps(exposures, steps)
-	if c.isUnderTotal() {
+	if bounds := c.listBounds(); c.isUnderTotal() {
+		c.exemptCounts[exemptChangeUnderTotal] += len(steps)
 		c.replayFeederLoad(exposures, steps)
-		return
+	} else {
+		c.replayReference(exposures, steps, bounds)
 	}
-	c.replayReference(exposures, steps)
 	c.checkStops(exposures, steps)
 }
