@@ -44,19 +44,6 @@ func (s *session) bindCommand(command *cobra.Command, run runFunc) *cobra.Comman
 	})
 }
 
-func (s *session) addWaitFlags(command *cobra.Command) {
-	command.Flags().BoolVar(&s.shouldWait, "wait", false, "wait for enforcement, and exit with 5 if it does not come")
-	command.Flags().DurationVar(&s.waitTimeout, "wait-timeout", 10*time.Second, "limit of --wait, at most 2m")
-}
-
-// getWaitTimeout returns 0 without --wait.
-func (s *session) getWaitTimeout() time.Duration {
-	if !s.shouldWait {
-		return 0
-	}
-	return max(s.waitTimeout, time.Millisecond)
-}
-
 // newGroupCommand returns a command whose examples are its subcommands' first ones.
 func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	var examples []string

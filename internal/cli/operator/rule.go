@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -99,8 +100,12 @@ func newRuleStatusCommand() *cobra.Command {
 	}
 	s.addWaitFlags(command)
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		startTime := time.Now()
 		status, err := s.api.GetRuleStatus(ctx, arguments[0], s.getWaitTimeout())
 		if err != nil {
+			return err
+		}
+		if status, err = s.continueWait(ctx, status, startTime); err != nil {
 			return err
 		}
 		err = s.printResult(status, func(r *report) {
@@ -110,7 +115,7 @@ func newRuleStatusCommand() *cobra.Command {
 			r.addPendingDepots(status.PendingDepots)
 			r.addSecured(status)
 		})
-		return cmp.Or(err, s.checkEnforced(status.ID, status.Status))
+		return cmp.Or(err, s.checkWaitResult(status))
 	})
 }
 
@@ -126,12 +131,4 @@ func (r *report) addSecured(status *client.RuleStatus) {
 			r.addRow(depot.ID, cmp.Or(strings.Join(depot.UnconfirmedChargers, ", "), "-"))
 		}
 	}
-}
-
-// checkEnforced returns an error if --wait ended in another state.
-func (s *session) checkEnforced(ruleID string, state client.RuleState) error {
-	if s.shouldWait && state != client.RuleEnforced {
-		return newExitError(ExitNotEnforced, "rule %q is not enforced; its status is %s", ruleID, state)
-	}
-	return nil
 }

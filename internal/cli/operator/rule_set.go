@@ -93,10 +93,16 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 		return err
 	}
 	writeOptions.WaitTimeout = s.getWaitTimeout()
+	startTime := time.Now()
 	result, err := s.api.PutRule(ctx, id, rule, writeOptions)
 	if err != nil {
 		return err
 	}
+	status := &client.RuleStatus{ID: id, Version: result.Version, Status: result.Status, PendingDepots: result.PendingDepots, Secured: result.Secured}
+	if status, err = s.continueWait(ctx, status, startTime); err != nil {
+		return err
+	}
+	result.Status, result.PendingDepots, result.Secured = status.Status, status.PendingDepots, status.Secured
 	err = s.printResult(setResult{result, stored}, func(r *report) {
 		if stored != nil && result.DryRun {
 			r.addLine("Would replace version %d: %s.", stored.Version, formatRule(&stored.Rule))
@@ -104,9 +110,10 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 			r.addLine("Replaced version %d: %s.", stored.Version, formatRule(&stored.Rule))
 		}
 		r.addRuleWriteResult(result)
+		r.addSecured(status)
 		r.addEachDepotNote(&rule)
 	})
-	return cmp.Or(err, s.checkEnforced(id, result.Status))
+	return cmp.Or(err, s.checkWaitResult(status))
 }
 
 func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
