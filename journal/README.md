@@ -11,6 +11,7 @@ then; [docs/](../docs) describes it as it is.
 - [Slow, late and silent chargers](liveness.md)
 - [Scheduled caps as steps](scheduled-caps.md)
 - [Where a draining charger counts after an edit](topology-edits.md)
+- [Edits that make a physical assumption less safe](unsafe-edits.md)
 - [Confirming a restore](restore-confirmation.md)
 - [Caps across depots](totals.md)
 - [Base load and meters](base-load.md)

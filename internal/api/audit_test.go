@@ -15,7 +15,7 @@ func TestAuditEntriesSayWhatChanged(t *testing.T) {
 	f := newFixture(t)
 	for _, request := range [][2]string{
 		{"PUT /v1/depots/west", `{labels: {region: east}, circuits: [{id: main, rating_amps: 50}], chargers: [{id: w1, circuit: main, max_amps: 16}, {id: w2, circuit: main, max_amps: 16}]}`},
-		{"PUT /v1/depots/west", `{labels: {region: west}, circuits: [{id: main, rating_amps: 63}], chargers: [{id: w1, circuit: main, max_amps: 16}, {id: w3, circuit: main, max_amps: 32}]}`},
+		{"PUT /v1/depots/west?allow_loosening=true", `{labels: {region: west}, circuits: [{id: main, rating_amps: 63}], chargers: [{id: w1, circuit: main, max_amps: 16}, {id: w3, circuit: main, max_amps: 32}]}`},
 		{"PUT /v1/rules/cut", `{"tier": "utility", "scope": {"depot": "west"}, "max_amps": 20, "reason": "feeder 7"}`},
 		{"PUT /v1/rules/cut", `{"tier": "utility", "scope": {"depot": "west"}, "max_amps": 30, "reason": "relaxed"}`},
 	} {

@@ -20,7 +20,7 @@ func TestWritesEvaluatePreconditions(t *testing.T) {
 	f.startController("controller-1")
 	f.putRule("cut", northCap)
 	require.Equal(t, http.StatusOK, f.send("admin", "PUT /v1/depots/west", depotJSON).status)
-	changedTopology := strings.Replace(f.send("admin", "GET /v1/topology", "").body, `"rating_amps":7`, `"rating_amps":8`, 1)
+	changedTopology := strings.Replace(f.send("admin", "GET /v1/topology", "").body, `"rating_amps":7`, `"rating_amps":6`, 1)
 	// CURRENT stands for the ETag.
 	for headers, expected := range map[string]struct{ existing, absent int }{
 		`If-Match: CURRENT`:                       {200, 412},

@@ -47,7 +47,7 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{operation}, notices)
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}, notices)
 	if err != nil || input.DryRun || input.Wait == "" {
 		return response, err
 	}
@@ -101,12 +101,20 @@ func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *dele
 	if err := cmp.Or(err, topology.ValidateID("id", input.ID)); err != nil {
 		return nil, err
 	}
-	return s.writeRules(ctx, caller, input.WriteParameters, []*wire.RuleOperation{operation}, nil)
+	return s.writeRules(ctx, caller, input.WriteParameters, &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}, nil)
 }
 
 type ruleBatchInput struct {
 	WriteParameters
-	RawBody []byte
+	UserAgent      string `header:"User-Agent" hidden:"true"`
+	AllowLoosening bool   `query:"allow_loosening" doc:"Lets an earlier Go client remove max_watts, a total or daily.weekdays from a rule"`
+	RawBody        []byte
+}
+
+// mayDropFields reports whether the request may be from an earlier Go client. Those have
+// the User-Agent of net/http and always send a key, but no call time.
+func (input *ruleBatchInput) mayDropFields() bool {
+	return strings.HasPrefix(input.UserAgent, "Go-http-client/") && input.IdempotencyKey != "" && input.CallTime == 0 && !input.AllowLoosening
 }
 
 func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {
@@ -119,7 +127,7 @@ func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, operations, notices)
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, &wire.RuleBatch{Operations: operations, MayDropFields: input.mayDropFields()}, notices)
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		locateInBatch(refusal.Refusal, operations, len(batch.Put))
 	}
@@ -175,10 +183,8 @@ func locateInBatch(refusal *wire.Refusal, operations []*wire.RuleOperation, putC
 	}
 }
 
-func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, operations []*wire.RuleOperation, notices []string) (*ruleWriteOutput, error) {
-	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{
-		Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}},
-	})
+func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, batch *wire.RuleBatch, notices []string) (*ruleWriteOutput, error) {
+	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{Change: &wire.Write_Rules{Rules: batch}})
 	if err != nil {
 		return nil, err
 	}

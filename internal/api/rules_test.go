@@ -178,3 +178,24 @@ func BenchmarkPutRule(b *testing.B) {
 		}
 	}
 }
+
+func TestBatchOfAnEarlierGoClientDropsNoFieldUnlessConfirmed(t *testing.T) {
+	f := newFixture(t)
+	const known = `"id": "cap", "tier": "safety", "scope": {"fleet": true}, "max_amps": 40`
+	const daily = `, "daily": {"start": "06:00", "end": "22:00"`
+	for field, later := range map[string]string{
+		"max_watts": daily + `}, "max_watts": 9000`, "total_max_amps": daily + `}, "total_max_amps": 50`,
+		"total_max_watts": daily + `}, "total_max_watts": 9000`, "daily.weekdays": daily + `, "weekdays": ["sat"]}`,
+	} {
+		sendBatch := func(query, fields string, headers ...string) rawResponse {
+			version := strings.Trim(f.send("admin", "PUT /v1/rules/cap", "{"+known+later+"}").header.Get("ETag"), `"`)
+			body := `{"put": [{` + known + fields + `}], "if_versions": {"cap": ` + version + `}}`
+			return f.send("admin", "POST /v1/rules:batch"+query, body, append(headers, "Idempotency-Key: "+version)...)
+		}
+		assert.Contains(t, sendBatch("", daily+"}").decodeProblem(t).Detail, "would lose its "+field)
+		assert.Equal(t, http.StatusOK, sendBatch("", later).status)
+		assert.Equal(t, http.StatusOK, sendBatch("?allow_loosening=true", daily+"}").status)
+		assert.Equal(t, http.StatusOK, sendBatch("", daily+"}", "Ampgrant-Call-Time: 1").status)
+		assert.Equal(t, http.StatusOK, sendBatch("", daily+"}", "User-Agent: curl/8").status)
+	}
+}

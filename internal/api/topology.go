@@ -81,7 +81,7 @@ func (s *server) getDepot(ctx context.Context, caller *wire.Token, input *idInpu
 type TopologyParameters struct {
 	WriteParameters
 	VersionParameters
-	AllowLoosening bool `query:"allow_loosening" doc:"Accepts that the change loosens safety or utility rules, instead of refusing it"`
+	AllowLoosening bool `query:"allow_loosening" doc:"Accepts that the change loosens physical assumptions, or safety or utility rules, instead of refusing it"`
 }
 
 type putTopologyInput struct {

@@ -9,7 +9,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -44,6 +43,8 @@ type Client struct {
 	HTTPClient *http.Client
 	// MaxAttempts applies to each node. It is 0 for DefaultMaxAttempts, and 1 for no retries.
 	MaxAttempts uint
+	// OnUnknownField, if set, gets the ErrUnknownField of a read, which then succeeds without that field.
+	OnUnknownField func(error)
 
 	// preferredIndex is accessed atomically. It is no atomic.Int32, so that an
 	// idle Client may be copied.
@@ -77,6 +78,8 @@ type request struct {
 	singleAttempt bool
 	// isStream is set if the caller reads the response's body as it arrives.
 	isStream bool
+	// isEditable is set if the caller may write the response back, so that no field of it may be dropped.
+	isEditable bool
 }
 
 func (r *request) isWrite() bool {
@@ -115,7 +118,7 @@ func fetchJSONAndHeader[T any](ctx context.Context, c *Client, r request) (*T, h
 	}
 	defer response.Body.Close()
 	result := new(T)
-	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+	if err := c.decodeResponse(r, response.Body, result); err != nil {
 		err = fmt.Errorf("%s %s: read the response with status %d: %w", r.method, r.path, response.StatusCode, err)
 		if r.isWrite() {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)

@@ -167,7 +167,7 @@ func (c *Client) ApplyRuleBatch(ctx context.Context, batch RuleBatch, options Wr
 
 // GetRule returns a rule with its version.
 func (c *Client) GetRule(ctx context.Context, id string) (*RuleEntry, error) {
-	return fetchJSON[RuleEntry](ctx, c, newGetRequest(getRulePath(id), nil))
+	return fetchJSON[RuleEntry](ctx, c, newEditableRequest(getRulePath(id), nil))
 }
 
 // GetRuleStatus returns a rule's enforcement state. If waitTimeout is positive,
@@ -181,7 +181,7 @@ func (c *Client) ListRules(ctx context.Context, filter RuleFilter) (*RulePage, e
 	query := newQuery(map[string]string{
 		"tier": string(filter.Tier), "depot": filter.Depot, "charger": filter.Charger, "prefix": filter.IDPrefix, "after": filter.After,
 	}, map[string]uint64{"limit": uint64(filter.Limit)})
-	return fetchJSON[RulePage](ctx, c, newGetRequest("/v1/rules", query))
+	return fetchJSON[RulePage](ctx, c, newEditableRequest("/v1/rules", query))
 }
 
 // ListAllRules returns the rules of every page. Each page is a separate read.

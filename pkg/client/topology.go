@@ -38,7 +38,7 @@ func getChargerPath(id string) string {
 
 // GetTopology returns the fleet and the topology's revision.
 func (c *Client) GetTopology(ctx context.Context) (*Fleet, uint64, error) {
-	return fetchVersionedJSON[Fleet](ctx, c, newGetRequest("/v1/topology", nil))
+	return fetchVersionedJSON[Fleet](ctx, c, newEditableRequest("/v1/topology", nil))
 }
 
 // PutTopology replaces the whole topology. If fleet lacks a stored depot, it fails
@@ -61,7 +61,7 @@ func (c *Client) PatchTopology(ctx context.Context, patch *TopologyPatch, option
 
 // GetDepot returns a depot's configuration and the topology's revision.
 func (c *Client) GetDepot(ctx context.Context, id string) (*Depot, uint64, error) {
-	return fetchVersionedJSON[Depot](ctx, c, newGetRequest(getDepotPath(id), nil))
+	return fetchVersionedJSON[Depot](ctx, c, newEditableRequest(getDepotPath(id), nil))
 }
 
 // PutDepot creates or replaces one depot.

@@ -20,7 +20,7 @@ type WriteOptions struct {
 	DryRun bool
 	// AllowRemoval lets PutTopology remove the depots that its fleet lacks.
 	AllowRemoval bool
-	// AllowLoosening lets a change of the topology loosen safety and utility rules.
+	// AllowLoosening lets a change of the topology loosen physical assumptions, and safety and utility rules.
 	AllowLoosening bool
 	// WaitTimeout, if positive, makes PutRule wait up to that long for the rule
 	// to be enforced. WriteResult.Status says whether it is.

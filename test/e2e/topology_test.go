@@ -76,7 +76,7 @@ func writeTopology(t *testing.T, depots ...topology.Depot) (path string) {
 
 func (c *testCluster) applyTopology(depots ...topology.Depot) (output string) {
 	c.t.Helper()
-	return c.runCLI("topology apply --allow-removal -f", writeTopology(c.t, depots...))
+	return c.runCLI("topology apply --allow-removal --allow-loosening -f", writeTopology(c.t, depots...))
 }
 
 func TestTopologyChangesWhileCharging(t *testing.T) {

@@ -25,6 +25,9 @@ type session struct {
 	printer
 	connection connectionOptions
 	api        *client.Client
+	// rewritesDocuments is set if a rule or topology that the command reads is replaced, or printed
+	// to be applied later. An unknown field is then an error, and otherwise a warning.
+	rewritesDocuments bool
 	// shouldWait and waitTimeout are set by the flags of addWaitFlags.
 	shouldWait  bool
 	waitTimeout time.Duration
@@ -39,6 +42,9 @@ func (s *session) bindCommand(command *cobra.Command, run runFunc) *cobra.Comman
 	return s.bindOfflineCommand(command, func(ctx context.Context, arguments []string) (err error) {
 		if s.api, err = s.connection.newClient(s.getWaitTimeout()); err != nil {
 			return &exitError{code: ExitUsage, cause: err}
+		}
+		if !s.rewritesDocuments {
+			s.api.OnUnknownField = func(err error) { command.PrintErrln("Warning: the output omits a field:", EscapeText(err.Error())) }
 		}
 		return run(ctx, arguments)
 	})

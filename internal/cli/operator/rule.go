@@ -57,7 +57,7 @@ func newRuleListCommand() *cobra.Command {
 }
 
 func newRuleExportCommand() *cobra.Command {
-	s := new(session)
+	s := &session{rewritesDocuments: true}
 	return s.bindRuleQuery(&cobra.Command{
 		Use:     "export",
 		Short:   "Print rules as a file for 'rule apply'",

@@ -32,7 +32,7 @@ type applyResult[T any] struct {
 }
 
 func newRuleApplyCommand() *cobra.Command {
-	s := new(session)
+	s := &session{rewritesDocuments: true}
 	options := ruleApplyOptions{filter: client.RuleFilter{Limit: maxPageSize}}
 	command := &cobra.Command{
 		Use:   "apply -f FILE",

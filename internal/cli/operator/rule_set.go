@@ -43,7 +43,7 @@ func (o *ruleWriteOptions) authorizeChange(change ruleChange) (client.WriteOptio
 }
 
 func newRuleSetCommand() *cobra.Command {
-	s := new(session)
+	s := &session{rewritesDocuments: true}
 	var rule client.Rule
 	var options ruleWriteOptions
 	command := &cobra.Command{

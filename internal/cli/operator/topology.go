@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
 	"github.com/veltra-depots/ampgrant/internal/common/fleetfile"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -70,15 +71,21 @@ func newTopologyValidateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	file.addFlags(command)
+	allowsLoosening := command.Flags().Bool("allow-loosening", false, "accept a voltage that is usual between phases, such as 400, as one between phase and neutral")
 	return p.bindOfflineCommand(command, func(context.Context, []string) error {
 		fleet, err := file.readFleet(command, nil)
 		if err != nil {
 			return err
 		}
 		summary := topologySummary{DepotCount: len(fleet.Depots), Notices: fleet.Notices}
+		var loosenings []topology.Loosening
 		for _, depot := range fleet.Depots {
 			summary.CircuitCount += len(depot.Circuits)
 			summary.ChargerCount += len(depot.Chargers)
+			loosenings = append(loosenings, topology.CompareDepots(nil, &depot)...)
+		}
+		if len(loosenings) > 0 && !*allowsLoosening {
+			return newExitError(ExitRefused, "%s: %s; correct that, or confirm with --allow-loosening", file.path, topology.DescribeLoosenings(loosenings))
 		}
 		return p.printResult(summary, func(r *report) {
 			r.addTopologyNotices(summary.Notices)
@@ -88,7 +95,7 @@ func newTopologyValidateCommand() *cobra.Command {
 }
 
 func newTopologyExportCommand() *cobra.Command {
-	s := new(session)
+	s := &session{rewritesDocuments: true}
 	var depotIDs []string
 	command := &cobra.Command{
 		Use:     "export",

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -80,7 +81,7 @@ func indexDepots(fleet *client.Fleet) map[string]*client.Depot {
 }
 
 func newTopologyDiffCommand() *cobra.Command {
-	s := new(session)
+	s := &session{rewritesDocuments: true}
 	var source topologySource
 	command := &cobra.Command{
 		Use:     "diff -f FILE",
@@ -102,7 +103,7 @@ func newTopologyDiffCommand() *cobra.Command {
 }
 
 func newTopologyApplyCommand() *cobra.Command {
-	s := new(session)
+	s := &session{rewritesDocuments: true}
 	var source topologySource
 	var options client.WriteOptions
 	command := &cobra.Command{
@@ -111,9 +112,9 @@ func newTopologyApplyCommand() *cobra.Command {
 		Long: `Show how a topology file differs from the stored topology, and save the difference.
 
 The file describes the whole fleet, unless --partial or --depot is set. Nothing is saved
-if it lacks a depot or a charger and --allow-removal is not set, if it would loosen a
-safety or utility rule and --allow-loosening is not set, or if the stored topology
-changes meanwhile.
+if it lacks a depot or a charger and --allow-removal is not set, or if the stored topology
+changes meanwhile. It needs --allow-loosening to loosen a safety or utility rule, or a
+physical assumption such as a rating, a base load, a voltage or a charger's trust.
 
 The change is atomic, unless the changed depots have more than 80,000 chargers and circuits.
 Such a change is checked as a whole and saved in parts.`,
@@ -125,7 +126,7 @@ Such a change is checked as a whole and saved in parts.`,
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "let the cluster check the change, and save nothing")
 	command.Flags().BoolVar(&options.AllowRemoval, "allow-removal", false,
 		"remove the chargers that the file lacks and, without --partial or --depot, the depots that it lacks")
-	command.Flags().BoolVar(&options.AllowLoosening, "allow-loosening", false, "accept that the change loosens safety or utility rules")
+	command.Flags().BoolVar(&options.AllowLoosening, "allow-loosening", false, "accept that the change loosens physical assumptions, or safety or utility rules")
 	return s.bindCommand(command, func(ctx context.Context, _ []string) error { return s.applyTopology(ctx, source, options) })
 }
 
@@ -201,7 +202,7 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 	patches, revision := plan.buildPatches(), plan.revision
 	sendPatch := func(patch *client.TopologyPatch, isDryRun bool) (*client.WriteResult, error) {
 		result, err := s.api.PatchTopology(ctx, patch, client.WriteOptions{IfVersion: &revision, DryRun: isDryRun, AllowLoosening: options.AllowLoosening})
-		if problem, ok := errors.AsType[*client.Problem](err); ok && len(problem.LoosenedRules) > 0 {
+		if problem, ok := errors.AsType[*client.Problem](err); ok {
 			problem.Detail = strings.Replace(problem.Detail, "allow_loosening=true", "--allow-loosening", 1)
 		}
 		return result, err
@@ -209,10 +210,17 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 	summary := plan.summarizeDepots()
 	// A refusal of a later part must not leave the earlier ones saved.
 	if options.DryRun || len(patches) > 1 {
+		var refusals []error
 		for _, patch := range patches {
-			if _, err := sendPatch(patch, true); err != nil {
+			// One flag confirms all parts, so the user must see the conflicts of all.
+			if _, err := sendPatch(patch, true); client.HasStatus(err, http.StatusConflict) {
+				refusals = append(refusals, err)
+			} else if err != nil {
 				return nil, err
 			}
+		}
+		if len(refusals) > 0 {
+			return nil, errors.Join(refusals...)
 		}
 	}
 	if options.DryRun {

@@ -61,7 +61,9 @@ type Snapshot struct {
 	// Set from a restore or override until its confirmation.
 	Recovery *Recovery `protobuf:"bytes,30,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The retired devices of chargers that count in no depot, in charger id order.
-	RemovedBindings []*DeviceBinding  `protobuf:"bytes,31,rep,name=removed_bindings,json=removedBindings,proto3" json:"removed_bindings,omitempty"`
+	RemovedBindings []*DeviceBinding `protobuf:"bytes,31,rep,name=removed_bindings,json=removedBindings,proto3" json:"removed_bindings,omitempty"`
+	// Oldest first. Each has the circuits and chargers that one write has removed from a depot.
+	RemovedElements []*Depot          `protobuf:"bytes,32,rep,name=removed_elements,json=removedElements,proto3" json:"removed_elements,omitempty"`
 	CapHistory      *StoredCapHistory `protobuf:"bytes,70,opt,name=cap_history,json=capHistory,proto3" json:"cap_history,omitempty"`
 	// In rule id order.
 	OpenCapPeriods []*OpenCapPeriod `protobuf:"bytes,71,rep,name=open_cap_periods,json=openCapPeriods,proto3" json:"open_cap_periods,omitempty"`
@@ -273,6 +275,13 @@ func (x *Snapshot) GetRecovery() *Recovery {
 func (x *Snapshot) GetRemovedBindings() []*DeviceBinding {
 	if x != nil {
 		return x.RemovedBindings
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRemovedElements() []*Depot {
+	if x != nil {
+		return x.RemovedElements
 	}
 	return nil
 }
@@ -602,7 +611,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x89\r\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xcd\r\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -632,7 +641,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\tfragments\x18* \x03(\v2\x1a.ampgrant.wire.v1.FragmentR\tfragments\x12&\n" +
 	"\x0frevoked_key_ids\x18\x14 \x03(\fR\rrevokedKeyIds\x126\n" +
 	"\brecovery\x18\x1e \x01(\v2\x1a.ampgrant.wire.v1.RecoveryR\brecovery\x12J\n" +
-	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\x12C\n" +
+	"\x10removed_bindings\x18\x1f \x03(\v2\x1f.ampgrant.wire.v1.DeviceBindingR\x0fremovedBindings\x12B\n" +
+	"\x10removed_elements\x18  \x03(\v2\x17.ampgrant.wire.v1.DepotR\x0fremovedElements\x12C\n" +
 	"\vcap_history\x18F \x01(\v2\".ampgrant.wire.v1.StoredCapHistoryR\n" +
 	"capHistory\x12I\n" +
 	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
@@ -695,11 +705,11 @@ var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Fragment)(nil),         // 12: ampgrant.wire.v1.Fragment
 	(*Recovery)(nil),         // 13: ampgrant.wire.v1.Recovery
 	(*DeviceBinding)(nil),    // 14: ampgrant.wire.v1.DeviceBinding
-	(*StoredCapHistory)(nil), // 15: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 16: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 17: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 18: ampgrant.wire.v1.StoredTotals
-	(*Depot)(nil),            // 19: ampgrant.wire.v1.Depot
+	(*Depot)(nil),            // 15: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 16: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 17: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 18: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 19: ampgrant.wire.v1.StoredTotals
 	(*DrainingCharger)(nil),  // 20: ampgrant.wire.v1.DrainingCharger
 	(*ChargerRecord)(nil),    // 21: ampgrant.wire.v1.ChargerRecord
 	(*Reading)(nil),          // 22: ampgrant.wire.v1.Reading
@@ -722,22 +732,23 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	12, // 12: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
 	13, // 13: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
 	14, // 14: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	15, // 15: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	16, // 16: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	17, // 17: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	18, // 18: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	19, // 19: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	20, // 20: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	21, // 21: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	22, // 22: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	23, // 23: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	3,  // 24: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	24, // 25: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 15: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	16, // 16: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	17, // 17: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	18, // 18: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	19, // 19: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	15, // 20: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	20, // 21: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	21, // 22: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	22, // 23: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	23, // 24: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	3,  // 25: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	24, // 26: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }

@@ -153,6 +153,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		}
 		r.RemovedBindings = tmpContainer
 	}
+	if rhs := m.RemovedElements; rhs != nil {
+		tmpContainer := make([]*Depot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RemovedElements = tmpContainer
+	}
 	if rhs := m.OpenCapPeriods; rhs != nil {
 		tmpContainer := make([]*OpenCapPeriod, len(rhs))
 		for k, v := range rhs {
@@ -510,6 +517,23 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			}
 			if q == nil {
 				q = &DeviceBinding{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.RemovedElements) != len(that.RemovedElements) {
+		return false
+	}
+	for i, vx := range this.RemovedElements {
+		vy := that.RemovedElements[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Depot{}
+			}
+			if q == nil {
+				q = &Depot{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -911,6 +935,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2
 			i--
 			dAtA[i] = 0xc2
+		}
+	}
+	if len(m.RemovedElements) > 0 {
+		for iNdEx := len(m.RemovedElements) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedElements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x82
 		}
 	}
 	if len(m.RemovedBindings) > 0 {
@@ -1537,6 +1575,12 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if len(m.RemovedBindings) > 0 {
 		for _, e := range m.RemovedBindings {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedElements) > 0 {
+		for _, e := range m.RemovedElements {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2403,6 +2447,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedBindings = append(m.RemovedBindings, &DeviceBinding{})
 			if err := m.RemovedBindings[len(m.RemovedBindings)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedElements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedElements = append(m.RemovedElements, &Depot{})
+			if err := m.RemovedElements[len(m.RemovedElements)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

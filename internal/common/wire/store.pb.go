@@ -425,8 +425,10 @@ func (*Write_ReinstateKeyId) isWrite_Change() {}
 func (*Write_Reading) isWrite_Change() {}
 
 type RuleBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operations    []*RuleOperation       `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Operations []*RuleOperation       `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The sender may be the first release's CLI, which drops the fields that it does not know.
+	MayDropFields bool `protobuf:"varint,2,opt,name=may_drop_fields,json=mayDropFields,proto3" json:"may_drop_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *RuleBatch) GetOperations() []*RuleOperation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *RuleBatch) GetMayDropFields() bool {
+	if x != nil {
+		return x.MayDropFields
+	}
+	return false
 }
 
 type RuleOperation struct {
@@ -651,7 +660,7 @@ type TopologyChange struct {
 	DeletedDepotIds []string               `protobuf:"bytes,2,rep,name=deleted_depot_ids,json=deletedDepotIds,proto3" json:"deleted_depot_ids,omitempty"`
 	// The topology revision that the change is based on.
 	IfRevision *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
-	// Accepts that the change loosens safety or utility rules.
+	// Accepts that the change loosens physical assumptions, or safety or utility rules.
 	AllowLoosening bool `protobuf:"varint,4,opt,name=allow_loosening,json=allowLoosening,proto3" json:"allow_loosening,omitempty"`
 	// Applies to the depot with this id, or to the topology if the id is empty.
 	Precondition        *Precondition `protobuf:"bytes,10,opt,name=precondition,proto3" json:"precondition,omitempty"`
@@ -2486,11 +2495,12 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
 	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUseB\b\n" +
-	"\x06change\"L\n" +
+	"\x06change\"t\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1f.ampgrant.wire.v1.RuleOperationR\n" +
-	"operations\"\xc2\x01\n" +
+	"operations\x12&\n" +
+	"\x0fmay_drop_fields\x18\x02 \x01(\bR\rmayDropFields\"\xc2\x01\n" +
 	"\rRuleOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x04rule\x18\x02 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\"\n" +

@@ -156,6 +156,7 @@ func (m *RuleBatch) CloneVT() *RuleBatch {
 		return (*RuleBatch)(nil)
 	}
 	r := new(RuleBatch)
+	r.MayDropFields = m.MayDropFields
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*RuleOperation, len(rhs))
 		for k, v := range rhs {
@@ -1215,6 +1216,9 @@ func (this *RuleBatch) EqualVT(that *RuleBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.MayDropFields != that.MayDropFields {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2790,6 +2794,16 @@ func (m *RuleBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayDropFields {
+		i--
+		if m.MayDropFields {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
@@ -4911,6 +4925,9 @@ func (m *RuleBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MayDropFields {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6396,6 +6413,26 @@ func (m *RuleBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDropFields", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDropFields = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,18 +66,28 @@ func (c *Charger) ResolveProtocol() topology.Protocol {
 
 // Decode converts the depot and leaves out values that equal their default.
 func (d *Depot) Decode() topology.Depot {
-	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby}
-	if d.Voltage != 0 {
-		depot.Voltage = new(d.Voltage)
-	}
+	depot := d.DecodeSettings()
 	for _, circuit := range d.Circuits {
-		depot.Circuits = append(depot.Circuits,
-			topology.Circuit{ID: circuit.Id, Parent: circuit.Parent, RatingAmps: circuit.RatingAmps, MaxBaseLoadAmps: circuit.MaxBaseLoadAmps})
+		depot.Circuits = append(depot.Circuits, circuit.Decode())
 	}
 	for _, charger := range d.Chargers {
 		depot.Chargers = append(depot.Chargers, charger.Decode())
 	}
 	return depot
+}
+
+// DecodeSettings is Decode without the circuits and chargers.
+func (d *Depot) DecodeSettings() topology.Depot {
+	depot := topology.Depot{ID: d.Id, TimeZone: d.TimeZone, Labels: d.Labels, ReserveStandby: d.ReserveStandby}
+	if d.Voltage != 0 {
+		depot.Voltage = new(d.Voltage)
+	}
+	return depot
+}
+
+// Decode converts the circuit.
+func (c *Circuit) Decode() topology.Circuit {
+	return topology.Circuit{ID: c.Id, Parent: c.Parent, RatingAmps: c.RatingAmps, MaxBaseLoadAmps: c.MaxBaseLoadAmps}
 }
 
 // Decode converts the charger and leaves out values that equal their default.

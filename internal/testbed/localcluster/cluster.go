@@ -146,9 +146,10 @@ func startNodes(ctx context.Context, nodes []*Node) error {
 // saveFleet sends a fleet that is too large for one write in parts. The PUT then only
 // removes the depots of a previous run.
 func (c *Cluster) saveFleet(ctx context.Context) error {
+	topologyURL := fmt.Sprintf("%s/v1/topology?allow_loosening=%t", c.APIURL, c.config.AllowLoosening)
 	if parts := c.config.Fleet.SplitDepots(); len(parts) > 1 {
 		for _, depots := range parts {
-			if err := c.Request(ctx, http.MethodPatch, c.APIURL+"/v1/topology", map[string]any{"depots": depots}, nil); err != nil {
+			if err := c.Request(ctx, http.MethodPatch, topologyURL, map[string]any{"depots": depots}, nil); err != nil {
 				return err
 			}
 		}
@@ -156,7 +157,7 @@ func (c *Cluster) saveFleet(ctx context.Context) error {
 			return nil
 		}
 	}
-	return c.Request(ctx, http.MethodPut, c.APIURL+"/v1/topology?allow_removal=true", c.config.Fleet, nil)
+	return c.Request(ctx, http.MethodPut, topologyURL+"&allow_removal=true", c.config.Fleet, nil)
 }
 
 // applyTopology skips the write if the previous run applied the same fleet, so

@@ -54,6 +54,8 @@ type Config struct {
 	// Fleet is what the simulators run. It is applied over the REST API, unless
 	// the previous run in Directory applied the same one.
 	Fleet *topology.Fleet
+	// AllowLoosening confirms that Fleet loosens physical assumptions or rules of the previous run.
+	AllowLoosening bool
 	// BasePort is the first api node's port; simulators start 50 above it. If it
 	// is 0, a new cluster reserves a free range and a resumed one keeps its ports.
 	BasePort int

@@ -21,6 +21,9 @@ const (
 	TrustLeased Trust = "leased"
 )
 
+// trustLevels is in increasing order.
+var trustLevels = []Trust{TrustUncontrolled, TrustAcknowledged, TrustLeased}
+
 // RateUnit is the chargingRateUnit of a charger's profiles.
 type RateUnit string
 
@@ -180,7 +183,7 @@ func (c *Charger) validateOCPP() error {
 
 func (m *OCPPModel) validate(settleSeconds int32) error {
 	err := cmp.Or(
-		checkOneOf("trust", m.Trust, TrustUncontrolled, TrustAcknowledged, TrustLeased),
+		checkOneOf("trust", m.Trust, trustLevels...),
 		checkOneOf("unit", m.Unit, UnitAmps, UnitWatts),
 		checkOneOf("limit_mode", m.LimitMode, LimitPerConnector, LimitStation, LimitTransactionDefault),
 		invalid.CheckRange("lease_seconds", m.LeaseSeconds, MinLeaseSeconds, MaxLeaseSeconds),

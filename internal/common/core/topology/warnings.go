@@ -10,23 +10,36 @@ import (
 const maxNamedDepotCount = 10
 
 // ListWarnings describes what is valid in the fleet, but probably not intended.
-func (f *Fleet) ListWarnings() []string {
+func (f *Fleet) ListWarnings() (warnings []string) {
+	if subject := f.nameDepots((*Depot).lacksFallbacks); subject != "" {
+		warnings = append(warnings, "every charger of "+subject+" has a fallback_amps of 0, so no vehicle there charges during an uplink outage")
+	}
+	// An earlier release has stored such voltages without a confirmation.
+	if subject := f.nameDepots(func(depot *Depot) bool { return isLineVoltage(depot.GetVoltage()) }); subject != "" {
+		warnings = append(warnings, "the voltage of "+subject+" is usual between phases, but counts as that between phase and neutral")
+	}
+	return warnings
+}
+
+func (d *Depot) lacksFallbacks() bool {
+	return len(d.Chargers) > 0 && !slices.ContainsFunc(d.Chargers, func(charger Charger) bool { return charger.getUnleasedAmps() > 0 })
+}
+
+// nameDepots returns a phrase for the selected depots, or "" if there are none.
+func (f *Fleet) nameDepots(isSelected func(*Depot) bool) string {
 	var ids []string
-	for _, depot := range f.Depots {
-		chargesWithoutLease := func(charger Charger) bool { return charger.getUnleasedAmps() > 0 }
-		if len(depot.Chargers) > 0 && !slices.ContainsFunc(depot.Chargers, chargesWithoutLease) {
-			ids = append(ids, depot.ID)
+	for index := range f.Depots {
+		if isSelected(&f.Depots[index]) {
+			ids = append(ids, f.Depots[index].ID)
 		}
 	}
-	if len(ids) == 0 {
-		return nil
+	switch {
+	case len(ids) == 0:
+		return ""
+	case len(ids) == 1:
+		return "depot " + ids[0]
+	case len(ids) > maxNamedDepotCount:
+		return fmt.Sprintf("depots %s and %d more", strings.Join(ids[:maxNamedDepotCount], ", "), len(ids)-maxNamedDepotCount)
 	}
-	subject := "depot " + ids[0]
-	if len(ids) > 1 {
-		subject = "depots " + strings.Join(ids[:min(len(ids), maxNamedDepotCount)], ", ")
-	}
-	if len(ids) > maxNamedDepotCount {
-		subject += fmt.Sprintf(" and %d more", len(ids)-maxNamedDepotCount)
-	}
-	return []string{"every charger of " + subject + " has a fallback_amps of 0, so no vehicle there charges during an uplink outage"}
+	return "depots " + strings.Join(ids, ", ")
 }

@@ -127,7 +127,7 @@ func TestDrainingChargerCountsOnAllPhasesOnceAnyIsRenumbered(t *testing.T) {
 	h := newFleetHarness(t)
 	north := newDepot("north", "n1", "n2")
 	north.Chargers[0].PhaseMask, north.Chargers[1].PhaseMask = 1, 1
-	h.putDepots(north)
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north)))
 	h.writeCeilings("north", "n1", 32, 6, "")
 	north.Chargers = north.Chargers[1:]
 	h.putDepots(north)

@@ -1,45 +1,25 @@
 package state
 
 import (
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// maxNamedRuleCount bounds the rules that one refusal names.
-const maxNamedRuleCount = 100
-
-// checkLoosening refuses a change after which a safety or utility rule would allow
-// more current, or the same current at other times.
-func (s *State) checkLoosening(plan *topologyPlan) *wire.Refusal {
-	check := &looseningCheck{
-		state: s, reasons: map[string]string{}, views: map[*depotEdit]*configView{}, successorCounts: map[*depotEdit]int{},
-	}
+// findLoosenedRules returns, by id, why each safety or utility rule would allow more current
+// after the change, or the same current at other times.
+func (s *State) findLoosenedRules(plan *topologyPlan) map[string]string {
+	check := &looseningCheck{state: s, reasons: map[string]string{}, successorCounts: map[*depotEdit]int{}}
 	for _, edit := range plan.edits {
 		if edit.oldConfig != nil {
 			check.checkEdit(plan, edit)
 		}
 	}
-	if len(check.reasons) == 0 {
-		return nil
-	}
-	ids := slices.Sorted(maps.Keys(check.reasons))
-	ids = ids[:min(len(ids), maxNamedRuleCount)]
-	descriptions := make([]string, len(ids))
-	for index, id := range ids {
-		descriptions[index] = id + " (" + check.reasons[id] + ")"
-	}
-	refusal := refuse(wire.Refusal_CODE_CONFLICT, "rule_id", ids[0],
-		"the change would loosen %d of the safety and utility rules: %s; change the rules first, or confirm with allow_loosening=true",
-		len(check.reasons), strings.Join(descriptions, ", "))
-	refusal.RuleIds = ids
-	return refusal
+	return check.reasons
 }
 
-// configView is a config, indexed for looseningCheck. It is nil for an absent depot.
+// configView is a config, indexed for the checks of a change. It is nil for an absent depot.
 type configView struct {
 	config  *wire.Depot
 	summary *configSummary
@@ -62,6 +42,21 @@ func newConfigView(config *wire.Depot, paths map[string][]string) *configView {
 	return view
 }
 
+func (e *depotEdit) getNewView() *configView {
+	if e.newView == nil {
+		e.newView = newConfigView(e.newConfig, e.layout.circuitPaths)
+	}
+	return e.newView
+}
+
+// getCircuit returns nil if the depot or the circuit is absent.
+func (v *configView) getCircuit(id string) *wire.Circuit {
+	if v == nil {
+		return nil
+	}
+	return v.circuits[id]
+}
+
 // coversCircuit reports whether a scope that selects the depot includes the circuit's chargers.
 func (v *configView) coversCircuit(scope *wire.Scope, circuitID string) bool {
 	return scope.Circuit == "" || slices.Contains(v.paths[circuitID], scope.Circuit)
@@ -78,18 +73,8 @@ type looseningCheck struct {
 	state *State
 	// reasons has the first reason that was found for each rule id.
 	reasons map[string]string
-	// views caches the new configs.
-	views map[*depotEdit]*configView
 	// successorCounts has the number of depots that list the chargers of an old config.
 	successorCounts map[*depotEdit]int
-}
-
-// getNewView accepts nil.
-func (c *looseningCheck) getNewView(edit *depotEdit) *configView {
-	if edit != nil && c.views[edit] == nil {
-		c.views[edit] = newConfigView(edit.newConfig, edit.layout.circuitPaths)
-	}
-	return c.views[edit]
 }
 
 // checkRule calls findReason unless the rule needs no protection or has a reason.
@@ -122,7 +107,7 @@ func (c *looseningCheck) checkEdit(plan *topologyPlan, edit *depotEdit) {
 	delete(successors, nil)
 	c.successorCounts[edit] = len(successors)
 	for _, rule := range c.state.listSharedRules(before.summary) {
-		c.checkRule(rule, func() string { return findDepotLoosening(rule, before, c.getNewView(edit)) })
+		c.checkRule(rule, func() string { return findDepotLoosening(rule, before, edit.getNewView()) })
 		c.checkRule(rule, func() string {
 			for _, charger := range moves {
 				// A move within the depot matters only to the rule of a circuit.
@@ -176,7 +161,7 @@ func (c *looseningCheck) findMoveLoosening(rule *wire.Rule, charger *wire.Charge
 	if !before.coversCircuit(rule.Scope, charger.Circuit) {
 		return ""
 	}
-	after := c.getNewView(destination)
+	after := destination.getNewView()
 	if !after.summary.isInScope(rule.Scope) || !after.coversCircuit(rule.Scope, destination.newChargers[charger.Id].Circuit) {
 		return "charger " + charger.Id + " leaves its scope"
 	}

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,7 +36,7 @@ func TestTopologyChangeLoosensNoRuleUnlessConfirmed(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule   *wire.Rule
 		change *wire.Write
-		// reason is empty if the change loosens nothing.
+		// reason is empty if the change loosens no rule.
 		reason string
 	}{
 		"removed charger":           {newCap(charger), parseChange("n r/x:b r/y:c"), "charger a is removed"},
@@ -75,7 +76,11 @@ func TestTopologyChangeLoosensNoRuleUnlessConfirmed(t *testing.T) {
 				rule.Tier = tier
 				h.requireSaved(newBatch("admin", &wire.RuleOperation{Id: "first", Rule: rule}, &wire.RuleOperation{Id: "second", Rule: rule.CloneVT()}))
 				if test.reason == "" || tier == "operator" {
-					h.requireSaved(test.change)
+					// A higher rating or another voltage needs a confirmation even without a rule.
+					changesSite := slices.ContainsFunc(test.change.GetTopology().PutDepots, func(depot *wire.Depot) bool { return depot.Voltage != 0 })
+					refusal := h.submitWrite(test.change).Refusal
+					assert.Equal(t, changesSite || test.change == raiseRoot || test.change == raiseCircuit, refusal != nil, refusal)
+					assert.Empty(t, refusal.GetRuleIds())
 					return
 				}
 				refusal := h.requireRefused(test.change, wire.Refusal_CODE_CONFLICT, "rule_id")

@@ -33,7 +33,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	for _, removed := range snapshot.RemovedBindings {
 		s.removedBindings[removed.ChargerId] = removed
 	}
-	s.recovery = snapshot.Recovery
+	s.removed, s.recovery = snapshot.RemovedElements, snapshot.Recovery
 	for _, rule := range snapshot.Rules {
 		encoded, _ := encodeRule(rule)
 		s.rules.addRule(rule, encoded)

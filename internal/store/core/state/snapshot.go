@@ -56,6 +56,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 			Totals:           s.totals.encode(),
 			Recovery:         s.recovery,
 			RemovedBindings:  getSortedValues(s.removedBindings),
+			RemovedElements:  s.removed,
 			Controllers:      s.ListControllers(),
 			Nodes:            s.ListExpectedNodes(),
 			AuditNumber:      s.audit.latestNumber,

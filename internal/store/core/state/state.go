@@ -21,6 +21,7 @@ type State struct {
 	labels       labelIndex
 	// removedBindings keeps, by charger id, the retired devices of removed chargers.
 	removedBindings map[string]*wire.DeviceBinding
+	removed         removedElements
 	// recovery is nil unless a restore awaits its confirmation. It is replaced, never modified.
 	recovery *wire.Recovery
 

@@ -23,6 +23,8 @@ type depotEdit struct {
 	oldPaths map[string][]string
 	// layout has newConfig, and the slots from before the edit.
 	layout *depotLayout
+	// newView is set by getNewView.
+	newView *configView
 }
 
 // topologyPlan is a topology change, worked out on copies so that it can still be refused.
@@ -44,6 +46,9 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	}
 	s.revision++
 	s.topologyRevision = s.revision
+	if s.IsVersionAtLeast(Version3) {
+		s.removed = s.removed.appendRemovals(plan)
+	}
 	for _, edit := range plan.edits {
 		for _, charger := range edit.oldConfig.GetChargers() {
 			if edit.newChargers[charger.Id] == nil {

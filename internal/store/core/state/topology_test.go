@@ -41,7 +41,7 @@ func TestChargerCountsWhereItWasUntilDrained(t *testing.T) {
 			h.writeCeilings("north", "n1", 32, 6, "device-1")
 			edited := newDepot("north", "n1", "n2")
 			edit(edited)
-			h.putDepots(edited)
+			h.requireSaved(allowLoosening(newTopologyWrite(nil, edited)))
 
 			north := h.getDepot("north")
 			require.Equal(t, []string{"n1"}, north.listDrainingIDs())

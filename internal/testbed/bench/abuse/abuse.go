@@ -82,7 +82,7 @@ func Prepare(ctx context.Context, target load.Target, fraction float64) (*Abuser
 	a := &Abuser{plan: newPlan(fraction), apiURLs: target.APIURLs, admin: &client.Client{
 		BaseURL: target.APIURLs[0], Token: target.Tokens[token.RoleAdmin], HTTPClient: &http.Client{Transport: transport}, MaxAttempts: setupAttemptCount,
 	}}
-	if _, err := a.admin.PutDepot(ctx, a.plan.buildDepot(0), client.WriteOptions{}); err != nil {
+	if _, err := a.admin.PutDepot(ctx, a.plan.buildDepot(0), client.WriteOptions{AllowLoosening: true}); err != nil {
 		return nil, fmt.Errorf("create depot %s: %w", depotID, err)
 	}
 	for _, batch := range a.plan.listInitialBatches() {

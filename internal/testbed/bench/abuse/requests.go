@@ -49,6 +49,8 @@ func newPlan(fraction float64) plan {
 
 func (p plan) listKinds() []kind {
 	const batchPath, dryRunPath = "/v1/rules:batch", "/v1/rules:batch?dry_run=true"
+	// Every second edit raises the ratings.
+	const editPath = "/v1/depots/" + depotID + "?allow_loosening=true"
 	const operator, viewer = string(rules.TierOperator), token.RoleViewer
 	pageQuery := fmt.Sprintf("?limit=%d", maxPageSize)
 	// No depot has a rating above these caps, so they change no target.
@@ -63,7 +65,7 @@ func (p plan) listKinds() []kind {
 			"/v1/rules"+pageQuery+"&depot="+depotID, "/v1/rules"+pageQuery+"&tier=safety", "/v1/audit"+pageQuery, "/v1/topology")},
 		{"status_queries", viewer, readerCount, newGets("/v1/depots/"+depotID+"/status", "/v1/depots", "/v1/rules/"+getFleetRuleID(0)+"/status")},
 		{"topology_edits", token.RoleAdmin, writerCount, []request{
-			{http.MethodPut, "/v1/depots/" + depotID, encodeJSON(p.buildDepot(1))}, {http.MethodPut, "/v1/depots/" + depotID, encodeJSON(p.buildDepot(2))},
+			{http.MethodPut, editPath, encodeJSON(p.buildDepot(1))}, {http.MethodPut, editPath, encodeJSON(p.buildDepot(2))},
 		}},
 	}
 }

@@ -1,0 +1,106 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// assumptionCheck pairs each depot, circuit and charger of a change with its earlier
+// description, and collects what package topology finds less safe in the new one.
+type assumptionCheck struct {
+	plan       *topologyPlan
+	loosenings []topology.Loosening
+}
+
+// findLoosenedAssumptions depends on its arguments only.
+func findLoosenedAssumptions(plan *topologyPlan, removed removedElements) []topology.Loosening {
+	check := &assumptionCheck{plan: plan}
+	for _, edit := range plan.edits {
+		if edit.oldConfig == nil {
+			check.addLoosenings(topology.CompareDepots(nil, new(edit.newConfig.DecodeSettings())))
+			continue
+		}
+		for _, successor := range append(plan.listNewSuccessors(edit), edit) {
+			if successor.newConfig != nil {
+				check.addLoosenings(compareDepots(edit.oldConfig, successor.newConfig))
+			}
+		}
+		check.checkCircuits(edit)
+		check.checkChargers(edit)
+	}
+	check.addLoosenings(removed.findOmissions(plan))
+	return check.loosenings
+}
+
+func (c *assumptionCheck) addLoosenings(loosenings []topology.Loosening) {
+	c.loosenings = append(c.loosenings, loosenings...)
+}
+
+func compareDepots(before, after *wire.Depot) []topology.Loosening {
+	return topology.CompareDepots(new(before.DecodeSettings()), new(after.DecodeSettings()))
+}
+
+func compareCircuits(depotID string, before, after *wire.Circuit) []topology.Loosening {
+	if before.EqualVT(after) {
+		return nil
+	}
+	return topology.CompareCircuits(depotID, new(before.Decode()), new(after.Decode()))
+}
+
+func compareChargers(before, after *wire.Charger) []topology.Loosening {
+	if before.EqualVT(after) {
+		return nil
+	}
+	return topology.CompareChargers(new(before.Decode()), new(after.Decode()))
+}
+
+// checkChargers follows each charger of the old config to its destination.
+func (c *assumptionCheck) checkChargers(edit *depotEdit) {
+	for _, charger := range edit.oldConfig.Chargers {
+		if destination := c.plan.findDestination(edit, charger.Id); destination != nil {
+			c.addLoosenings(compareChargers(charger, destination.newChargers[charger.Id]))
+		}
+	}
+}
+
+// listNewSuccessors returns the new depots that get a charger of source. Each may be its site under another id.
+func (p *topologyPlan) listNewSuccessors(source *depotEdit) (successors []*depotEdit) {
+	isListed := map[*depotEdit]bool{}
+	for _, charger := range source.oldConfig.Chargers {
+		if destination := p.arrivals[charger.Id]; destination != nil && destination.oldConfig == nil && !isListed[destination] {
+			isListed[destination], successors = true, append(successors, destination)
+		}
+	}
+	return successors
+}
+
+// checkCircuits compares each circuit of the old config with the one that has its id. If there is none, the
+// circuit may have been renamed, or its row may have been lost, which leaves its fuse without protection.
+func (c *assumptionCheck) checkCircuits(edit *depotEdit) {
+	var removed []*wire.Circuit
+	for _, circuit := range edit.oldConfig.Circuits {
+		if kept := edit.getNewView().getCircuit(circuit.Id); kept != nil {
+			c.addLoosenings(compareCircuits(edit.id, circuit, kept))
+			c.checkParent(edit, circuit, kept)
+		} else {
+			removed = append(removed, circuit)
+		}
+	}
+	if len(removed) > 0 {
+		c.checkRemovedCircuits(edit, removed)
+	}
+}
+
+// checkParent finds a circuit whose load no longer counts on its former parent.
+func (c *assumptionCheck) checkParent(edit *depotEdit, before, after *wire.Circuit) {
+	view := edit.getNewView()
+	if before.Parent == after.Parent || view.getCircuit(before.Parent) == nil || view.coversCircuit(&wire.Scope{Circuit: before.Parent}, after.Id) {
+		return
+	}
+	c.loosenings = append(c.loosenings, topology.Loosening{
+		Subject: topology.NameCircuit(edit.id, after.Id), Field: "parent", OldValue: before.Parent, NewValue: cmp.Or(after.Parent, "none"),
+		Risk: "its load would no longer count on " + before.Parent,
+	})
+}

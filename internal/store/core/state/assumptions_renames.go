@@ -1,0 +1,101 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// checkRemovedCircuits requires a successor that is as safe for each circuit whose id has gone while its
+// chargers or its base load remain. The successor of a circuit with chargers is above all of them.
+func (c *assumptionCheck) checkRemovedCircuits(edit *depotEdit, removed []*wire.Circuit) {
+	commonAncestors, addedBaseLoadAmps := c.findCommonAncestors(edit), c.sumAddedBaseLoad(edit)
+	var vacated []*wire.Circuit
+	for _, circuit := range removed {
+		candidates, hasChargers := commonAncestors[circuit.Id]
+		if root := edit.getNewView().getCircuit(""); !hasChargers && circuit.Parent == "" && root != nil {
+			candidates = []*wire.Circuit{root}
+		} else if !hasChargers {
+			vacated = append(vacated, circuit)
+			continue
+		}
+		addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps)
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate *wire.Circuit) bool { return candidate.RatingAmps > circuit.RatingAmps })
+		if len(candidates) == 0 {
+			c.addRemoval(edit, circuit, "rating_amps", circuit.RatingAmps, "the circuit is removed, and its chargers share no other with at most that rating")
+		} else if !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool { return candidate.MaxBaseLoadAmps >= circuit.MaxBaseLoadAmps }) {
+			c.addLostBaseLoad(edit, circuit)
+		}
+	}
+	for _, circuit := range vacated {
+		// A removed depot has no circuit left that could carry this load.
+		if circuit.MaxBaseLoadAmps == 0 || edit.newConfig == nil && len(commonAncestors) == 0 {
+			continue
+		}
+		if addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps); addedBaseLoadAmps < 0 {
+			c.addLostBaseLoad(edit, circuit)
+		}
+	}
+}
+
+func (c *assumptionCheck) addLostBaseLoad(edit *depotEdit, circuit *wire.Circuit) {
+	c.addRemoval(edit, circuit, "max_base_load_amps", circuit.MaxBaseLoadAmps, "the circuit is removed, and no other takes over its base load")
+}
+
+func (c *assumptionCheck) addRemoval(edit *depotEdit, circuit *wire.Circuit, field string, amps int32, risk string) {
+	c.loosenings = append(c.loosenings, topology.Loosening{
+		Subject: topology.NameCircuit(edit.id, circuit.Id), Field: field, OldValue: fmt.Sprint(amps), NewValue: "none", Risk: risk,
+	})
+}
+
+// findCommonAncestors returns, by the id of each old circuit with a charger that stays in the
+// fleet, the new circuits that are above all such chargers.
+func (c *assumptionCheck) findCommonAncestors(edit *depotEdit) map[string][]*wire.Circuit {
+	ancestors, isSeen := map[string][]*wire.Circuit{}, map[move]bool{}
+	for _, charger := range edit.oldConfig.Chargers {
+		destination := c.plan.findDestination(edit, charger.Id)
+		if destination == nil {
+			continue
+		}
+		key := move{charger.Circuit, destination.newChargers[charger.Id].Circuit, destination}
+		if isSeen[key] {
+			continue
+		}
+		isSeen[key] = true
+		var newPath []*wire.Circuit
+		for _, id := range destination.getNewView().paths[key.newCircuitID] {
+			newPath = append(newPath, destination.getNewView().getCircuit(id))
+		}
+		for _, id := range edit.oldPaths[charger.Circuit] {
+			if common, exists := ancestors[id]; exists {
+				ancestors[id] = getCommonSuffix(common, newPath)
+			} else {
+				ancestors[id] = newPath
+			}
+		}
+	}
+	return ancestors
+}
+
+// getCommonSuffix takes two paths that end at their roots.
+func getCommonSuffix(a, b []*wire.Circuit) []*wire.Circuit {
+	length := min(len(a), len(b))
+	for length > 0 && a[len(a)-length] != b[len(b)-length] {
+		length--
+	}
+	return a[len(a)-length:]
+}
+
+// sumAddedBaseLoad sums over the new circuits of the depot, and of new depots that get its chargers.
+func (c *assumptionCheck) sumAddedBaseLoad(edit *depotEdit) (amps int64) {
+	for _, successor := range append(c.plan.listNewSuccessors(edit), edit) {
+		for _, circuit := range successor.newConfig.GetCircuits() {
+			if successor.oldPaths[circuit.Id] == nil {
+				amps += int64(circuit.MaxBaseLoadAmps)
+			}
+		}
+	}
+	return amps
+}
