@@ -112,8 +112,14 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 	if op.bodyType != nil {
 		definition.RequestBody = new(huma.RequestBody)
 	}
+	reserveDecoding := newDecodingReserver[Input](&op)
 	huma.Register(r.api, definition, func(ctx context.Context, input *Input) (*Output, error) {
-		result, err := runPaced(ctx, func() (*Output, error) { return handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input) })
+		result, err := runPaced(ctx, func() (*Output, error) {
+			if err := reserveDecoding(ctx, input); err != nil {
+				return nil, err
+			}
+			return handle(ctx, ctx.Value(callerKey{}).(*wire.Token), input)
+		})
 		if method == http.MethodGet {
 			// A handler takes an answer that was dropped for lack of memory for a silent controller.
 			err = cmp.Or(getReservation(ctx).getRefusal(), err)

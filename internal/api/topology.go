@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
-	"mime"
 	"net/http"
 	"reflect"
 	"slices"
@@ -99,7 +98,7 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 	ctx, cancel := context.WithTimeout(ctx, replaceTopologyTimeout)
 	defer cancel()
 	parse := topology.Parse
-	if mediaType, _, _ := mime.ParseMediaType(input.ContentType); mediaType == "text/csv" {
+	if isCSV(input.ContentType) {
 		parse = topologycsv.Parse
 	}
 	fleet, err := parse(input.RawBody)

@@ -8,15 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"go.yaml.in/yaml/v4"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
-)
-
-const (
-	stringTag = "!!str"
-	nullTag   = "!!null"
-	mergeTag  = "!!merge"
 )
 
 // decoder copies a tree of nodes into a Go value. The Go type drives the
@@ -37,7 +29,10 @@ type pathStep struct {
 	index int
 }
 
-const noIndex = -1
+const (
+	noIndex              = -1
+	maxPreallocatedCount = 1 << 14
+)
 
 // errTooManyErrors ends the decoding of a document that is wrong throughout.
 var errTooManyErrors = errors.New("too many errors")
@@ -58,7 +53,7 @@ func (d *decoder) record(list *invalid.List, err error) {
 }
 
 // decodeChild returns an error only if decoding cannot continue.
-func (d *decoder) decodeChild(step pathStep, node *yaml.Node, target reflect.Value, rounding Rounding) error {
+func (d *decoder) decodeChild(step pathStep, node *Node, target reflect.Value, rounding Rounding) error {
 	d.path = append(d.path, step)
 	err := d.decodeValue(node, target, rounding)
 	isExhausted := d.remainingValues < 0
@@ -79,8 +74,7 @@ func (d *decoder) checkErrorCount() error {
 	return nil
 }
 
-func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, rounding Rounding) error {
-	node = resolveAlias(node)
+func (d *decoder) decodeValue(node *Node, target reflect.Value, rounding Rounding) error {
 	if err := d.countValue(node); err != nil {
 		return err
 	}
@@ -104,26 +98,26 @@ func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, rounding Ro
 	}
 }
 
-func (d *decoder) countValue(node *yaml.Node) error {
+func (d *decoder) countValue(node *Node) error {
 	if d.remainingValues--; d.remainingValues < 0 {
 		return newError(node, "aliases add more than %d values to the document", maxAliasedValues)
 	}
 	return nil
 }
 
-func (d *decoder) decodeStruct(node *yaml.Node, target reflect.Value) error {
+func (d *decoder) decodeStruct(node *Node, target reflect.Value) error {
 	fields := getFields(target.Type())
 	var presentMask uint64
-	err := d.visitEntries(node, 0, func(key, value *yaml.Node, merged bool) error {
-		index := slices.IndexFunc(fields, func(f field) bool { return f.name == key.Value })
+	err := d.visitEntries(node, 0, func(entry *Node, merged bool) error {
+		index := slices.IndexFunc(fields, func(f field) bool { return f.name == entry.Key })
 		switch {
 		case index < 0:
-			d.record(&d.errors, newKeyError(key, value, "unknown field; the fields here are %s", listNames(fields)))
+			d.record(&d.errors, newKeyError(entry, "unknown field; the fields here are %s", listNames(fields)))
 		case presentMask&(1<<index) == 0:
 			presentMask |= 1 << index
-			return d.decodeField(value, &fields[index], target)
+			return d.decodeField(entry, &fields[index], target)
 		case !merged:
-			d.record(&d.errors, newKeyError(key, value, "duplicate key"))
+			d.record(&d.errors, newKeyError(entry, "duplicate key"))
 		}
 		return d.checkErrorCount()
 	})
@@ -138,77 +132,82 @@ func (d *decoder) decodeStruct(node *yaml.Node, target reflect.Value) error {
 	return nil
 }
 
-func (d *decoder) decodeField(node *yaml.Node, f *field, parent reflect.Value) error {
-	if f.nullable && isNull(node) {
+func (d *decoder) decodeField(node *Node, f *field, parent reflect.Value) error {
+	if f.nullable && node.Kind == kindNull {
 		return nil
 	}
-	if f.nonEmpty && node.Kind == yaml.ScalarNode && node.Value == "" {
+	if f.nonEmpty && node.isScalar() && node.Value == "" {
 		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "must not be empty")))
 		return nil
 	}
 	return d.decodeChild(pathStep{f.name, noIndex}, node, parent.FieldByIndex(f.index), f.rounding)
 }
 
-func (d *decoder) decodeList(node *yaml.Node, target reflect.Value, rounding Rounding) error {
-	if node.Kind != yaml.SequenceNode {
+func (d *decoder) decodeList(node *Node, target reflect.Value, rounding Rounding) error {
+	if node.Kind != KindList {
 		return newError(node, "must be a list")
 	}
-	target.Set(reflect.MakeSlice(target.Type(), len(node.Content), len(node.Content)))
-	for index, element := range node.Content {
-		if err := d.decodeChild(pathStep{index: index}, element, target.Index(index), rounding); err != nil {
+	// A long list of invalid elements ends after the first few, so it grows as it is decoded.
+	target.Set(reflect.MakeSlice(target.Type(), 0, min(len(node.Children), maxPreallocatedCount)))
+	for index := range node.Children {
+		target.Grow(1)
+		target.SetLen(index + 1)
+		if err := d.decodeChild(pathStep{index: index}, &node.Children[index], target.Index(index), rounding); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *decoder) decodeMap(node *yaml.Node, target reflect.Value) error {
+func (d *decoder) decodeMap(node *Node, target reflect.Value) error {
 	target.Set(reflect.MakeMap(target.Type()))
-	return d.visitEntries(node, 0, func(key, value *yaml.Node, merged bool) error {
-		name := reflect.ValueOf(key.Value)
+	return d.visitEntries(node, 0, func(entry *Node, merged bool) error {
+		name := reflect.ValueOf(entry.Key)
 		if target.MapIndex(name).IsValid() {
 			if !merged {
-				d.record(&d.errors, newKeyError(key, value, "duplicate key"))
+				d.record(&d.errors, newKeyError(entry, "duplicate key"))
 			}
 			return d.checkErrorCount()
 		}
 		element := reflect.New(target.Type().Elem()).Elem()
-		err := d.decodeChild(pathStep{key.Value, noIndex}, value, element, RoundNever)
+		err := d.decodeChild(pathStep{entry.Key, noIndex}, entry, element, RoundNever)
 		target.SetMapIndex(name, element)
 		return err
 	})
 }
 
 // visitEntries visits a mapping's own entries, then those that it merges with "<<".
-func (d *decoder) visitEntries(node *yaml.Node, depth int, visit func(key, value *yaml.Node, merged bool) error) error {
-	if node.Kind != yaml.MappingNode {
+func (d *decoder) visitEntries(node *Node, depth int, visit func(entry *Node, merged bool) error) error {
+	if node.Kind != KindMapping {
 		return newError(node, "must be a mapping of keys to values")
 	}
 	if depth > MaxNesting {
 		return newError(node, "merges are nested more than %d deep", MaxNesting)
 	}
-	var sources []*yaml.Node
-	for index := 0; index < len(node.Content); index += 2 {
-		key, value := resolveAlias(node.Content[index]), resolveAlias(node.Content[index+1])
-		err := d.countValue(key)
+	var sources []*Node
+	for index := range node.Children {
+		entry := &node.Children[index]
+		err := d.countValue(entry)
 		switch {
 		case err != nil:
-		case key.Kind != yaml.ScalarNode:
-			err = newError(key, "a key must be text")
-		case key.Tag != mergeTag:
-			err = visit(key, value, depth > 0)
-		case value.Kind == yaml.SequenceNode:
-			d.remainingValues -= len(value.Content)
-			sources = append(sources, value.Content...)
+		case entry.keyKind == keyCollection:
+			err = newError(&Node{Line: entry.KeyLine}, "a key must be text")
+		case entry.keyKind == keyText:
+			err = visit(entry, depth > 0)
+		case entry.Kind == KindList:
+			d.remainingValues -= len(entry.Children)
+			for sourceIndex := range entry.Children {
+				sources = append(sources, &entry.Children[sourceIndex])
+			}
 		default:
-			sources = append(sources, value)
+			sources = append(sources, entry)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	for _, source := range sources {
-		if err := d.visitEntries(resolveAlias(source), depth+1, visit); err != nil {
+		if err := d.visitEntries(source, depth+1, visit); err != nil {
 			return err
 		}
 	}
@@ -216,18 +215,17 @@ func (d *decoder) visitEntries(node *yaml.Node, depth int, visit func(key, value
 }
 
 // getLiteral returns the text of a scalar that is not a string.
-func getLiteral(node *yaml.Node) string {
-	if node.Tag == stringTag {
+func getLiteral(node *Node) string {
+	if node.Kind == kindString {
 		return ""
 	}
 	return node.Value
 }
 
-func (d *decoder) decodeInteger(node *yaml.Node, target reflect.Value, rounding Rounding) error {
-	parse := parseJSONInteger
-	// Only the YAML parser tags numbers.
-	if node.Tag != "" {
-		parse = ParseInteger
+func (d *decoder) decodeInteger(node *Node, target reflect.Value, rounding Rounding) error {
+	parse := ParseInteger
+	if node.Kind == kindJSONLiteral {
+		parse = parseJSONInteger
 	}
 	number, notice, err := parse(getLiteral(node), target.Type().Bits(), rounding)
 	if err != nil {
@@ -240,11 +238,11 @@ func (d *decoder) decodeInteger(node *yaml.Node, target reflect.Value, rounding 
 	return nil
 }
 
-func decodeScalar(node *yaml.Node, target reflect.Value) error {
+func decodeScalar(node *Node, target reflect.Value) error {
 	literal := getLiteral(node)
 	switch {
 	case target.Kind() == reflect.String:
-		if node.Kind != yaml.ScalarNode || isNull(node) {
+		if !node.isScalar() || node.Kind == kindNull {
 			return newError(node, "must be text")
 		}
 		target.SetString(node.Value)
@@ -265,7 +263,7 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 	return nil
 }
 
-func decodeTime(node *yaml.Node, target reflect.Value) error {
+func decodeTime(node *Node, target reflect.Value) error {
 	instant, err := ParseTime(node.Value)
 	if err != nil {
 		return newError(node, "%v", err)
@@ -274,25 +272,14 @@ func decodeTime(node *yaml.Node, target reflect.Value) error {
 	return nil
 }
 
-func resolveAlias(node *yaml.Node) *yaml.Node {
-	if node.Kind == yaml.AliasNode {
-		return node.Alias
-	}
-	return node
-}
-
-func isNull(node *yaml.Node) bool {
-	return node.Tag == nullTag
-}
-
-func newError(node *yaml.Node, format string, arguments ...any) error {
+func newError(node *Node, format string, arguments ...any) error {
 	err := invalid.Errorf("", node.Value, format, arguments...)
-	err.Line = node.Line
+	err.Line = int(node.Line)
 	return err
 }
 
-func newKeyError(key, value *yaml.Node, format string, arguments ...any) error {
-	err := invalid.Errorf(key.Value, value.Value, format, arguments...)
-	err.Line = key.Line
+func newKeyError(entry *Node, format string, arguments ...any) error {
+	err := invalid.Errorf(entry.Key, entry.Value, format, arguments...)
+	err.Line = int(entry.KeyLine)
 	return err
 }

@@ -12,12 +12,9 @@
 package document
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"io"
+	"math"
 	"reflect"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -43,6 +40,25 @@ const (
 // then calls validate, also if some values could not be decoded. The file is UTF-8,
 // or UTF-16 with a byte order mark. notices has a line for each rounded number.
 func Parse(data []byte, target any, validate func() error) (notices []string, err error) {
+	text, err := DecodeText(data)
+	if err != nil {
+		return nil, err
+	}
+	// JSON is not quite a subset of YAML: surrogate pair escapes differ.
+	if isJSON(text) {
+		return ParseJSON(text, target, validate)
+	}
+	source, err := readYAML(text)
+	if err != nil {
+		return nil, err
+	}
+	converter := yamlConverter{anchoredChildren: map[*yaml.Node][]Node{}}
+	root := converter.convertNode(source)
+	return decodeTree(&root, target, converter.nodeCount+maxAliasedValues, validate)
+}
+
+// DecodeText checks the size of a file, and returns it as UTF-8 without a byte order mark.
+func DecodeText(data []byte) ([]byte, error) {
 	if len(data) > MaxBytes {
 		return nil, invalid.Errorf("", "", "the document has %d bytes; the limit is %d", len(data), MaxBytes)
 	}
@@ -50,16 +66,11 @@ func Parse(data []byte, target any, validate func() error) (notices []string, er
 	if err != nil {
 		return nil, invalid.Errorf("", "", "the document is not UTF-8 or UTF-16: %v", err)
 	}
-	// JSON is not quite a subset of YAML: surrogate pair escapes differ.
-	read := readYAML
-	if jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) {
-		read = new(jsonReader).readDocument
-	}
-	root, err := read(text)
-	if err != nil {
-		return nil, err
-	}
-	return decodeTree(root, target, len(text), validate)
+	return text, nil
+}
+
+func isJSON(text []byte) bool {
+	return jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true))
 }
 
 // ParseJSON is Parse for JSON, and only JSON.
@@ -72,7 +83,12 @@ func ParseJSON(data []byte, target any, validate func() error) (notices []string
 	if err != nil {
 		return nil, err
 	}
-	return decodeTree(root, target, len(data), validate)
+	return ParseTree(root, target, validate)
+}
+
+// ParseTree is Parse for a tree without aliases, which the reader of any format may have built.
+func ParseTree(root *Node, target any, validate func() error) (notices []string, err error) {
+	return decodeTree(root, target, math.MaxInt, validate)
 }
 
 // DecodeJSON is ParseJSON without validation and notices.
@@ -81,9 +97,8 @@ func DecodeJSON(data []byte, target any) error {
 	return err
 }
 
-func decodeTree(root *yaml.Node, target any, byteCount int, validate func() error) (notices []string, err error) {
-	// Without aliases, a document has fewer values than bytes.
-	d := decoder{remainingValues: byteCount + maxAliasedValues}
+func decodeTree(root *Node, target any, maxValueCount int, validate func() error) (notices []string, err error) {
+	d := decoder{remainingValues: maxValueCount}
 	switch err := d.decodeValue(root, reflect.ValueOf(target).Elem(), RoundNever); {
 	case errors.Is(err, errTooManyErrors):
 		return nil, d.errors.Err()
@@ -102,7 +117,7 @@ func decodeTree(root *yaml.Node, target any, byteCount int, validate func() erro
 
 // locateErrors gives the errors of validation their lines. It drops those about a
 // value that could not be decoded, because validation saw a zero in its place.
-func locateErrors(root *yaml.Node, validationErr, decodeErr error) error {
+func locateErrors(root *Node, validationErr, decodeErr error) error {
 	if validationErr == nil {
 		return nil
 	}
@@ -121,84 +136,4 @@ func locateErrors(root *yaml.Node, validationErr, decodeErr error) error {
 		}
 		return false
 	})
-}
-
-func readYAML(text []byte) (*yaml.Node, error) {
-	stream := yaml.NewDecoder(bytes.NewReader(text))
-	var root *yaml.Node
-	for {
-		var document yaml.Node
-		err := stream.Decode(&document)
-		switch {
-		case errors.Is(err, io.EOF) && root != nil:
-			return root, nil
-		case errors.Is(err, io.EOF):
-			return nil, &invalid.Error{Line: 1, Message: "the document is empty"}
-		case err != nil:
-			return nil, convertYAMLError(err, text)
-		case isNull(document.Content[0]):
-			continue
-		case root != nil:
-			return nil, &invalid.Error{Line: document.Line, Message: "a file holds one YAML document, and a second one starts here"}
-		}
-		root = document.Content[0]
-	}
-}
-
-func convertYAMLError(err error, text []byte) error {
-	loadError, ok := errors.AsType[*yaml.LoadError](err)
-	if !ok {
-		return &invalid.Error{Message: "syntax error: " + err.Error()}
-	}
-	syntaxError := &invalid.Error{Line: loadError.Mark.Line, Message: "syntax error: " + loadError.Message}
-	if syntaxError.Line == 0 {
-		// An encoding error has only a byte offset.
-		syntaxError.Line = 1 + bytes.Count(text[:min(loadError.Mark.Index, len(text))], []byte{'\n'})
-	}
-	if start := loadError.ContextMark.Line; start != 0 && start != syntaxError.Line {
-		syntaxError.Message += fmt.Sprintf(" (%s that starts on line %d)", loadError.ContextMsg, start)
-	}
-	// Quoting makes a tab or a no-break space visible.
-	if line := getLine(text, syntaxError.Line); len(line) > 0 {
-		syntaxError.Message += fmt.Sprintf("; the line starts with %.40q", line)
-	}
-	return syntaxError
-}
-
-// getLine returns the line with the 1-based number, without its terminator.
-func getLine(text []byte, number int) []byte {
-	for line := range bytes.Lines(text) {
-		if number--; number == 0 {
-			return bytes.TrimRight(line, "\r\n")
-		}
-	}
-	return nil
-}
-
-// findLine returns the line of the value at path, or of its nearest ancestor
-// that the document contains.
-func findLine(node *yaml.Node, path string) int {
-	for step := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '.' || r == '[' || r == ']' }) {
-		child := findChild(resolveAlias(node), step)
-		if child == nil {
-			break
-		}
-		node = child
-	}
-	return node.Line
-}
-
-func findChild(node *yaml.Node, step string) *yaml.Node {
-	if node.Kind == yaml.SequenceNode {
-		if index, err := strconv.Atoi(step); err == nil && index >= 0 && index < len(node.Content) {
-			return node.Content[index]
-		}
-		return nil
-	}
-	for index := 0; index < len(node.Content); index += 2 {
-		if node.Content[index].Value == step {
-			return node.Content[index+1]
-		}
-	}
-	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"go.yaml.in/yaml/v4"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 )
@@ -21,10 +20,10 @@ const (
 	minBytesPerNode = 4
 )
 
-// jsonReaders lets a request reuse the tree of an earlier one.
+// jsonReaders lets a request reuse the buffers of an earlier one.
 var jsonReaders = sync.Pool{New: func() any { return new(jsonReader) }}
 
-// jsonReader builds the tree that the YAML parser would build.
+// jsonReader builds the tree of a JSON document.
 type jsonReader struct {
 	tokens jsontext.Decoder
 	// text is a copy of the document. Values share its memory.
@@ -33,17 +32,15 @@ type jsonReader struct {
 	// line is the line that contains text[lineOffset].
 	line       int
 	lineOffset int64
-	// nodes has the tree's nodes up to usedNodeCount, and then those of earlier trees.
-	nodes         []*yaml.Node
-	usedNodeCount int
+	// siblings has the finished children of each collection that is being read.
+	siblings []Node
 }
 
-// readDocument returns a tree that is valid until the next call.
-func (r *jsonReader) readDocument(text []byte) (*yaml.Node, error) {
+func (r *jsonReader) readDocument(text []byte) (*Node, error) {
 	// The decoder reports duplicates itself, with their path.
 	r.tokens.Reset(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
 	r.text, r.line, r.lineOffset = string(text), 1, 0
-	r.remainingNodes, r.usedNodeCount = minNodeLimit+len(text)/minBytesPerNode, 0
+	r.remainingNodes, r.siblings = minNodeLimit+len(text)/minBytesPerNode, r.siblings[:0]
 	root, err := r.readNode(0)
 	if err != nil {
 		return nil, err
@@ -51,31 +48,30 @@ func (r *jsonReader) readDocument(text []byte) (*yaml.Node, error) {
 	if _, err := r.tokens.ReadToken(); !errors.Is(err, io.EOF) {
 		return nil, &invalid.Error{Line: r.line, Message: "syntax error: data follows the JSON value"}
 	}
-	return root, nil
+	return &root, nil
 }
 
-func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
+func (r *jsonReader) readNode(depth int) (Node, error) {
 	startOffset := r.tokens.InputOffset()
 	token, err := r.tokens.ReadToken()
 	if err != nil {
-		return nil, r.convertError(err)
+		return Node{}, r.convertError(err)
 	}
-	node := r.newNode()
-	node.Kind, node.Line = yaml.ScalarNode, r.advanceLine(r.tokens.InputOffset())
+	node := Node{Kind: kindJSONLiteral, Line: int32(r.advanceLine(r.tokens.InputOffset()))}
 	if r.remainingNodes--; r.remainingNodes < 0 {
-		return nil, newError(node, "the document has too many values for its size")
+		return Node{}, newError(&node, "the document has too many values for its size")
 	}
 	switch token.Kind() {
 	case '{':
-		node.Kind = yaml.MappingNode
-		return node, r.readChildren(node, '}', depth+1)
+		node.Kind = KindMapping
+		return r.readChildren(node, '}', depth+1)
 	case '[':
-		node.Kind = yaml.SequenceNode
-		return node, r.readChildren(node, ']', depth+1)
+		node.Kind = KindList
+		return r.readChildren(node, ']', depth+1)
 	case '"':
-		node.Tag = stringTag
+		node.Kind = kindString
 	case 'n':
-		node.Tag = nullTag
+		node.Kind = kindNull
 	}
 	node.Value = getScalarText(token, r.text[startOffset:r.tokens.InputOffset()])
 	return node, nil
@@ -93,32 +89,29 @@ func getScalarText(token jsontext.Token, source string) string {
 	return source[strings.IndexByte(source, '"')+1 : len(source)-1]
 }
 
-func (r *jsonReader) newNode() *yaml.Node {
-	if r.usedNodeCount == len(r.nodes) {
-		r.nodes = append(r.nodes, new(yaml.Node))
-	}
-	node := r.nodes[r.usedNodeCount]
-	r.usedNodeCount++
-	*node = yaml.Node{Content: node.Content[:0]}
-	return node
-}
-
-func (r *jsonReader) readChildren(parent *yaml.Node, closer jsontext.Kind, depth int) error {
+// readChildren returns parent with its children.
+func (r *jsonReader) readChildren(parent Node, closer jsontext.Kind, depth int) (Node, error) {
 	if depth > MaxNesting {
-		return newError(parent, "values are nested more than %d deep", MaxNesting)
+		return Node{}, newError(&parent, "values are nested more than %d deep", MaxNesting)
 	}
-	parent.Content = slices.Grow(parent.Content, 8)
+	firstIndex := len(r.siblings)
 	for r.tokens.PeekKind() != closer {
 		child, err := r.readNode(depth)
-		if err != nil {
-			return err
+		if key := child; err == nil && parent.Kind == KindMapping {
+			child, err = r.readNode(depth)
+			child.Key, child.KeyLine = key.Value, key.Line
 		}
-		parent.Content = append(parent.Content, child)
+		if err != nil {
+			return Node{}, err
+		}
+		r.siblings = append(r.siblings, child)
 	}
 	if _, err := r.tokens.ReadToken(); err != nil {
-		return r.convertError(err)
+		return Node{}, r.convertError(err)
 	}
-	return nil
+	parent.Children = slices.Clone(r.siblings[firstIndex:])
+	r.siblings = slices.Delete(r.siblings, firstIndex, len(r.siblings))
+	return parent, nil
 }
 
 func (r *jsonReader) advanceLine(offset int64) int {

@@ -12,6 +12,7 @@ const (
 	MaxChargerAmps      = 1_000
 	MaxDepth            = 32
 	MaxDepotCount       = 20_000
+	MaxChargerCount     = 1_000_000
 	MaxCircuitsPerDepot = 10_000
 	MaxChargersPerDepot = 10_000
 	MaxSettleSeconds    = 120

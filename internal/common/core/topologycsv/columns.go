@@ -8,7 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"go.yaml.in/yaml/v4"
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 )
 
 // The columns that identify what a row describes.
@@ -26,7 +26,7 @@ type column struct {
 	// owner is the identifying column of the element that has the field. It is
 	// empty for a column that is ignored.
 	owner   string
-	convert func(cell string) (*yaml.Node, error)
+	convert func(cell string) (document.Node, error)
 }
 
 var columns = map[string]column{
@@ -73,48 +73,43 @@ var (
 	// space or an apostrophe, or before the other decimal mark.
 	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}([\pZ'’]\d{3}([.,]\d+)?|,\d{3}\.\d+|\.\d{3},\d+)$`)
 	groupSeparator = regexp.MustCompile(`^(\d+)\D`)
-	phaseList      = regexp.MustCompile(`^L?[1-3]([\pZ,;/+&-]*L?[1-3])*$`)
+	phaseList      = regexp.MustCompile(`^L?[1-3]([\pZ,;/+&-]*L?[1-3]){0,2}$`)
 )
 
-// newScalar has a tag under which the decoder takes the value as a number or as text.
-func newScalar(value string) *yaml.Node {
-	return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!int", Value: value}
-}
-
-func convertText(cell string) (*yaml.Node, error) {
+func convertText(cell string) (document.Node, error) {
 	if !utf8.ValidString(cell) {
-		return nil, errors.New("is not UTF-8; save the sheet as CSV UTF-8")
+		return document.Node{}, errors.New("is not UTF-8; save the sheet as CSV UTF-8")
 	}
-	return newScalar(cell), nil
+	return document.Node{Value: cell}, nil
 }
 
-func convertKeyword(cell string) (*yaml.Node, error) {
+func convertKeyword(cell string) (document.Node, error) {
 	return convertText(strings.ToLower(cell))
 }
 
-func convertID(cell string) (*yaml.Node, error) {
+func convertID(cell string) (document.Node, error) {
 	if scientificPattern.MatchString(cell) {
-		return nil, errors.New("is a number whose digits the spreadsheet has dropped; format the column as text and enter the id again")
+		return document.Node{}, errors.New("is a number whose digits the spreadsheet has dropped; format the column as text and enter the id again")
 	}
 	return convertText(cell)
 }
 
-func convertBoolean(cell string) (*yaml.Node, error) {
+func convertBoolean(cell string) (document.Node, error) {
 	switch strings.ToLower(cell) {
 	case "true", "yes", "1":
-		return newScalar("true"), nil
+		return document.Node{Value: "true"}, nil
 	case "false", "no", "0":
-		return newScalar("false"), nil
+		return document.Node{Value: "false"}, nil
 	}
-	return nil, errors.New("must be true or false")
+	return document.Node{}, errors.New("must be true or false")
 }
 
 // newNumberConverter accepts a decimal comma, and unit after the number.
-func newNumberConverter(unit string) func(string) (*yaml.Node, error) {
-	return func(cell string) (*yaml.Node, error) {
+func newNumberConverter(unit string) func(string) (document.Node, error) {
+	return func(cell string) (document.Node, error) {
 		number := strings.TrimSpace(strings.TrimSuffix(cell, unit))
 		if ambiguousPattern.MatchString(number) {
-			return nil, errors.New("is ambiguous, because the separator may mark thousands or decimals; format the column without a thousands separator")
+			return document.Node{}, errors.New("is ambiguous, because the separator may mark thousands or decimals; format the column without a thousands separator")
 		}
 		if groupedPattern.MatchString(number) {
 			number = groupSeparator.ReplaceAllString(number, "$1")
@@ -125,38 +120,38 @@ func newNumberConverter(unit string) func(string) (*yaml.Node, error) {
 
 // convertPhases refuses a bare digit. In a wiring list, 3 usually means three-phase,
 // and to read it as L3 would leave the load on L1 and L2 uncounted.
-func convertPhases(cell string) (*yaml.Node, error) {
+func convertPhases(cell string) (document.Node, error) {
 	text := strings.ToUpper(cell)
 	switch {
 	case len(text) == 1 && phaseList.MatchString(text):
-		return nil, errors.New("is ambiguous, because it may be a phase or a number of phases; write L1, L2, L3 or a list such as L1 L2 L3")
+		return document.Node{}, errors.New("is ambiguous, because it may be a phase or a number of phases; write L1, L2, L3 or a list such as L1 L2 L3")
 	case text == "L1-L3" || text == "L1-3" || text == "1-3":
-		return nil, errors.New("is ambiguous, because it may be two phases or a range; write L1 L3 or L1 L2 L3")
+		return document.Node{}, errors.New("is ambiguous, because it may be two phases or a range; write L1 L3 or L1 L2 L3")
 	case !phaseList.MatchString(text):
-		return nil, errors.New("must list phases, such as L2 or L1 L2 L3")
+		return document.Node{}, errors.New("must list phases, such as L2 or L1 L2 L3")
 	}
-	list := &yaml.Node{Kind: yaml.SequenceNode}
+	list := document.Node{Kind: document.KindList}
 	for _, character := range text {
 		if unicode.IsDigit(character) {
-			list.Content = append(list.Content, newScalar(string(character)))
+			list.Children = append(list.Children, document.Node{Value: string(character)})
 		}
 	}
 	return list, nil
 }
 
 // convertLabels reads "region=east; zone=1". Commas and line breaks separate too.
-func convertLabels(cell string) (*yaml.Node, error) {
+func convertLabels(cell string) (document.Node, error) {
 	if _, err := convertText(cell); err != nil {
-		return nil, err
+		return document.Node{}, err
 	}
-	labels := &yaml.Node{Kind: yaml.MappingNode}
+	labels := document.Node{Kind: document.KindMapping}
 	pairs := strings.FieldsFunc(cell, func(character rune) bool { return strings.ContainsRune(";,\n", character) })
 	for _, pair := range slices.DeleteFunc(pairs, func(pair string) bool { return strings.TrimSpace(pair) == "" }) {
 		key, value, isPair := strings.Cut(pair, "=")
 		if !isPair {
-			return nil, errors.New("must be KEY=VALUE pairs, separated by semicolons")
+			return document.Node{}, errors.New("must be KEY=VALUE pairs, separated by semicolons")
 		}
-		labels.Content = append(labels.Content, newScalar(strings.TrimSpace(key)), newScalar(strings.TrimSpace(value)))
+		labels.Children = append(labels.Children, document.Node{Key: strings.TrimSpace(key), Value: strings.TrimSpace(value)})
 	}
 	return labels, nil
 }

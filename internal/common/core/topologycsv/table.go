@@ -1,23 +1,27 @@
 package topologycsv
 
 import (
-	"bytes"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 )
 
-// maxTitleRowCount bounds the search for the header.
-const maxTitleRowCount = 100
+const (
+	// maxTitleRowCount bounds the search for the header.
+	maxTitleRowCount = 100
+	// maxRowBytes bounds the memory of the CSV reader, which takes 40 bytes for each empty cell.
+	// Blank lines count to the row after them, and a sheet has up to 1,048,576.
+	maxRowBytes = 2 << 20
+)
+
+var errLongRow = fmt.Errorf("a row has more than %d bytes; look for a quote that is not closed", maxRowBytes)
 
 var (
 	// delimiters are those that Excel writes, depending on locale and file type.
@@ -29,6 +33,7 @@ var (
 
 // table reads the rows below a header.
 type table struct {
+	input  io.LimitedReader
 	reader *csv.Reader
 	// header has the normalized column names, and headerCells those in the file.
 	header, headerCells []string
@@ -38,16 +43,14 @@ type table struct {
 // openTable finds the first row that names the depot and circuit columns. The rows
 // above it are titles.
 func openTable(data []byte) (*table, error) {
-	if len(data) > document.MaxBytes {
-		return nil, invalid.Errorf("", "", "the file has %d bytes; the limit is %d", len(data), document.MaxBytes)
-	}
-	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	decoded, err := document.DecodeText(data)
 	if err != nil {
-		return nil, invalid.Errorf("", "", "the file is not UTF-8 or UTF-16: %v", err)
+		return nil, err
 	}
-	text := []byte(lineEnds.Replace(string(decoded)))
+	text := lineEnds.Replace(string(decoded))
 	for _, delimiter := range delimiters {
-		t := &table{reader: csv.NewReader(bytes.NewReader(text))}
+		t := &table{input: io.LimitedReader{R: strings.NewReader(text)}}
+		t.reader = csv.NewReader(&t.input)
 		t.reader.Comma, t.reader.FieldsPerRecord = delimiter, -1
 		// With a tab as the delimiter, trimming would drop empty cells.
 		t.reader.TrimLeadingSpace = delimiter != '\t'
@@ -61,8 +64,8 @@ func openTable(data []byte) (*table, error) {
 
 func (t *table) findHeader() bool {
 	for range maxTitleRowCount {
-		cells, err := t.reader.Read()
-		if errors.Is(err, io.EOF) {
+		cells, err := t.readCells()
+		if errors.Is(err, io.EOF) || errors.Is(err, errLongRow) {
 			return false
 		}
 		if err != nil { // A title may have quotes that are wrong for this delimiter.
@@ -75,6 +78,24 @@ func (t *table) findHeader() bool {
 		}
 	}
 	return false
+}
+
+// readCells is csv.Reader.Read within maxRowBytes.
+func (t *table) readCells() ([]string, error) {
+	t.input.N = maxRowBytes
+	cells, err := t.reader.Read()
+	if t.input.N > 0 {
+		return cells, err
+	}
+	parseError, ok := errors.AsType[*csv.ParseError](err)
+	if !ok {
+		parseError = &csv.ParseError{}
+	}
+	if len(cells) > 0 {
+		parseError.StartLine, _ = t.reader.FieldPos(0)
+	}
+	parseError.Err = errLongRow
+	return nil, parseError
 }
 
 // normalizeHeader turns "Max. Amps (A)" into "max_amps".
@@ -91,7 +112,7 @@ func normalizeHeader(cells []string) []string {
 // a header that is repeated for each page or depot.
 func (t *table) readRow() (cells []string, line int, err error) {
 	for {
-		cells, err = t.reader.Read()
+		cells, err = t.readCells()
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, 0, &invalid.Error{Line: parseError.StartLine, Message: "syntax error: " + parseError.Err.Error()}
 		}

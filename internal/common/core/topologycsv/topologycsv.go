@@ -6,17 +6,24 @@
 package topologycsv
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v4"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+const (
+	// memoryPerCell exceeds that of a value, because a cell may list phases or start an element.
+	memoryPerCell    = 384
+	memoryPerDepot   = 512
+	memoryPerRowByte = 64
 )
 
 // Parse is topology.Parse for CSV. The error is an *invalid.Error with the lines.
@@ -28,17 +35,30 @@ func Parse(data []byte) (*topology.Fleet, error) {
 	if err := t.checkHeader(); err != nil {
 		return nil, err
 	}
-	b := &builder{table: t, depots: &yaml.Node{Kind: yaml.SequenceNode}, depotsByID: map[string]*depotTree{}}
+	b := &builder{table: t, depotsByID: map[string]*depotTree{}}
 	if err := b.addRows(); err != nil {
 		return nil, err
 	}
-	root := newMapping(t.headerLine)
-	addEntry(root, "depots", b.depots)
 	fleet := new(topology.Fleet)
-	if fleet.Notices, err = document.ParseTree(root, len(data)+b.valueCount, fleet, fleet.ValidateOnHost); err != nil {
+	if fleet.Notices, err = document.ParseTree(b.buildRoot(), fleet, fleet.ValidateOnHost); err != nil {
 		return nil, err
 	}
 	return fleet, nil
+}
+
+// EstimateMemory is document.EstimateMemory for CSV. Empty cells, of which a sheet may have
+// millions, take memory only while their row is read.
+func EstimateMemory(data []byte) int {
+	text, err := document.DecodeText(data)
+	if err != nil {
+		return 0 // Parse stops at the same error.
+	}
+	cellCount := 0
+	for range bytes.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune(",;\t\r\n", character) }) {
+		cellCount++
+	}
+	return document.MemoryPerByte*max(len(data), len(text)) + memoryPerCell*cellCount +
+		memoryPerDepot*min(cellCount, topology.MaxDepotCount) + memoryPerRowByte*min(len(text), maxRowBytes)
 }
 
 // checkHeader refuses unknown columns, since a misspelled one would silently take its default.
@@ -67,20 +87,32 @@ func newCellError(line int, column, cell, message string) error {
 }
 
 type depotTree struct {
-	fields, circuits, chargers *yaml.Node
-	circuitsByID               map[string]*yaml.Node
+	fields             document.Node
+	circuits, chargers []document.Node
+	circuitIndexes     map[string]int
 }
 
 // builder collects the rows of a table in a tree.
 type builder struct {
 	table      *table
-	depots     *yaml.Node
+	depots     []*depotTree
 	depotsByID map[string]*depotTree
 	// depotID is that of the previous row. A merged cell has its value in its first row only.
-	depotID string
-	// valueCount is an upper bound of the values in the tree.
-	valueCount int
-	errors     invalid.List
+	depotID      string
+	chargerCount int
+	errors       invalid.List
+}
+
+func (b *builder) buildRoot() *document.Node {
+	var depots []document.Node
+	for _, depot := range b.depots {
+		addList(&depot.fields, "circuits", depot.circuits)
+		addList(&depot.fields, "chargers", depot.chargers)
+		depots = append(depots, depot.fields)
+	}
+	root := &document.Node{Kind: document.KindMapping, Line: int32(b.table.headerLine)}
+	addList(root, "depots", depots)
+	return root
 }
 
 func (b *builder) addRows() error {
@@ -94,6 +126,11 @@ func (b *builder) addRows() error {
 			break
 		}
 		b.addRow(line, b.convertRow(line, cells))
+		if len(b.depots) > topology.MaxDepotCount || b.chargerCount > topology.MaxChargerCount {
+			message := fmt.Sprintf("a topology may have %d depots and %d chargers", topology.MaxDepotCount, topology.MaxChargerCount)
+			b.errors.Add(&invalid.Error{Line: line, Message: message})
+			break
+		}
 	}
 	if err := b.errors.Err(); err != nil || len(b.depotsByID) > 0 {
 		return err
@@ -104,7 +141,7 @@ func (b *builder) addRows() error {
 // field is a converted cell.
 type field struct {
 	name, owner, cell string
-	value             *yaml.Node
+	value             document.Node
 }
 
 // convertRow returns the row's fields, or nil after an error.
@@ -130,12 +167,11 @@ func (b *builder) convertRow(line int, cells []string) []field {
 			isValid = false
 			continue
 		}
-		value.Line = line
-		for _, child := range value.Content {
-			child.Line = line
+		value.Line = int32(line)
+		for index := range value.Children {
+			value.Children[index].Line, value.Children[index].KeyLine = value.Line, value.Line
 		}
 		fields = append(fields, field{name, found.owner, cell, value})
-		b.valueCount += 2 * (1 + len(value.Content))
 	}
 	if !isValid {
 		return nil
@@ -162,7 +198,7 @@ func (b *builder) addRow(line int, fields []field) {
 		return
 	}
 	depot := b.includeDepot(line)
-	elements := map[string]*yaml.Node{depotColumn: depot.fields}
+	elements := map[string]*document.Node{depotColumn: &depot.fields}
 	circuitID, chargerID := findCell(fields, circuitColumn), findCell(fields, chargerColumn)
 	if circuitID != "" {
 		elements[circuitColumn] = depot.includeCircuit(line, circuitID)
@@ -174,8 +210,10 @@ func (b *builder) addRow(line int, fields []field) {
 		return
 	}
 	if chargerID != "" {
-		elements[chargerColumn] = appendElement(depot.chargers, line, chargerID)
-		addEntry(elements[chargerColumn], "circuit", &yaml.Node{Kind: yaml.ScalarNode, Value: circuitID, Line: line})
+		b.chargerCount++
+		depot.chargers = append(depot.chargers, newElement(line, chargerID))
+		elements[chargerColumn] = &depot.chargers[len(depot.chargers)-1]
+		addEntry(elements[chargerColumn], "circuit", document.Node{Value: circuitID, Line: int32(line)})
 	}
 	for _, f := range fields {
 		if f.name != f.owner {
@@ -186,45 +224,41 @@ func (b *builder) addRow(line int, fields []field) {
 
 func (b *builder) includeDepot(line int) *depotTree {
 	if b.depotsByID[b.depotID] == nil {
-		depot := &depotTree{
-			fields:   appendElement(b.depots, line, b.depotID),
-			circuits: &yaml.Node{Kind: yaml.SequenceNode, Line: line}, chargers: &yaml.Node{Kind: yaml.SequenceNode, Line: line},
-			circuitsByID: map[string]*yaml.Node{},
-		}
-		addEntry(depot.fields, "circuits", depot.circuits)
-		addEntry(depot.fields, "chargers", depot.chargers)
-		b.depotsByID[b.depotID] = depot
+		depot := &depotTree{fields: newElement(line, b.depotID), circuitIndexes: map[string]int{}}
+		b.depots, b.depotsByID[b.depotID] = append(b.depots, depot), depot
 	}
 	return b.depotsByID[b.depotID]
 }
 
-func (d *depotTree) includeCircuit(line int, id string) *yaml.Node {
-	if d.circuitsByID[id] == nil {
-		d.circuitsByID[id] = appendElement(d.circuits, line, id)
+// includeCircuit returns a pointer that is valid until its next call.
+func (d *depotTree) includeCircuit(line int, id string) *document.Node {
+	if _, exists := d.circuitIndexes[id]; !exists {
+		d.circuitIndexes[id] = len(d.circuits)
+		d.circuits = append(d.circuits, newElement(line, id))
 	}
-	return d.circuitsByID[id]
+	return &d.circuits[d.circuitIndexes[id]]
 }
 
 // setField adds f to element, which is nil if the row names none. The fields of a
 // depot or a circuit may be repeated in each of its rows, but must agree.
-func setField(element *yaml.Node, f field) error {
-	line, name := f.value.Line, f.name
+func setField(element *document.Node, f field) error {
+	line, name := int(f.value.Line), f.name
 	if element == nil {
 		return newCellError(line, name, f.cell, "belongs to a "+f.owner+", but the row names none")
 	}
 	if modelField, isModelField := strings.CutPrefix(name, ocppPrefix); isModelField {
-		if findEntry(element, "ocpp") == nil {
-			addEntry(element, "ocpp", newMapping(line))
+		if element.FindEntry("ocpp") == nil {
+			addEntry(element, "ocpp", document.Node{Kind: document.KindMapping, Line: f.value.Line})
 		}
-		element, name = findEntry(element, "ocpp"), modelField
+		element, name = element.FindEntry("ocpp"), modelField
 	}
-	earlier := findEntry(element, name)
+	earlier := element.FindEntry(name)
 	if earlier == nil {
 		addEntry(element, name, f.value)
 		return nil
 	}
-	hasSameValue := func(a, b *yaml.Node) bool { return a.Value == b.Value }
-	if hasSameValue(earlier, f.value) && slices.EqualFunc(earlier.Content, f.value.Content, hasSameValue) {
+	isSameEntry := func(a, b document.Node) bool { return a.Key == b.Key && a.Value == b.Value }
+	if earlier.Value == f.value.Value && slices.EqualFunc(earlier.Children, f.value.Children, isSameEntry) {
 		return nil
 	}
 	err := invalid.Errorf(name, f.cell, "differs from the value for the same %s in line %d", f.owner, earlier.Line)
@@ -232,26 +266,17 @@ func setField(element *yaml.Node, f field) error {
 	return err
 }
 
-func newMapping(line int) *yaml.Node {
-	return &yaml.Node{Kind: yaml.MappingNode, Line: line}
-}
-
-func appendElement(list *yaml.Node, line int, id string) *yaml.Node {
-	element := newMapping(line)
-	addEntry(element, "id", &yaml.Node{Kind: yaml.ScalarNode, Value: id, Line: line})
-	list.Content = append(list.Content, element)
+func newElement(line int, id string) document.Node {
+	element := document.Node{Kind: document.KindMapping, Line: int32(line)}
+	addEntry(&element, "id", document.Node{Value: id, Line: element.Line})
 	return element
 }
 
-func addEntry(mapping *yaml.Node, key string, value *yaml.Node) {
-	mapping.Content = append(mapping.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key, Line: value.Line}, value)
+func addList(mapping *document.Node, key string, elements []document.Node) {
+	addEntry(mapping, key, document.Node{Kind: document.KindList, Children: elements, Line: mapping.Line})
 }
 
-func findEntry(mapping *yaml.Node, key string) *yaml.Node {
-	for index := 0; index < len(mapping.Content); index += 2 {
-		if mapping.Content[index].Value == key {
-			return mapping.Content[index+1]
-		}
-	}
-	return nil
+func addEntry(mapping *document.Node, key string, value document.Node) {
+	value.Key, value.KeyLine = key, value.Line
+	mapping.Children = append(mapping.Children, value)
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// MaxChargerCount limits the configured chargers of the fleet.
-const MaxChargerCount = 1_000_000
-
 // depotEdit is a change of one depot's config. A nil config is an absent depot.
 type depotEdit struct {
 	id                   string
@@ -172,10 +169,10 @@ func (s *State) checkFleet(edits []*depotEdit) *wire.Refusal {
 			depotCount++
 		}
 	}
-	if depotCount > topology.MaxDepotCount || chargerCount > MaxChargerCount {
+	if depotCount > topology.MaxDepotCount || chargerCount > topology.MaxChargerCount {
 		return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "depots", "",
 			"the fleet would have %d depots and %d chargers; the limits are %d and %d",
-			depotCount, chargerCount, topology.MaxDepotCount, MaxChargerCount)
+			depotCount, chargerCount, topology.MaxDepotCount, topology.MaxChargerCount)
 	}
 	for _, edit := range edits {
 		for _, charger := range edit.newConfig.GetChargers() {

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"context"
+	"mime"
+	"net/http"
+	"reflect"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
+)
+
+// maxDecodedBytes bounds the estimated memory of one body. It allows the largest batch, and
+// a topology of about 500,000 chargers in JSON.
+const maxDecodedBytes = 1 << 30
+
+// newDecodingReserver returns the function that reserves the memory for decoding an Input's
+// RawBody. An Input that accepts CSV also has the field ContentType.
+func newDecodingReserver[Input any](op *operation) func(context.Context, *Input) error {
+	bodyField, hasBody := reflect.TypeFor[Input]().FieldByName("RawBody")
+	contentTypeField, acceptsCSV := reflect.TypeFor[Input]().FieldByName("ContentType")
+	return func(ctx context.Context, input *Input) error {
+		if !hasBody {
+			return nil
+		}
+		fields := reflect.ValueOf(input).Elem()
+		body := fields.FieldByIndex(bodyField.Index).Bytes()
+		// An admin may send YAML, whose aliases make a small body large.
+		if op.access != accessAdmin && getReservation(ctx).isBodyExempt(int64(len(body))) {
+			return nil
+		}
+		estimateMemory := document.EstimateMemory
+		if acceptsCSV && isCSV(fields.FieldByIndex(contentTypeField.Index).String()) {
+			estimateMemory = topologycsv.EstimateMemory
+		}
+		byteCount := estimateMemory(body)
+		if byteCount > maxDecodedBytes {
+			return newFieldProblem(http.StatusRequestEntityTooLarge, "body", "",
+				"has too many values: they would take %d MiB of memory, and the limit is %d MiB; send it in parts, as \"ampgrant topology apply\" does with PATCH /v1/topology",
+				byteCount>>20, maxDecodedBytes>>20)
+		}
+		return reserveMemory(ctx, byteCount)
+	}
+}
+
+func isCSV(contentType string) bool {
+	mediaType, _, _ := mime.ParseMediaType(contentType)
+	return mediaType == "text/csv"
+}
