@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,6 +18,8 @@ const (
 	// directoryLagTimeout bounds a wait for the directory to show a committed
 	// change. With the store's 4.5 s timeout it stays below 5 s.
 	directoryLagTimeout = 400 * time.Millisecond
+	// storeCheckTimeout bounds the read which shows that the node is not cut off.
+	storeCheckTimeout = 2 * time.Second
 	// tokenLookupsPerSecond bounds the store reads that unknown tokens cause.
 	tokenLookupsPerSecond = 100
 )
@@ -28,10 +31,12 @@ type authenticator struct {
 	store       storeClient
 	directory   *directoryCache
 	lookupLimit *rate.Limiter
+	// isOutageShared is that of quorumlessState.
+	isOutageShared *atomic.Bool
 }
 
-func newAuthenticator(store storeClient, directory *directoryCache) *authenticator {
-	return &authenticator{store, directory, rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond)}
+func newAuthenticator(store storeClient, directory *directoryCache, isOutageShared *atomic.Bool) *authenticator {
+	return &authenticator{store, directory, rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond), isOutageShared}
 }
 
 // authenticate never repeats any part of authorization in its problem.
@@ -42,15 +47,15 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "must be \"Bearer\" followed by a token")
 	}
 	current := a.directory.getLatest()
-	if current.tokens[id] == nil {
-		current = a.waitForToken(ctx, id)
+	if !token.Matches(current.tokens[id], secret) {
+		if refusal := a.waitForToken(ctx, id); refusal != nil {
+			return nil, refusal
+		}
+		if current = a.directory.getLatest(); !token.Matches(current.tokens[id], secret) {
+			return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token is unknown or revoked")
+		}
 	}
-	switch {
-	case current.entries == nil:
-		return nil, newProblem(http.StatusServiceUnavailable, "the node has not yet reached a store leader, so it cannot check tokens")
-	case !token.Matches(current.tokens[id], secret):
-		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token is unknown or revoked")
-	case current.tokens[id].HasExpired(time.Now().UnixMicro()):
+	if current.tokens[id].HasExpired(time.Now().UnixMicro()) {
 		expiryTime := time.UnixMicro(current.tokens[id].ExpiresUnixMicros).UTC()
 		return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token expired at %s", expiryTime.Format(time.RFC3339))
 	}
@@ -58,18 +63,35 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 }
 
 // waitForToken waits for the first directory, and for a token that exists in the
-// store but was created through another api node a moment ago.
-func (a *authenticator) waitForToken(ctx context.Context, id string) *directory {
-	ctx, cancel := context.WithTimeout(ctx, directoryLagTimeout)
-	defer cancel()
-	current := a.directory.waitUntil(ctx, func(d *directory) bool { return d.entries != nil })
-	if current.tokens[id] != nil || !a.lookupLimit.Allow() {
-		return current
+// store but was created through another api node a moment ago. A node that is cut off may
+// lack a valid token, so it returns a 503, upon which the client tries another node.
+func (a *authenticator) waitForToken(ctx context.Context, id string) *problem {
+	if a.directory.waitUntil(ctx, func(d *directory) bool { return d.entries != nil }).entries == nil {
+		return newProblem(http.StatusServiceUnavailable, "the node has not yet reached a store leader, so it cannot check tokens")
 	}
-	// Any query will do: the store checks the token first.
-	result, err := a.store.Read(ctx, &wire.Read{TokenId: id, Query: &wire.Read_RuleId{RuleId: id}})
-	if err != nil || result.GetRefusal().GetCode() == wire.Refusal_CODE_UNAUTHENTICATED {
-		return a.directory.getLatest()
+	if !a.lookupLimit.Allow() && a.store.IsDirectoryFresh() {
+		return nil
 	}
-	return a.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[id] != nil })
+	exists, refusal := a.checkStoreIsReachable(ctx, id)
+	if exists {
+		a.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[id] != nil })
+	}
+	return refusal
+}
+
+// checkStoreIsReachable precedes an answer that a stale directory would make wrong. It passes
+// while no node has a store leader, since the directory cannot change then.
+func (a *authenticator) checkStoreIsReachable(ctx context.Context, tokenID string) (storeHasToken bool, refusal *problem) {
+	if a.store.IsDirectoryFresh() {
+		ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
+		defer cancel()
+		// Any query will do: the store checks the token first.
+		if result, err := a.store.Read(ctx, &wire.Read{TokenId: tokenID, Query: &wire.Read_RuleId{RuleId: tokenID}}); err == nil {
+			return result.GetRefusal().GetCode() != wire.Refusal_CODE_UNAUTHENTICATED, nil
+		}
+	}
+	if a.isOutageShared.Load() {
+		return false, nil
+	}
+	return false, newProblem(http.StatusServiceUnavailable, "the node reaches no store leader, so its list of tokens may be out of date; use another api node")
 }

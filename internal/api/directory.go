@@ -46,8 +46,10 @@ func (c *directoryCache) getLatest() *directory {
 }
 
 // waitUntil returns the first directory that satisfies condition, or the latest
-// one when ctx ends.
+// one after directoryLagTimeout.
 func (c *directoryCache) waitUntil(ctx context.Context, condition func(*directory) bool) *directory {
+	ctx, cancel := context.WithTimeout(ctx, directoryLagTimeout)
+	defer cancel()
 	for {
 		current := c.getLatest()
 		if condition(current) {
@@ -87,7 +89,7 @@ func (c *directoryCache) connectControllers(entries []*wire.ControllerEntry) map
 			}
 		}
 		connections[entry.Address] = connection
-		clients[entry.Name] = rpc.NewControllerClient(budgetedConnection{connection})
+		clients[entry.Name] = rpc.NewControllerClient(ownerConnection{connection})
 	}
 	c.close()
 	c.connections = connections

@@ -49,8 +49,8 @@ func isKeyRevoked(d *directory, keyID []byte) bool {
 	return isRevoked
 }
 
-func (s *server) listRevokedKeys(ctx context.Context, _ *wire.Token, _ *struct{}) (*output[client.RevokedKeyList], error) {
-	entries, err := s.readDirectory(ctx)
+func (s *server) listRevokedKeys(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.RevokedKeyList], error) {
+	entries, err := s.readDirectory(ctx, caller)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (s *server) changeRevocation(
 	}
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, newWrite(keyID[:]))
 	if err == nil && !input.DryRun {
-		s.waitForDirectory(ctx, func(d *directory) bool { return d.entries.GetRevision() >= response.Body.Version })
+		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRevision() >= response.Body.Version })
 	}
 	return response, err
 }

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"sync"
 
-	"google.golang.org/grpc"
-
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -227,16 +225,4 @@ func markMemory(ctx context.Context) (releaseToMark func()) {
 	defer r.budget.mutex.Unlock()
 	mark := r.usage
 	return func() { r.releaseTo(mark) }
-}
-
-// budgetedConnection charges each answer of a controller to the request that asked for it.
-type budgetedConnection struct {
-	grpc.ClientConnInterface
-}
-
-func (c budgetedConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	if err := c.ClientConnInterface.Invoke(ctx, method, request, response, options...); err != nil {
-		return err
-	}
-	return reserveAnswer(ctx, response.(interface{ SizeVT() int }))
 }

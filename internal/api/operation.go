@@ -174,6 +174,9 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 		}
 		defer memory.releaseTo(usage{})
 		ctx = huma.WithValue(huma.WithValue(addReadCondition(ctx, request), callerKey{}, caller), reservationKey{}, memory)
+		if isRead(request) {
+			ctx = s.trackDegradation(ctx)
+		}
 		if paced := s.pacer.newRequest(request, &op, caller); paced != nil {
 			paced.serve(ctx, next)
 		} else {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -32,6 +33,19 @@ const (
 )
 
 var errOwnerUnavailable = errors.New("the depot's controller did not answer")
+
+// ownerConnection tells the request that calls a controller what became of the call.
+type ownerConnection struct {
+	grpc.ClientConnInterface
+}
+
+func (c ownerConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if err := c.ClientConnInterface.Invoke(ctx, method, request, response, options...); err != nil {
+		markDegraded(ctx)
+		return err
+	}
+	return reserveAnswer(ctx, response.(interface{ SizeVT() int }))
+}
 
 // newPollBackOff returns intervals that grow by half, up to maxPollInterval.
 func newPollBackOff() *backoff.ExponentialBackOff {

@@ -16,7 +16,7 @@ const quorumCheckInterval = 500 * time.Millisecond
 type quorumlessState struct {
 	// isOutageShared means that no node that this one reaches has a store leader. To take
 	// this node out of a balancer would then gain nothing, and take all others out too.
-	isOutageShared atomic.Bool
+	isOutageShared *atomic.Bool
 	// authenticator has the directory of the member with the best log, until this node has
 	// had a leader's. That log may lack a revocation, so it admits only to the cluster's status.
 	authenticator *authenticator

@@ -22,8 +22,6 @@ func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input 
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	if err == nil && !input.DryRun {
 		// The caller's next request must not meet the restrictions of a stale directory.
-		ctx, cancel := context.WithTimeout(ctx, directoryLagTimeout)
-		defer cancel()
 		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRecovery() == nil })
 	}
 	return response, err
@@ -35,6 +33,9 @@ func (s *server) checkRecoveryAccess(request *http.Request, op *operation, calle
 	recovery := s.directory.getLatest().entries.GetRecovery()
 	if op.access != accessAdmin || request.Method == http.MethodGet || !recovery.Restricts(caller.Id) {
 		return nil
+	}
+	if _, refusal := s.authenticator.checkStoreIsReachable(request.Context(), caller.Id); refusal != nil {
+		return refusal
 	}
 	return newFieldProblem(http.StatusForbidden, "token", caller.Id, "%s", recovery.ExplainRestriction())
 }

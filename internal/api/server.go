@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -51,14 +52,14 @@ type server struct {
 }
 
 func newServer(localNode *node.Node, store storeClient, backlog *backlog, draining <-chan struct{}) *server {
-	directory := newDirectoryCache(localNode)
+	directory, isOutageShared := newDirectoryCache(localNode), new(atomic.Bool)
 	admission, memory := newAdmission(), newMemoryBudget()
 	return &server{
 		node:          localNode,
 		store:         store,
 		directory:     directory,
-		authenticator: newAuthenticator(store, directory),
-		quorumless:    quorumlessState{authenticator: newAuthenticator(store, newDirectoryCache(localNode))},
+		authenticator: newAuthenticator(store, directory, isOutageShared),
+		quorumless:    quorumlessState{isOutageShared, newAuthenticator(store, newDirectoryCache(localNode), isOutageShared)},
 		admission:     admission,
 		memory:        memory,
 		pacer:         newPacer(),

@@ -83,7 +83,10 @@ func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.R
 }
 
 // readDirectory returns the directory for a response that lists its entries.
-func (s *server) readDirectory(ctx context.Context) (*wire.Directory, error) {
+func (s *server) readDirectory(ctx context.Context, caller *wire.Token) (*wire.Directory, error) {
+	if _, refusal := s.authenticator.checkStoreIsReachable(ctx, caller.Id); refusal != nil {
+		return nil, refusal
+	}
 	entries := s.directory.getLatest().entries
 	return entries, reserveAnswer(ctx, entries)
 }

@@ -54,7 +54,7 @@ func (s *server) createToken(ctx context.Context, caller *wire.Token, input *bod
 	if _, err := s.writeStore(ctx, caller, WriteParameters{}, &wire.Write{Change: &wire.Write_CreateToken{CreateToken: record}}); err != nil {
 		return nil, err
 	}
-	s.waitForDirectory(ctx, func(d *directory) bool { return slices.Equal(d.tokens[spec.ID].GetSecretSha256(), record.SecretSha256) })
+	s.directory.waitUntil(ctx, func(d *directory) bool { return slices.Equal(d.tokens[spec.ID].GetSecretSha256(), record.SecretSha256) })
 	return &createTokenOutput{CacheControl: "no-store", Body: client.CreatedToken{TokenSpec: spec, Bearer: bearer}}, nil
 }
 
@@ -80,20 +80,13 @@ func validateTokenExpiry(expiresAt *time.Time) error {
 func (s *server) revokeToken(ctx context.Context, caller *wire.Token, input *actionInput) (*output[client.WriteResult], error) {
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_RevokeTokenId{RevokeTokenId: input.ID}})
 	if err == nil && !input.DryRun {
-		s.waitForDirectory(ctx, func(d *directory) bool { return d.tokens[input.ID] == nil })
+		s.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[input.ID] == nil })
 	}
 	return response, err
 }
 
-// waitForDirectory delays a response until this node sees the write's effect.
-func (s *server) waitForDirectory(ctx context.Context, condition func(*directory) bool) {
-	ctx, cancel := context.WithTimeout(ctx, directoryLagTimeout)
-	defer cancel()
-	s.directory.waitUntil(ctx, condition)
-}
-
-func (s *server) listTokens(ctx context.Context, _ *wire.Token, _ *struct{}) (*output[client.TokenList], error) {
-	entries, err := s.readDirectory(ctx)
+func (s *server) listTokens(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.TokenList], error) {
+	entries, err := s.readDirectory(ctx, caller)
 	if err != nil {
 		return nil, err
 	}

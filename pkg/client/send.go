@@ -18,6 +18,10 @@ import (
 	"github.com/cenkalti/backoff/v5"
 )
 
+// DegradedHeader marks the response of an api node that did not reach the store or a
+// controller. Another node may know more.
+const DegradedHeader = "Ampgrant-Degraded"
+
 const (
 	initialRetryInterval = 200 * time.Millisecond
 	maxRedirectCount     = 10
@@ -26,6 +30,11 @@ const (
 	hedgeBytesPerSecond = 1 << 20
 	// maxUnprobedBytes is the largest body whose delay is not worth a probe.
 	maxUnprobedBytes = 64 << 10
+	// probePath is a cheap read that only a node with a store leader can answer. /healthz also
+	// passes on a node that is cut off, and so does /readyz for the first 2 s.
+	probePath = "/v1/rules/ampgrant-probe"
+	// betterAnswerTimeout is how long the other nodes get once one has given a doubtful answer.
+	betterAnswerTimeout = time.Second
 )
 
 // call is one request with all its attempts on all nodes.
@@ -44,6 +53,17 @@ type nodeResult struct {
 	nodeIndex int
 	response  *http.Response
 	err       error
+}
+
+// isAnswer is false for a failure after which another attempt may succeed.
+func (r nodeResult) isAnswer() bool {
+	return r.err == nil || isRefusal(r.err)
+}
+
+// isDoubtful reports whether the answer may be due to this node's view alone. A node checks
+// tokens against its own copy of them.
+func (r nodeResult) isDoubtful() bool {
+	return HasStatus(r.err, http.StatusUnauthorized) || r.err == nil && r.response.Header.Get(DegradedHeader) != ""
 }
 
 // send returns a 2xx response, whose body the caller closes, or an error.
@@ -71,26 +91,55 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 	if len(c.client.AlternateURLs) == 0 {
 		return c.sendToNode(ctx, 0, func() {})
 	}
-	canHedge := !c.singleAttempt && !c.isStream
-	if !canHedge || len(c.encodedBody) > maxUnprobedBytes {
+	if c.singleAttempt || c.isStream {
+		return c.sendToOneNodeAtATime(ctx)
+	}
+	if len(c.encodedBody) > maxUnprobedBytes {
 		if err := c.client.probeNodes(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if canHedge {
-		return c.sendHedged(ctx)
-	}
-	return c.sendToNode(ctx, c.client.getPreferredIndex(), func() {})
+	return c.sendHedged(ctx)
 }
 
-// probeNodes makes a node that answers the preferred one.
+// sendToOneNodeAtATime is for a write that must not be repeated, and for a download. It
+// goes on to the next node only after a failure that has certainly changed nothing.
+func (c *call) sendToOneNodeAtATime(ctx context.Context) (*http.Response, error) {
+	nodeCount := uint(1 + len(c.client.AlternateURLs))
+	maxAttempts := nodeCount * c.getMaxAttempts()
+	c.singleAttempt = true
+	for attempt := uint(1); ; attempt++ {
+		if err := c.client.probeNodes(ctx); err != nil {
+			return nil, err
+		}
+		nodeIndex := c.client.getPreferredIndex()
+		response, err := c.sendToNode(ctx, nodeIndex, func() {})
+		if err == nil || isRefusal(err) || c.unresolvedErr != nil || attempt == maxAttempts {
+			return response, err
+		}
+		if attempt%nodeCount == 0 && !sleepBeforeRetry(ctx, err, initialRetryInterval) {
+			return nil, err
+		}
+		atomic.StoreInt32(&c.client.preferredIndex, int32(nodeIndex+1))
+	}
+}
+
+// getMaxAttempts returns the limit for each node.
+func (c *call) getMaxAttempts() uint {
+	if c.singleAttempt {
+		return 1
+	}
+	return cmp.Or(c.client.MaxAttempts, DefaultMaxAttempts)
+}
+
+// probeNodes makes a node that reaches the store the preferred one.
 func (c *Client) probeNodes(ctx context.Context) error {
-	probe := &call{client: c, request: newGetRequest("/healthz", nil)}
+	probe := &call{client: c, request: request{method: http.MethodGet, path: probePath, singleAttempt: true}}
 	response, err := probe.sendHedged(ctx)
 	if err == nil {
 		return response.Body.Close()
 	}
-	// A proxy need not forward this path.
+	// The usual answer is 404. After any other, the request itself reports what is wrong.
 	if _, isAnswered := errors.AsType[*Problem](err); isAnswered {
 		return nil
 	}
@@ -99,7 +148,7 @@ func (c *Client) probeNodes(ctx context.Context) error {
 
 // sendHedged starts with the preferred node, and adds the next one whenever an
 // attempt fails or the hedge delay passes. Earlier attempts continue, because their
-// node may only be slow. The first answer wins, and ends all other attempts.
+// node may only be slow. The answer that wins ends all other attempts.
 func (c *call) sendHedged(ctx context.Context) (*http.Response, error) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
@@ -113,9 +162,14 @@ func (c *call) sendHedged(ctx context.Context) (*http.Response, error) {
 		for offset := range nodeCount {
 			nodeIndex, failed := (firstIndex+offset)%nodeCount, make(chan struct{})
 			senders.Go(func() {
+				startNext := sync.OnceFunc(func() { close(failed) })
 				//nolint:bodyclose // The body is in memory, and the caller closes the one that wins.
-				response, err := c.sendToNode(ctx, nodeIndex, sync.OnceFunc(func() { close(failed) }))
-				results <- nodeResult{nodeIndex, response, err}
+				response, err := c.sendToNode(ctx, nodeIndex, startNext)
+				result := nodeResult{nodeIndex, response, err}
+				if result.isDoubtful() {
+					startNext()
+				}
+				results <- result
 			})
 			select {
 			case <-failed:
@@ -124,14 +178,34 @@ func (c *call) sendHedged(ctx context.Context) (*http.Response, error) {
 			}
 		}
 	})
+	return c.selectAnswer(results, nodeCount)
+}
+
+// selectAnswer returns the first answer that is not doubtful, or else one that is.
+func (c *call) selectAnswer(results <-chan nodeResult, nodeCount int) (*http.Response, error) {
 	var errs []error
+	var doubtful *nodeResult
+	var timeout <-chan time.Time
 	for range nodeCount {
-		result := <-results
-		if result.err == nil || isRefusal(result.err) {
-			atomic.StoreInt32(&c.client.preferredIndex, int32(result.nodeIndex))
-			return result.response, result.err
+		select {
+		case <-timeout:
+			return doubtful.response, doubtful.err
+		case result := <-results:
+			switch {
+			case !result.isAnswer():
+				errs = append(errs, result.err)
+			case !result.isDoubtful():
+				atomic.StoreInt32(&c.client.preferredIndex, int32(result.nodeIndex))
+				return result.response, result.err
+			case doubtful == nil:
+				doubtful, timeout = &result, time.After(betterAnswerTimeout)
+			case doubtful.err != nil:
+				doubtful = &result // A degraded answer is better than a 401.
+			}
 		}
-		errs = append(errs, result.err)
+	}
+	if doubtful != nil {
+		return doubtful.response, doubtful.err
 	}
 	return nil, errors.Join(errs...)
 }
@@ -159,7 +233,7 @@ func (c *call) sendToNode(ctx context.Context, nodeIndex int, onFailure func()) 
 			return nil, err
 		}
 		onFailure()
-		isLast := c.singleAttempt || !isRetryable(err) || attempt >= cmp.Or(c.client.MaxAttempts, DefaultMaxAttempts)
+		isLast := !isRetryable(err) || attempt >= c.getMaxAttempts()
 		if isLast || !sleepBeforeRetry(ctx, err, intervals.NextBackOff()) {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -141,4 +142,64 @@ func TestOutcomeCombinesAllNodes(t *testing.T) {
 		assert.Equal(t, test.isSuccess, err == nil, "%+v: %v", test, err)
 		assert.Equal(t, test.isOutcomeUnknown, errors.Is(err, client.ErrOutcomeUnknown), "%+v: %v", test, err)
 	}
+}
+
+const scriptedProblem = `{"detail": "scripted"}`
+
+func respondDegraded(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set(client.DegradedHeader, "true")
+	fmt.Fprint(w, `{"api_node": "degraded"}`)
+}
+
+func TestDoubtfulAnswerIsUsedOnlyIfNoNodeHasABetterOne(t *testing.T) {
+	t.Parallel()
+	healthy, unauthorized := respond(200, `{"api_node": "healthy"}`), respond(401, scriptedProblem)
+	for name, test := range map[string]struct {
+		first, second http.HandlerFunc
+		// expectedNode is empty for a 401.
+		expectedNode string
+	}{
+		"401, healthy":      {unauthorized, healthy, "healthy"},
+		"401, degraded":     {unauthorized, respondDegraded, "degraded"},
+		"401, 401":          {unauthorized, unauthorized, ""},
+		"401, frozen":       {unauthorized, newFrozenHandler(nil), ""},
+		"degraded, healthy": {respondDegraded, healthy, "healthy"},
+		"degraded, 503":     {respondDegraded, respond(503, scriptedProblem), "degraded"},
+		"degraded, frozen":  {respondDegraded, newFrozenHandler(nil), "degraded"},
+	} {
+		c := newFailoverClient(t, test.first, test.second)
+		c.HedgeDelay = time.Hour
+		status, err := c.GetCluster(t.Context())
+		if test.expectedNode == "" {
+			assert.True(t, client.HasStatus(err, http.StatusUnauthorized), "%s: %v", name, err)
+		} else if assert.NoError(t, err, name) {
+			assert.Equal(t, test.expectedNode, status.APINode, name)
+		}
+	}
+}
+
+// newFailingHandler passes the probe, and then responds with status.
+func newFailingHandler(status int) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/rules/", respond(404, scriptedProblem))
+	mux.Handle("/", respond(status, scriptedProblem))
+	return mux
+}
+
+func TestUnrepeatableWriteMovesOnOnlyIfNothingWasSaved(t *testing.T) {
+	for status, isRepeated := range map[int]bool{429: true, 503: true, 504: false, 409: false} {
+		c := newFailoverClient(t, newFailingHandler(status), respond(200, "{}"))
+		c.HedgeDelay = time.Hour
+		_, err := c.CreateToken(t.Context(), client.TokenSpec{ID: "kiosk"})
+		assert.Equal(t, isRepeated, err == nil, "status %d: %v", status, err)
+		assert.Equal(t, status == 504, errors.Is(err, client.ErrOutcomeUnknown), "status %d: %v", status, err)
+	}
+}
+
+func TestBackupMovesOnAfterAFailure(t *testing.T) {
+	c := newFailoverClient(t, newFailingHandler(500), respond(200, "file"))
+	c.HedgeDelay = time.Hour
+	var file bytes.Buffer
+	require.NoError(t, c.DownloadBackup(t.Context(), &file))
+	assert.Equal(t, "file", file.String())
 }
