@@ -24,6 +24,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 )
 
 const (
@@ -49,7 +51,10 @@ const (
 	framePing
 )
 
-var errSilentPeer = status.Errorf(codes.Unavailable, "the peer has sent nothing for %v", maxSilentIntervalCount*pingInterval)
+var (
+	errSilentPeer      = status.Errorf(codes.Unavailable, "the peer has sent nothing for %v", maxSilentIntervalCount*pingInterval)
+	errUnreachablePeer = status.Errorf(codes.Unavailable, "the peer has acknowledged no TCP segment for %v", acknowledgementTimeout)
+)
 
 // message has the methods that vtprotobuf generates.
 type message interface {
@@ -83,7 +88,17 @@ func newConnection(ctx context.Context, socket *Socket, secure net.Conn) *connec
 	c.ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, connectionKey{}, c))
 	socket.startBuffering()
 	go c.runPings(time.Tick(pingInterval))
+	go c.watchAcknowledgements()
 	return c
+}
+
+func (c *connection) watchAcknowledgements() {
+	for wait.Sleep(c.ctx, acknowledgementCheckInterval) == nil {
+		if c.socket.isPeerUnreachable() {
+			c.socket.discardUnsentOnClose()
+			c.cancel(errUnreachablePeer)
+		}
+	}
 }
 
 // runPings also closes the connection when its context ends.

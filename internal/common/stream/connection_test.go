@@ -3,11 +3,13 @@ package stream
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -73,6 +75,49 @@ func TestMalformedInputEndsTheConnection(t *testing.T) {
 			require.NoError(t, peer.Close())
 			assert.Equal(t, test.expectedCode, status.Code(local.receiveMessage(&wire.WriteReplies{})))
 			assert.Error(t, local.ctx.Err())
+		})
+	}
+}
+
+// windowFillingBytes exceeds the kernel's buffers on both sides.
+const windowFillingBytes = 16 << 20
+
+func TestPeerThatStopsReadingKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	local, peer := connectToPeer(t)
+	sendErrors := make(chan error, 1)
+	go func() { sendErrors <- local.sendFrame(frameMessage, text(strings.Repeat("x", windowFillingBytes))) }()
+	time.Sleep(2 * acknowledgementTimeout)
+	_, err := io.CopyN(io.Discard, peer, headerBytes+windowFillingBytes)
+	require.NoError(t, err)
+	assert.NoError(t, <-sendErrors)
+}
+
+// dropIncomingPackets makes the kernel discard what connection receives before TCP sees it.
+func dropIncomingPackets(t *testing.T, connection net.Conn) {
+	raw, err := connection.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+	}))
+}
+
+func TestUnreachablePeerLosesItsConnection(t *testing.T) {
+	t.Parallel()
+	for name, sizeBytes := range map[string]int{"open window": 1, "closed window": windowFillingBytes} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			local, peer := connectToPeer(t)
+			go func() {
+				for local.sendFrame(frameMessage, text(strings.Repeat("x", sizeBytes))) == nil {
+					time.Sleep(acknowledgementCheckInterval)
+				}
+			}()
+			time.Sleep(time.Second)
+			dropIncomingPackets(t, peer)
+			require.Eventually(t, func() bool { return local.ctx.Err() != nil }, 6*acknowledgementTimeout, acknowledgementCheckInterval)
+			assert.Equal(t, errUnreachablePeer, local.getError())
 		})
 	}
 }

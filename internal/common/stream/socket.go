@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,9 +18,10 @@ const (
 	// maxUnsentBytes bounds what waits in the kernel ahead of a safety cut while the
 	// link is slow. The rest stays in the sender's priority queue.
 	maxUnsentBytes = 128 << 10
-	// userTimeoutMillis ends a connection whose data stays unacknowledged, because after
-	// a partition it may be deep in retransmission backoff.
-	userTimeoutMillis = 5000
+	// acknowledgementTimeout ends a connection whose peer's kernel does not answer, because
+	// after a partition it may be deep in retransmission backoff.
+	acknowledgementTimeout       = 5 * time.Second
+	acknowledgementCheckInterval = 500 * time.Millisecond
 )
 
 // Socket is the net.Conn under TLS. Once it belongs to a stream, Write only buffers,
@@ -32,6 +34,8 @@ type Socket struct {
 	isBuffering bool
 	// silentIntervalCount is 0 unless a Read is waiting.
 	silentIntervalCount atomic.Int32
+	// unansweredTime belongs to the caller of isPeerUnreachable.
+	unansweredTime time.Duration
 
 	mutex  sync.Mutex
 	unsent []byte
@@ -44,9 +48,7 @@ func NewSocket(plain net.Conn) (*Socket, error) {
 		return nil, err
 	}
 	direct, err := socket.Wrap(plain)
-	return &Socket{Conn: plain, raw: raw, direct: direct}, errors.Join(err,
-		socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
-		socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis))
+	return &Socket{Conn: plain, raw: raw, direct: direct}, errors.Join(err, socket.SetOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes))
 }
 
 func (s *Socket) startBuffering() {
@@ -70,6 +72,28 @@ func (s *Socket) countSilentInterval() int32 {
 		return 0
 	}
 	return count
+}
+
+// isPeerUnreachable is called once in each acknowledgementCheckInterval. TCP_USER_TIMEOUT
+// would also end a connection whose peer is reachable and only does not read, such as a
+// follower that writes a snapshot to a slow disk.
+func (s *Socket) isPeerUnreachable() bool {
+	info, err := socket.GetTCPInfo(s.raw)
+	if err != nil {
+		return false // The socket is closed, which the receiver reports.
+	}
+	// While the peer's window is closed, only the probes of that window need an answer.
+	if info.Probes > 0 || info.Unacked > 0 && info.Snd_wnd > 0 {
+		s.unansweredTime = min(s.unansweredTime+acknowledgementCheckInterval, time.Duration(info.Last_ack_recv)*time.Millisecond)
+	} else {
+		s.unansweredTime = 0
+	}
+	return s.unansweredTime >= acknowledgementTimeout
+}
+
+// discardUnsentOnClose keeps the kernel from delivering old messages once a partition heals.
+func (s *Socket) discardUnsentOnClose() {
+	_ = s.Conn.(*net.TCPConn).SetLinger(0) // It fails only if the socket is closed.
 }
 
 func (s *Socket) Write(data []byte) (int, error) {
