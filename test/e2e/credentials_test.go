@@ -244,7 +244,13 @@ func TestChargersAreProvisionedInBulkAndRevoked(t *testing.T) {
 		}
 		config.RootCAs.AppendCertsFromPEM(nodeCA)
 		gateway := c.GetNodes(localcluster.RoleGateway)[0]
-		connection, err := openDeviceConnection(gateway, chargerID, config)
+		// Many TLS libraries send the name that they have dialed, which is one of --gateway-hosts.
+		byHostName := config.Clone()
+		byHostName.ServerName = "localhost"
+		connection, err := openDeviceConnection(gateway, chargerID, byHostName)
+		require.NoError(t, err)
+		connection.Close()
+		connection, err = openDeviceConnection(gateway, chargerID, config)
 		require.NoError(t, err)
 
 		c.runCLI("key revoke", certificatePath)

@@ -140,7 +140,10 @@ func (a *Authority) buildNodeFiles(role Role, name string, key crypto.Signer, op
 	if !slices.Contains(NodeRoles, role) {
 		return nil, fmt.Errorf("role %q is not one of %v", role, NodeRoles)
 	}
-	pair, err := a.getIssuingSet().node.issueKeyPair(role, name, key, LeafOptions{Validity: options.Validity})
+	if role != RoleGateway {
+		options.Hosts = nil
+	}
+	pair, err := a.getIssuingSet().node.issueKeyPair(role, name, key, options)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +172,7 @@ func (a *Authority) addGatewayFiles(files fileSet, name string, key crypto.Signe
 		files.addKeyPair(gatewayFile, pair)
 	}
 	if a.rotation.Step == StepIssue {
-		pair, err := oldest.node.issueKeyPair(RoleGateway, name, key, LeafOptions{Validity: options.Validity})
+		pair, err := oldest.node.issueKeyPair(RoleGateway, name, key, options)
 		if err != nil {
 			return err
 		}

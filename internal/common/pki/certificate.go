@@ -27,7 +27,7 @@ type LeafOptions struct {
 	// Validity is 10 years if it is 0.
 	Validity time.Duration
 	// Hosts are the DNS names and IP addresses under which chargers that verify a
-	// host name reach a gateway. They go into its P-256 certificate.
+	// host name reach a gateway. Other roles ignore them.
 	Hosts []string
 }
 

@@ -33,8 +33,8 @@ type parsedCredentials struct {
 	files    fileSet
 	identity Peer
 	node     tls.Certificate
-	// forChargers is in order of preference, and p256 is nil in credentials of the first release.
-	forChargers []tls.Certificate
+	// Only a gateway has these two, and p256 is nil in credentials of the first release.
+	forChargers *tls.Certificate
 	p256        *tls.Certificate
 	// required lists the certificates without which the node cannot work.
 	required                       []*x509.Certificate
@@ -102,14 +102,13 @@ func parseCredentials(files fileSet) (*parsedCredentials, error) {
 
 func (p *parsedCredentials) parseGatewayFiles(parser *fileParser) {
 	p.ticketSecret = parser.parseTicketSecret()
-	p.forChargers = []tls.Certificate{p.node}
+	p.forChargers = &p.node
 	if previous := parser.parseOptionalKeyPair(previousNodeFile); previous != nil && p.isTrusted(previous.certificate) {
-		p.forChargers[0] = previous.getTLSCertificate()
+		p.forChargers = new(previous.getTLSCertificate())
 		p.required = append(p.required, previous.certificate)
 	}
 	if pair := parser.parseOptionalKeyPair(gatewayFile); pair != nil {
 		p.p256 = new(pair.getTLSCertificate())
-		p.forChargers = append(p.forChargers, *p.p256)
 		p.required = append(p.required, pair.certificate)
 	}
 	for _, ca := range parser.parseOptionalCertificates(previousChargerCAFile) {
@@ -194,18 +193,34 @@ func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 			config.ClientCAs = current.allPool
 		}
 		if current.forChargers != nil {
-			config.Certificates = current.forChargers
+			config.Certificates, config.GetCertificate = nil, current.selectCertificate
 		}
 	})
 	return config
+}
+
+// selectCertificate ignores the server name. The CA that a native charger trusts follows
+// from its support of Ed25519, while crypto/tls would prefer a certificate that has the
+// name which the charger has dialed.
+func (p *parsedCredentials) selectCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if p.p256 == nil || slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
+		return p.forChargers, nil
+	}
+	return p.p256, nil
+}
+
+// HasP256Certificate is false for a gateway's credentials of the first release.
+func (c *Credentials) HasP256Certificate() bool {
+	return c.current.Load().p256 != nil
 }
 
 // OCPPServerConfig returns a gateway's configuration for OCPP's security profiles 2 and
 // 3: TLS 1.2 or later, the P-256 certificate, and an optional charger's certificate.
 // If certificate is not nil, the gateway shows it instead of its own.
 func (c *Credentials) OCPPServerConfig(certificate *KeyPairFiles) (*tls.Config, error) {
-	if certificate == nil && c.current.Load().p256 == nil {
-		return nil, fmt.Errorf(`the credentials of %q have no P-256 certificate; run "ampgrant init renew %s" and install them`, c.Name, c.Name)
+	if certificate == nil && !c.HasP256Certificate() {
+		return nil, fmt.Errorf(`the credentials of %q have no P-256 certificate; `+
+			`run "ampgrant init renew %[1]s --output-dir DIR", where DIR holds the directory "authority", and install them`, c.Name)
 	}
 	verifyCharger := c.newPeerVerifier(RoleCharger)
 	config := &tls.Config{

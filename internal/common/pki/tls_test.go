@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -190,4 +191,31 @@ func TestDeviceIDIdentifiesTheKey(t *testing.T) {
 func TestGetPeerRefusesAnUnverifiedConnection(t *testing.T) {
 	_, err := GetPeer(tls.ConnectionState{})
 	assert.ErrorContains(t, err, "no verified certificate")
+}
+
+func TestNativeChargerGetsTheCertificateThatItTrustsUnderAnyServerName(t *testing.T) {
+	const host = "gateway.example"
+	authority := newTestAuthority(t)
+	// The charger keeps its first CA while the rotation goes on.
+	client := newChargerConfig(t, authority, "c1")
+	client.ClientSessionCache = nil
+	for _, nextStep := range []RotationStep{StepTrust, StepIssue, StepFinish} {
+		gateway, err := authority.IssueNode(RoleGateway, "gateway-1", LeafOptions{Hosts: []string{host, "127.0.0.1"}})
+		require.NoError(t, err)
+		for _, client.ServerName = range []string{RoleGateway.getServerName(), host, "127.0.0.1"} {
+			_, err := connect(t, client, gateway.ServerConfig(RoleCharger))
+			assert.NoError(t, err, "%s before step %s", client.ServerName, nextStep)
+		}
+		for _, serverName := range []string{"", host, "unlisted.example"} {
+			for expected, schemes := range map[x509.PublicKeyAlgorithm][]tls.SignatureScheme{
+				x509.Ed25519: {tls.ECDSAWithP256AndSHA256, tls.Ed25519},
+				x509.ECDSA:   {tls.ECDSAWithP256AndSHA256},
+			} {
+				certificate, err := gateway.current.Load().selectCertificate(&tls.ClientHelloInfo{ServerName: serverName, SignatureSchemes: schemes})
+				require.NoError(t, err)
+				assert.Equal(t, expected, certificate.Leaf.PublicKeyAlgorithm, serverName)
+			}
+		}
+		require.NoError(t, authority.Rotate(nextStep))
+	}
 }
