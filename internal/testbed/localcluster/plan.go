@@ -12,6 +12,8 @@ import (
 // ocppPortOffset is the distance of the first gateway's OCPP listener from the base port.
 const ocppPortOffset = 40
 
+var certificateOptions = pki.LeafOptions{Hosts: []string{"localhost", loopbackHost}}
+
 // planNodes defines every node with its ports. It starts and writes nothing.
 func (c *Cluster) planNodes(previous layout) error {
 	for _, role := range Roles {
@@ -53,9 +55,13 @@ func (c *Cluster) planNodes(previous layout) error {
 	return nil
 }
 
+func formatNodeName(role Role, number int) string {
+	return fmt.Sprintf("%s-%d", role, number)
+}
+
 // defineNode appends the next node of a role.
 func (c *Cluster) defineNode(role Role) *Node {
-	name := fmt.Sprintf("%s-%d", role, len(c.GetNodes(role))+1)
+	name := formatNodeName(role, len(c.GetNodes(role))+1)
 	node := &Node{
 		Name:             name,
 		Role:             role,
@@ -119,6 +125,8 @@ func (c *Cluster) provisionCluster() error {
 		if err := provision.Create(c.files, stores); err != nil {
 			return err
 		}
+	} else if err := c.addP256Certificates(); err != nil {
+		return err
 	}
 	if err := writeJSON(filepath.Join(c.config.Directory, layoutFileName), current); err != nil {
 		return err
@@ -135,11 +143,29 @@ func (c *Cluster) provisionCluster() error {
 	return os.MkdirAll(filepath.Join(c.config.Directory, logsDirectoryName), 0o700)
 }
 
+// addP256Certificates renews the gateways of a directory of the first release, which lack
+// the certificate for their OCPP listeners. It includes those that this run leaves out.
+func (c *Cluster) addP256Certificates() error {
+	var names []string
+	for number := 1; number <= maxNodesPerRole; number++ {
+		name := formatNodeName(RoleGateway, number)
+		// A gateway reports by itself why its credentials do not load.
+		if credentials, err := pki.Load(c.files.GetCredentialsPath(name)); err == nil && !credentials.HasP256Certificate() {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	_, err := provision.Renew(c.files, names, certificateOptions)
+	return err
+}
+
 // prepareNode issues the node's credentials unless it has them, and sets its command.
 func (c *Cluster) prepareNode(node *Node) error {
 	c.setCommand(node)
 	if _, err := os.Stat(c.files.GetCredentialsPath(node.Name)); err == nil || node.Role == RoleSimulator {
 		return nil
 	}
-	return provision.AddNode(c.files, pki.Role(node.Role), node.Name, pki.LeafOptions{Hosts: []string{"localhost", "127.0.0.1"}})
+	return provision.AddNode(c.files, pki.Role(node.Role), node.Name, certificateOptions)
 }
