@@ -68,7 +68,8 @@ func (h *pathsHarness) performActions(actions charger.PathActions) {
 
 func TestStandbyAvoidsTheConnectionsFailureDomain(t *testing.T) {
 	h := newPathsHarness(7, 7, 7, 8)
-	h.advanceTime(5 * time.Second)
+	// The third request follows intervals of 1 s and 2 s.
+	h.advanceTime(3*time.Second + time.Millisecond)
 	require.True(t, h.HasStandby())
 	require.Equal(t, 3, h.GetStandbyGatewayIndex())
 }
@@ -105,7 +106,8 @@ func TestLossOfBothGatewaysCostsNoHandshake(t *testing.T) {
 	h.advanceTime(time.Second)
 	h.isSilent[0], h.isSilent[1] = true, true
 	h.HandleDisconnect()
-	require.Equal(t, []string{"probe 1", "request 2", "probe 2"}, h.advanceTime(250*time.Millisecond))
+	require.Equal(t, []string{"probe 1"}, h.advanceTime(200*time.Millisecond))
+	require.Equal(t, []string{"request 2", "probe 2"}, h.advanceTime(time.Millisecond))
 	require.True(t, h.CanDeferConnection())
 }
 
@@ -114,7 +116,9 @@ func TestOwnersNoticeReplacesALostStandby(t *testing.T) {
 	h.advanceTime(time.Second)
 	h.isSilent[1] = true
 	h.HandleFrame(h.now, charger.PathConnection, &chargerpb.Downlink{Heartbeat: &chargerpb.Heartbeat{RequestsProbes: true}})
-	h.advanceTime(2 * time.Second)
+	h.advanceTime(time.Second)
+	require.Equal(t, 1, h.GetStandbyGatewayIndex(), "a busy gateway has 1 s to answer")
+	h.advanceTime(time.Millisecond)
 	require.Equal(t, 2, h.GetStandbyGatewayIndex())
 }
 

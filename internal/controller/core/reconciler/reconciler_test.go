@@ -178,14 +178,20 @@ func TestATakeoverChangesNoLimit(t *testing.T) {
 }
 
 func TestASilentChargerWithholdsOnlyItsCeilingAfterATakeover(t *testing.T) {
-	f := newFixture(t, slacklessConfig, 45, "a", "b", "c")
-	f.devices["a"].dropsDownlink = true
-	f.takeOver()
-	f.setDemand("b", 8)
-	f.run(8 * time.Second)
-	f.requireLimits(15, 8, 22)
-	f.run(30 * time.Second)
-	f.requireLimits(6, 8, 31)
+	// A charger is late after 1 s, and silent after 2 s more without a Status. With a working
+	// uplink it repeats its first Status at shorter intervals for 5 s, as a slow charger would.
+	for dropsUplink, timeout := range map[bool]time.Duration{true: 3200 * time.Millisecond, false: 7 * time.Second} {
+		f := newFixture(t, slacklessConfig, 45, "a", "b", "c")
+		f.devices["a"].dropsDownlink, f.devices["a"].dropsUplink = true, dropsUplink
+		f.takeOver()
+		f.setDemand("b", 8)
+		f.run(2 * time.Second)
+		f.requireLimits(15, 8, 18)
+		f.run(timeout - 2*time.Second)
+		f.requireLimits(15, 8, 22)
+		f.run(30 * time.Second)
+		f.requireLimits(6, 8, 31)
+	}
 }
 
 func TestARebootedChargerStartsAtItsFallbackAndGetsItsTargetAgain(t *testing.T) {
