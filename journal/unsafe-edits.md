@@ -42,3 +42,9 @@ A list of line voltages (208, 380, 400, 415, 480, 600, 690) would pass a measure
 The server cannot tell the CLI of f5d0639 from that of fbd6c88, and rules have no confirmation in the server. Refusing every removal of `max_watts`
 would break `PUT` for all clients. So the guard is narrow: a conditional batch from an earlier Go client, in which a rule loses a later field and keeps none.
 From now on the client refuses to read rules or topology with an unknown field, so no later release needs such a guard.
+
+## Files as people save them
+
+218 variants of five topology and rule files (encodings, delimiters, number formats, title rows and stray cells) gave no silent misreading, once the
+notices' line numbers were set aside. Two were refused needlessly: `85%` and `1 200` under `ocpp_` columns, which were read as plain text. Each of these columns now has its own converter.
+An emptied cell or a lost key gives the default, as it must, and the confirmation catches that for a stored element.

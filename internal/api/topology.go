@@ -97,13 +97,11 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 	}
 	ctx, cancel := context.WithTimeout(ctx, replaceTopologyTimeout)
 	defer cancel()
-	parse := topology.Parse
-	if isCSV(input.ContentType) {
-		parse = topologycsv.Parse
-	}
-	fleet, err := parse(input.RawBody)
-	if err != nil {
-		return nil, err
+	var fleet *topology.Fleet
+	if !isCSV(input.ContentType) {
+		if fleet, err = topology.Parse(input.RawBody); err != nil {
+			return nil, err
+		}
 	}
 	for attempt := 1; ; attempt++ {
 		response, err := s.replaceTopology(ctx, caller, input, fleet, precondition)
@@ -114,11 +112,17 @@ func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *put
 }
 
 // replaceTopology writes the difference between the stored topology and fleet,
-// on condition that the stored one has not changed since it was read.
+// on condition that the stored one has not changed since it was read. fleet is nil
+// for a CSV body, which takes the values of absent columns from the stored topology.
 func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput, fleet *topology.Fleet, precondition *wire.Precondition) (*output[client.WriteResult], error) {
 	current, err := s.readDepots(ctx, caller)
 	if err != nil {
 		return nil, err
+	}
+	if fleet == nil {
+		if fleet, err = topologycsv.ParseUpdate(input.RawBody, convertAll(current.Depots, (*wire.Depot).Decode)); err != nil {
+			return nil, err
+		}
 	}
 	if precondition.FindFailedHeader(true, current.TopologyRevision) == "If-None-Match" {
 		return nil, newFieldProblem(http.StatusPreconditionFailed, "If-None-Match", input.IfNoneMatch,

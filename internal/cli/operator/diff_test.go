@@ -2,6 +2,9 @@ package operator
 
 import (
 	"bytes"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -94,6 +97,24 @@ func TestDiffTopologyFindsWhatDrains(t *testing.T) {
 		{"leaf", actionChange, false}, {"below", actionMove, true}, {"gone", actionRemove, true},
 		{"new", actionAdd, false}, {"raised", actionChange, false}, {"rephased", actionMove, true},
 	}, actual)
+}
+
+// 'topology apply' would not save a change of a field that the diff lacks.
+func TestDiffTopologyComparesEachField(t *testing.T) {
+	stored, err := topology.Parse([]byte(storedTopology))
+	require.NoError(t, err)
+	compared := []string{"id", "circuits", "chargers"}
+	for _, element := range indexElements(stored) {
+		for _, attribute := range slices.Concat(element.wiring, element.settings) {
+			compared = append(compared, attribute.name)
+		}
+	}
+	for _, element := range []any{client.Depot{}, client.Circuit{}, client.Charger{}} {
+		for field := range reflect.TypeOf(element).Fields() {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			assert.Contains(t, compared, name)
+		}
+	}
 }
 
 func TestExportedTopologyParsesToTheSameFleet(t *testing.T) {

@@ -29,11 +29,12 @@ func (f *topologyFile) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isCSV, "csv", false, "read CSV, although the name of the file does not end in .csv or .tsv")
 }
 
-// readFleet returns the depots with depotIDs, or all, and prints their warnings.
-func (f *topologyFile) readFleet(command *cobra.Command, depotIDs []string) (*client.Fleet, error) {
+// readFleet returns the depots with depotIDs, or all, and prints their warnings. A CSV
+// file takes the values of the columns that it lacks from stored.
+func (f *topologyFile) readFleet(command *cobra.Command, depotIDs []string, stored []client.Depot) (*client.Fleet, error) {
 	parse := fleetfile.SelectParser(f.path)
-	if f.isCSV {
-		parse = topologycsv.Parse
+	if f.isCSV || fleetfile.IsCSV(f.path) {
+		parse = func(data []byte) (*client.Fleet, error) { return topologycsv.ParseUpdate(data, stored) }
 	}
 	fleet, err := parseFile(command, f.path, parse)
 	if err != nil {
@@ -73,7 +74,7 @@ func newTopologyValidateCommand() *cobra.Command {
 	file.addFlags(command)
 	allowsLoosening := command.Flags().Bool("allow-loosening", false, "accept a voltage that is usual between phases, such as 400, as one between phase and neutral")
 	return p.bindOfflineCommand(command, func(context.Context, []string) error {
-		fleet, err := file.readFleet(command, nil)
+		fleet, err := file.readFleet(command, nil, nil)
 		if err != nil {
 			return err
 		}

@@ -47,11 +47,11 @@ func (p *topologyPlan) newResult() topologyResult {
 }
 
 func (s *session) planTopology(ctx context.Context, source topologySource) (*topologyPlan, error) {
-	fleet, err := source.readFleet(s.command, source.depotIDs)
+	stored, revision, err := s.api.GetTopology(ctx)
 	if err != nil {
 		return nil, err
 	}
-	stored, revision, err := s.api.GetTopology(ctx)
+	fleet, err := source.readFleet(s.command, source.depotIDs, stored.Depots)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
@@ -27,12 +28,21 @@ func Read(path string) (*topology.Fleet, error) {
 	return fleet, nil
 }
 
+// IsCSV decides by the extension of path.
+func IsCSV(path string) bool {
+	return hasExtension(path, ".csv", ".tsv")
+}
+
+func hasExtension(path string, extensions ...string) bool {
+	return slices.Contains(extensions, strings.ToLower(filepath.Ext(path)))
+}
+
 // SelectParser returns the parser for the extension of path.
 func SelectParser(path string) func([]byte) (*topology.Fleet, error) {
-	switch strings.ToLower(filepath.Ext(path)) {
-	case ".csv", ".tsv":
+	switch {
+	case IsCSV(path):
 		return topologycsv.Parse
-	case ".xlsx", ".xls", ".ods":
+	case hasExtension(path, ".xlsx", ".xls", ".ods"):
 		return func([]byte) (*topology.Fleet, error) {
 			return nil, invalid.Errorf("", "", "a workbook cannot be read; save the sheet as CSV UTF-8")
 		}

@@ -52,16 +52,16 @@ var columns = map[string]column{
 	"min_pause_seconds":             {chargerColumn, newNumberConverter("s")},
 	"min_increase_interval_seconds": {chargerColumn, newNumberConverter("s")},
 
-	"notes": {}, "note": {}, "comment": {}, "comments": {}, "remark": {}, "remarks": {}, "description": {},
-}
+	ocppPrefix + "trust":                 {chargerColumn, convertKeyword},
+	ocppPrefix + "lease_seconds":         {chargerColumn, newNumberConverter("s")},
+	ocppPrefix + "reply_timeout_seconds": {chargerColumn, newNumberConverter("s")},
+	ocppPrefix + "unit":                  {chargerColumn, convertText},
+	ocppPrefix + "efficiency_percent":    {chargerColumn, newNumberConverter("%")},
+	ocppPrefix + "connectors":            {chargerColumn, newNumberConverter("")},
+	ocppPrefix + "limit_mode":            {chargerColumn, convertKeyword},
+	ocppPrefix + "firmware_version":      {chargerColumn, convertText},
 
-// findColumn leaves the names below ocppPrefix to the decoder, which knows the fields.
-func findColumn(name string) (column, bool) {
-	if strings.HasPrefix(name, ocppPrefix) {
-		return column{chargerColumn, convertText}, true
-	}
-	found, exists := columns[name]
-	return found, exists
+	"notes": {}, "note": {}, "comment": {}, "comments": {}, "remark": {}, "remarks": {}, "description": {},
 }
 
 var (

@@ -28,6 +28,12 @@ const (
 
 // Parse is topology.Parse for CSV. The error is an *invalid.Error with the lines.
 func Parse(data []byte) (*topology.Fleet, error) {
+	return ParseUpdate(data, nil)
+}
+
+// ParseUpdate is Parse for a sheet that edits the stored depots. Their depots, circuits and chargers
+// keep the values of the columns that the sheet lacks, while an empty cell gives the default.
+func ParseUpdate(data []byte, stored []topology.Depot) (*topology.Fleet, error) {
 	t, err := openTable(data)
 	if err != nil {
 		return nil, err
@@ -39,8 +45,13 @@ func Parse(data []byte) (*topology.Fleet, error) {
 	if err := b.addRows(); err != nil {
 		return nil, err
 	}
-	fleet := new(topology.Fleet)
-	if fleet.Notices, err = document.ParseTree(b.buildRoot(), fleet, fleet.ValidateOnHost); err != nil {
+	fleet, storedValues := new(topology.Fleet), newStoredValues(stored, t.header)
+	storedValues.addRequiredEntries(b.depotsByID)
+	fleet.Notices, err = document.ParseTree(b.buildRoot(), fleet, func() error {
+		storedValues.completeFleet(fleet)
+		return fleet.ValidateOnHost()
+	})
+	if err != nil {
 		return nil, err
 	}
 	return fleet, nil
@@ -66,12 +77,12 @@ func (t *table) checkHeader() error {
 	var errs invalid.List
 	isSeen := map[string]bool{}
 	for index, name := range t.header {
-		found, exists := findColumn(name)
+		found, exists := columns[name]
 		switch {
 		case name == "":
 		case !exists:
 			errs.Add(newCellError(t.headerLine, "column", t.headerCells[index],
-				"is unknown; the columns are "+strings.Join(slices.Sorted(maps.Keys(columns)), ", ")+" and "+ocppPrefix+"FIELD"))
+				"is unknown; the columns are "+strings.Join(slices.Sorted(maps.Keys(columns)), ", ")))
 		case isSeen[name] && found.owner != "":
 			errs.Add(newCellError(t.headerLine, "column", t.headerCells[index], "appears twice"))
 		}
@@ -157,7 +168,7 @@ func (b *builder) convertRow(line int, cells []string) []field {
 			return nil
 		}
 		name := b.table.header[index]
-		found, _ := findColumn(name)
+		found := columns[name]
 		if found.owner == "" {
 			continue
 		}
