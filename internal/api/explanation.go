@@ -16,9 +16,18 @@ func explainStatus(status *client.ChargerStatus) (text string) {
 		text = fmt.Sprintf("%s %s. ", status.ID, status.Fault)
 	}
 	if status.UncontrolledReason == "" {
-		return text + explainLimit(status)
+		text += explainLimit(status)
+	} else {
+		text += explainUncontrolled(status)
 	}
-	text += fmt.Sprintf("%s is uncontrolled and counts as %d A, because %s.", status.ID, status.ExposureAmps, status.UncontrolledReason)
+	if status.Warning != "" {
+		text += fmt.Sprintf(" It %s.", status.Warning)
+	}
+	return text
+}
+
+func explainUncontrolled(status *client.ChargerStatus) string {
+	text := fmt.Sprintf("%s is uncontrolled and counts as %d A, because %s.", status.ID, status.ExposureAmps, status.UncontrolledReason)
 	if status.Connected {
 		text += fmt.Sprintf(" It is asked to keep to %d A, but nothing relies on that.", status.TargetAmps)
 	}

@@ -101,6 +101,7 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 		UncontrolledReason: charger.UncontrolledReason,
 		Fault:              charger.Fault,
 		RebootAmps:         charger.RebootAmps,
+		Warning:            charger.Warning,
 		WorstCaseAmps:      charger.WorstCaseAmps,
 		PendingIncrease:    convertPendingIncrease(charger.PendingIncrease),
 	}

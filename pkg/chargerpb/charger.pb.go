@@ -90,14 +90,16 @@ func (x *Uplink) GetProbe() *Probe {
 
 // Downlink is a frame from the gateway. Exactly one field is set.
 type Downlink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	Fence         *Fence                 `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	Heartbeat     *Heartbeat             `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Close         *Close                 `protobuf:"bytes,4,opt,name=close,proto3" json:"close,omitempty"`
-	Welcome       *Welcome               `protobuf:"bytes,5,opt,name=welcome,proto3" json:"welcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Grant     *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Fence     *Fence                 `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Heartbeat *Heartbeat             `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Close     *Close                 `protobuf:"bytes,4,opt,name=close,proto3" json:"close,omitempty"`
+	Welcome   *Welcome               `protobuf:"bytes,5,opt,name=welcome,proto3" json:"welcome,omitempty"`
+	// For the gateway of an OCPP charger. Firmware never receives it.
+	OcppBootAcceptance *OcppBootAcceptance `protobuf:"bytes,30,opt,name=ocpp_boot_acceptance,json=ocppBootAcceptance,proto3" json:"ocpp_boot_acceptance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Downlink) Reset() {
@@ -161,6 +163,13 @@ func (x *Downlink) GetClose() *Close {
 func (x *Downlink) GetWelcome() *Welcome {
 	if x != nil {
 		return x.Welcome
+	}
+	return nil
+}
+
+func (x *Downlink) GetOcppBootAcceptance() *OcppBootAcceptance {
+	if x != nil {
+		return x.OcppBootAcceptance
 	}
 	return nil
 }
@@ -832,13 +841,14 @@ const file_ampgrant_charger_v1_charger_proto_rawDesc = "" +
 	"\x06Uplink\x120\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1a.ampgrant.charger.v1.HelloR\x05hello\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.ampgrant.charger.v1.StatusR\x06status\x120\n" +
-	"\x05probe\x18\x03 \x01(\v2\x1a.ampgrant.charger.v1.ProbeR\x05probe\"\x96\x02\n" +
+	"\x05probe\x18\x03 \x01(\v2\x1a.ampgrant.charger.v1.ProbeR\x05probe\"\xf1\x02\n" +
 	"\bDownlink\x120\n" +
 	"\x05grant\x18\x01 \x01(\v2\x1a.ampgrant.charger.v1.GrantR\x05grant\x120\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1a.ampgrant.charger.v1.FenceR\x05fence\x12<\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1e.ampgrant.charger.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x05close\x18\x04 \x01(\v2\x1a.ampgrant.charger.v1.CloseR\x05close\x126\n" +
-	"\awelcome\x18\x05 \x01(\v2\x1c.ampgrant.charger.v1.WelcomeR\awelcome\"|\n" +
+	"\awelcome\x18\x05 \x01(\v2\x1c.ampgrant.charger.v1.WelcomeR\awelcome\x12Y\n" +
+	"\x14ocpp_boot_acceptance\x18\x1e \x01(\v2'.ampgrant.charger.v1.OcppBootAcceptanceR\x12ocppBootAcceptance\"|\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -911,19 +921,20 @@ func file_ampgrant_charger_v1_charger_proto_rawDescGZIP() []byte {
 
 var file_ampgrant_charger_v1_charger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_charger_v1_charger_proto_goTypes = []any{
-	(*Uplink)(nil),     // 0: ampgrant.charger.v1.Uplink
-	(*Downlink)(nil),   // 1: ampgrant.charger.v1.Downlink
-	(*Hello)(nil),      // 2: ampgrant.charger.v1.Hello
-	(*Welcome)(nil),    // 3: ampgrant.charger.v1.Welcome
-	(*Probe)(nil),      // 4: ampgrant.charger.v1.Probe
-	(*Status)(nil),     // 5: ampgrant.charger.v1.Status
-	(*Grant)(nil),      // 6: ampgrant.charger.v1.Grant
-	(*Step)(nil),       // 7: ampgrant.charger.v1.Step
-	(*Fence)(nil),      // 8: ampgrant.charger.v1.Fence
-	(*Heartbeat)(nil),  // 9: ampgrant.charger.v1.Heartbeat
-	(*Close)(nil),      // 10: ampgrant.charger.v1.Close
-	(*OcppStatus)(nil), // 11: ampgrant.charger.v1.OcppStatus
-	(*OcppGrant)(nil),  // 12: ampgrant.charger.v1.OcppGrant
+	(*Uplink)(nil),             // 0: ampgrant.charger.v1.Uplink
+	(*Downlink)(nil),           // 1: ampgrant.charger.v1.Downlink
+	(*Hello)(nil),              // 2: ampgrant.charger.v1.Hello
+	(*Welcome)(nil),            // 3: ampgrant.charger.v1.Welcome
+	(*Probe)(nil),              // 4: ampgrant.charger.v1.Probe
+	(*Status)(nil),             // 5: ampgrant.charger.v1.Status
+	(*Grant)(nil),              // 6: ampgrant.charger.v1.Grant
+	(*Step)(nil),               // 7: ampgrant.charger.v1.Step
+	(*Fence)(nil),              // 8: ampgrant.charger.v1.Fence
+	(*Heartbeat)(nil),          // 9: ampgrant.charger.v1.Heartbeat
+	(*Close)(nil),              // 10: ampgrant.charger.v1.Close
+	(*OcppBootAcceptance)(nil), // 11: ampgrant.charger.v1.OcppBootAcceptance
+	(*OcppStatus)(nil),         // 12: ampgrant.charger.v1.OcppStatus
+	(*OcppGrant)(nil),          // 13: ampgrant.charger.v1.OcppGrant
 }
 var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.charger.v1.Uplink.hello:type_name -> ampgrant.charger.v1.Hello
@@ -934,14 +945,15 @@ var file_ampgrant_charger_v1_charger_proto_depIdxs = []int32{
 	9,  // 5: ampgrant.charger.v1.Downlink.heartbeat:type_name -> ampgrant.charger.v1.Heartbeat
 	10, // 6: ampgrant.charger.v1.Downlink.close:type_name -> ampgrant.charger.v1.Close
 	3,  // 7: ampgrant.charger.v1.Downlink.welcome:type_name -> ampgrant.charger.v1.Welcome
-	11, // 8: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
-	7,  // 9: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
-	12, // 10: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 8: ampgrant.charger.v1.Downlink.ocpp_boot_acceptance:type_name -> ampgrant.charger.v1.OcppBootAcceptance
+	12, // 9: ampgrant.charger.v1.Status.ocpp:type_name -> ampgrant.charger.v1.OcppStatus
+	7,  // 10: ampgrant.charger.v1.Grant.steps:type_name -> ampgrant.charger.v1.Step
+	13, // 11: ampgrant.charger.v1.Grant.ocpp:type_name -> ampgrant.charger.v1.OcppGrant
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_charger_proto_init() }

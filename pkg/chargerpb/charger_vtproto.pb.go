@@ -49,6 +49,7 @@ func (m *Downlink) CloneVT() *Downlink {
 	r.Heartbeat = m.Heartbeat.CloneVT()
 	r.Close = m.Close.CloneVT()
 	r.Welcome = m.Welcome.CloneVT()
+	r.OcppBootAcceptance = m.OcppBootAcceptance.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -302,6 +303,9 @@ func (this *Downlink) EqualVT(that *Downlink) bool {
 		return false
 	}
 	if !this.Welcome.EqualVT(that.Welcome) {
+		return false
+	}
+	if !this.OcppBootAcceptance.EqualVT(that.OcppBootAcceptance) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -675,6 +679,18 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OcppBootAcceptance != nil {
+		size, err := m.OcppBootAcceptance.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Welcome != nil {
 		size, err := m.Welcome.MarshalToSizedBufferVT(dAtA[:i])
@@ -1321,6 +1337,10 @@ func (m *Downlink) SizeVT() (n int) {
 		l = m.Welcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OcppBootAcceptance != nil {
+		l = m.OcppBootAcceptance.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1900,6 +1920,42 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 				m.Welcome = &Welcome{}
 			}
 			if err := m.Welcome.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OcppBootAcceptance", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OcppBootAcceptance == nil {
+				m.OcppBootAcceptance = &OcppBootAcceptance{}
+			}
+			if err := m.OcppBootAcceptance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

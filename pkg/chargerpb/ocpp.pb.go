@@ -24,6 +24,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// OcppActivity is the highest value that applies to any of a charger's outlets.
+type OcppActivity int32
+
+const (
+	OcppActivity_OCPP_ACTIVITY_IDLE OcppActivity = 0
+	// A driver has asked for a transaction, or an interrupted one can be resumed.
+	OcppActivity_OCPP_ACTIVITY_REQUESTED OcppActivity = 1
+	OcppActivity_OCPP_ACTIVITY_RUNNING   OcppActivity = 2
+)
+
+// Enum value maps for OcppActivity.
+var (
+	OcppActivity_name = map[int32]string{
+		0: "OCPP_ACTIVITY_IDLE",
+		1: "OCPP_ACTIVITY_REQUESTED",
+		2: "OCPP_ACTIVITY_RUNNING",
+	}
+	OcppActivity_value = map[string]int32{
+		"OCPP_ACTIVITY_IDLE":      0,
+		"OCPP_ACTIVITY_REQUESTED": 1,
+		"OCPP_ACTIVITY_RUNNING":   2,
+	}
+)
+
+func (x OcppActivity) Enum() *OcppActivity {
+	p := new(OcppActivity)
+	*p = x
+	return p
+}
+
+func (x OcppActivity) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OcppActivity) Descriptor() protoreflect.EnumDescriptor {
+	return file_ampgrant_charger_v1_ocpp_proto_enumTypes[0].Descriptor()
+}
+
+func (OcppActivity) Type() protoreflect.EnumType {
+	return &file_ampgrant_charger_v1_ocpp_proto_enumTypes[0]
+}
+
+func (x OcppActivity) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OcppActivity.Descriptor instead.
+func (OcppActivity) EnumDescriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{0}
+}
+
 type OcppDemand int32
 
 const (
@@ -62,11 +113,11 @@ func (x OcppDemand) String() string {
 }
 
 func (OcppDemand) Descriptor() protoreflect.EnumDescriptor {
-	return file_ampgrant_charger_v1_ocpp_proto_enumTypes[0].Descriptor()
+	return file_ampgrant_charger_v1_ocpp_proto_enumTypes[1].Descriptor()
 }
 
 func (OcppDemand) Type() protoreflect.EnumType {
-	return &file_ampgrant_charger_v1_ocpp_proto_enumTypes[0]
+	return &file_ampgrant_charger_v1_ocpp_proto_enumTypes[1]
 }
 
 func (x OcppDemand) Number() protoreflect.EnumNumber {
@@ -75,7 +126,7 @@ func (x OcppDemand) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OcppDemand.Descriptor instead.
 func (OcppDemand) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{0}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{1}
 }
 
 // OcppGrant tells the gateway how to write a Grant as a charging profile. In
@@ -85,14 +136,23 @@ type OcppGrant struct {
 	Encoding *OcppEncoding          `protobuf:"bytes,1,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// The anchor of the lease, in Unix seconds.
 	Anchor int64 `protobuf:"varint,2,opt,name=anchor,proto3" json:"anchor,omitempty"`
-	// The gateway also writes the guard and clears foreign profiles, once on each
-	// connection (O6).
+	// The gateway also writes the guard and clears foreign profiles, once for each
+	// series of such grants (O6).
 	IsSetup bool `protobuf:"varint,3,opt,name=is_setup,json=isSetup,proto3" json:"is_setup,omitempty"`
 	// The last grant that the owner knew to be accepted. Only the verifier reads them.
 	AcceptedEpoch    uint64 `protobuf:"varint,4,opt,name=accepted_epoch,json=acceptedEpoch,proto3" json:"accepted_epoch,omitempty"`
 	AcceptedSequence uint64 `protobuf:"varint,5,opt,name=accepted_sequence,json=acceptedSequence,proto3" json:"accepted_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What earlier connections have reported. Only a connection's first grant needs it.
+	Handover *OcppHandover `protobuf:"bytes,6,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The charger follows no limit, and there is no room for what it may draw (O11).
+	// This may change in a repetition of the grant.
+	RefusesSessions bool `protobuf:"varint,7,opt,name=refuses_sessions,json=refusesSessions,proto3" json:"refuses_sessions,omitempty"`
+	// The gateway calls GetCompositeSchedule once the grant is accepted.
+	NeedsReading bool `protobuf:"varint,8,opt,name=needs_reading,json=needsReading,proto3" json:"needs_reading,omitempty"`
+	// It then also writes the guard, which the charger may have lost.
+	NeedsGuard    bool `protobuf:"varint,9,opt,name=needs_guard,json=needsGuard,proto3" json:"needs_guard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppGrant) Reset() {
@@ -160,6 +220,80 @@ func (x *OcppGrant) GetAcceptedSequence() uint64 {
 	return 0
 }
 
+func (x *OcppGrant) GetHandover() *OcppHandover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+func (x *OcppGrant) GetRefusesSessions() bool {
+	if x != nil {
+		return x.RefusesSessions
+	}
+	return false
+}
+
+func (x *OcppGrant) GetNeedsReading() bool {
+	if x != nil {
+		return x.NeedsReading
+	}
+	return false
+}
+
+func (x *OcppGrant) GetNeedsGuard() bool {
+	if x != nil {
+		return x.NeedsGuard
+	}
+	return false
+}
+
+// OcppBootAcceptance lets the gateway answer a BootNotification, because the store
+// has the firmware version in it (O9).
+type OcppBootAcceptance struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FirmwareVersion string                 `protobuf:"bytes,1,opt,name=firmware_version,json=firmwareVersion,proto3" json:"firmware_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OcppBootAcceptance) Reset() {
+	*x = OcppBootAcceptance{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppBootAcceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppBootAcceptance) ProtoMessage() {}
+
+func (x *OcppBootAcceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppBootAcceptance.ProtoReflect.Descriptor instead.
+func (*OcppBootAcceptance) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OcppBootAcceptance) GetFirmwareVersion() string {
+	if x != nil {
+		return x.FirmwareVersion
+	}
+	return ""
+}
+
 // OcppEncoding follows from the charger's model in the topology.
 type OcppEncoding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -172,13 +306,16 @@ type OcppEncoding struct {
 	// How often the gateway reads the charger's clock.
 	ReadingPeriodSeconds int32 `protobuf:"varint,4,opt,name=reading_period_seconds,json=readingPeriodSeconds,proto3" json:"reading_period_seconds,omitempty"`
 	ConnectorCount       int32 `protobuf:"varint,5,opt,name=connector_count,json=connectorCount,proto3" json:"connector_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// These two turn a sample of the power, or one without a phase, into a current.
+	PhaseCount    int32 `protobuf:"varint,6,opt,name=phase_count,json=phaseCount,proto3" json:"phase_count,omitempty"`
+	Voltage       int32 `protobuf:"varint,7,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppEncoding) Reset() {
 	*x = OcppEncoding{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[1]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +327,7 @@ func (x *OcppEncoding) String() string {
 func (*OcppEncoding) ProtoMessage() {}
 
 func (x *OcppEncoding) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[1]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +340,7 @@ func (x *OcppEncoding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppEncoding.ProtoReflect.Descriptor instead.
 func (*OcppEncoding) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OcppEncoding) GetMilliwattsPerAmp() int64 {
@@ -241,6 +378,20 @@ func (x *OcppEncoding) GetConnectorCount() int32 {
 	return 0
 }
 
+func (x *OcppEncoding) GetPhaseCount() int32 {
+	if x != nil {
+		return x.PhaseCount
+	}
+	return 0
+}
+
+func (x *OcppEncoding) GetVoltage() int32 {
+	if x != nil {
+		return x.Voltage
+	}
+	return 0
+}
+
 // OcppStatus is what the gateway has learned on one connection. In its Status,
 // boot_id names the connection, clock is the gateway's Unix microseconds, and
 // epoch, sequence, limit and fallback are those of the last accepted grant.
@@ -248,7 +399,7 @@ type OcppStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The WebSocket subprotocol.
 	Version string `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Counts the replies to GetCompositeSchedule.
+	// Counts the calls of GetCompositeSchedule that were answered, or known to be ignored.
 	ReadingCount uint64 `protobuf:"varint,2,opt,name=reading_count,json=readingCount,proto3" json:"reading_count,omitempty"`
 	// From the latest of them, in Unix seconds (O3).
 	Anchor int64 `protobuf:"varint,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
@@ -272,14 +423,40 @@ type OcppStatus struct {
 	// How far the charger's clock was ahead of the gateway's at the latest reading.
 	ClockOffsetSeconds int64 `protobuf:"varint,13,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
 	// That of the last accepted grant.
-	ExpiresAt     int64 `protobuf:"varint,14,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,14,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The reply to a BootNotification waits for an OcppBootAcceptance. Only
+	// firmware_version and connector_count mean anything meanwhile.
+	AwaitsBootAcceptance bool `protobuf:"varint,15,opt,name=awaits_boot_acceptance,json=awaitsBootAcceptance,proto3" json:"awaits_boot_acceptance,omitempty"`
+	// The latest reading followed a boot, and no grant has been accepted since that boot.
+	HasRebooted bool `protobuf:"varint,16,opt,name=has_rebooted,json=hasRebooted,proto3" json:"has_rebooted,omitempty"`
+	// No grant has been accepted since the latest reading was requested.
+	IsReadingCurrent bool `protobuf:"varint,17,opt,name=is_reading_current,json=isReadingCurrent,proto3" json:"is_reading_current,omitempty"`
+	// The lowest limit in the latest reading. At most one is set.
+	ScheduledAmps  *int32 `protobuf:"varint,18,opt,name=scheduled_amps,json=scheduledAmps,proto3,oneof" json:"scheduled_amps,omitempty"`
+	ScheduledWatts *int32 `protobuf:"varint,19,opt,name=scheduled_watts,json=scheduledWatts,proto3,oneof" json:"scheduled_watts,omitempty"`
+	// A Heartbeat reply has not corrected clock_offset_seconds.
+	IsClockStuck bool `protobuf:"varint,20,opt,name=is_clock_stuck,json=isClockStuck,proto3" json:"is_clock_stuck,omitempty"`
+	// Why the setup cannot be completed. The gateway keeps trying.
+	SetupFailure string `protobuf:"bytes,21,opt,name=setup_failure,json=setupFailure,proto3" json:"setup_failure,omitempty"`
+	// The most loaded phase may carry more than measured_amps.
+	IsMeasurementLowerBound bool         `protobuf:"varint,22,opt,name=is_measurement_lower_bound,json=isMeasurementLowerBound,proto3" json:"is_measurement_lower_bound,omitempty"`
+	Activity                OcppActivity `protobuf:"varint,23,opt,name=activity,proto3,enum=ampgrant.charger.v1.OcppActivity" json:"activity,omitempty"`
+	// That of the latest grant.
+	RefusesSessions bool `protobuf:"varint,24,opt,name=refuses_sessions,json=refusesSessions,proto3" json:"refuses_sessions,omitempty"`
+	// Not set before the first grant, which brings that of earlier connections.
+	Handover *OcppHandover `protobuf:"bytes,25,opt,name=handover,proto3" json:"handover,omitempty"`
+	// Sentences without their subject, the charger.
+	Faults   []string `protobuf:"bytes,26,rep,name=faults,proto3" json:"faults,omitempty"`
+	Warnings []string `protobuf:"bytes,27,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The write for needs_guard has failed, which may have deleted the guard.
+	HasLostGuard  bool `protobuf:"varint,28,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
 	*x = OcppStatus{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[2]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +468,7 @@ func (x *OcppStatus) String() string {
 func (*OcppStatus) ProtoMessage() {}
 
 func (x *OcppStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[2]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +481,7 @@ func (x *OcppStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppStatus.ProtoReflect.Descriptor instead.
 func (*OcppStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OcppStatus) GetVersion() string {
@@ -405,6 +582,337 @@ func (x *OcppStatus) GetExpiresAt() int64 {
 	return 0
 }
 
+func (x *OcppStatus) GetAwaitsBootAcceptance() bool {
+	if x != nil {
+		return x.AwaitsBootAcceptance
+	}
+	return false
+}
+
+func (x *OcppStatus) GetHasRebooted() bool {
+	if x != nil {
+		return x.HasRebooted
+	}
+	return false
+}
+
+func (x *OcppStatus) GetIsReadingCurrent() bool {
+	if x != nil {
+		return x.IsReadingCurrent
+	}
+	return false
+}
+
+func (x *OcppStatus) GetScheduledAmps() int32 {
+	if x != nil && x.ScheduledAmps != nil {
+		return *x.ScheduledAmps
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetScheduledWatts() int32 {
+	if x != nil && x.ScheduledWatts != nil {
+		return *x.ScheduledWatts
+	}
+	return 0
+}
+
+func (x *OcppStatus) GetIsClockStuck() bool {
+	if x != nil {
+		return x.IsClockStuck
+	}
+	return false
+}
+
+func (x *OcppStatus) GetSetupFailure() string {
+	if x != nil {
+		return x.SetupFailure
+	}
+	return ""
+}
+
+func (x *OcppStatus) GetIsMeasurementLowerBound() bool {
+	if x != nil {
+		return x.IsMeasurementLowerBound
+	}
+	return false
+}
+
+func (x *OcppStatus) GetActivity() OcppActivity {
+	if x != nil {
+		return x.Activity
+	}
+	return OcppActivity_OCPP_ACTIVITY_IDLE
+}
+
+func (x *OcppStatus) GetRefusesSessions() bool {
+	if x != nil {
+		return x.RefusesSessions
+	}
+	return false
+}
+
+func (x *OcppStatus) GetHandover() *OcppHandover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+func (x *OcppStatus) GetFaults() []string {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+func (x *OcppStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *OcppStatus) GetHasLostGuard() bool {
+	if x != nil {
+		return x.HasLostGuard
+	}
+	return false
+}
+
+// OcppHandover is what one connection has learned and the next one needs. A gateway
+// stores nothing, so the depot's owner keeps it in between.
+type OcppHandover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store gets only those with is_stopping, so it holds no id tag of an ordinary session.
+	Running []*OcppTransaction `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty"`
+	// The transactions that a limit has ended, whose vehicles are still plugged in.
+	Interrupted []*OcppTransaction `protobuf:"bytes,2,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The calls that the CSMS has not received, and that the charger will not repeat.
+	UnrelayedCalls [][]byte `protobuf:"bytes,3,rep,name=unrelayed_calls,json=unrelayedCalls,proto3" json:"unrelayed_calls,omitempty"`
+	// Why the charger may drop billing messages whatever its settings say, until its next boot.
+	BillingRisk string `protobuf:"bytes,4,opt,name=billing_risk,json=billingRisk,proto3" json:"billing_risk,omitempty"`
+	// The charger has a call that waits for the CSMS.
+	HasBacklog    bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OcppHandover) Reset() {
+	*x = OcppHandover{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppHandover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppHandover) ProtoMessage() {}
+
+func (x *OcppHandover) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppHandover.ProtoReflect.Descriptor instead.
+func (*OcppHandover) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OcppHandover) GetRunning() []*OcppTransaction {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *OcppHandover) GetInterrupted() []*OcppTransaction {
+	if x != nil {
+		return x.Interrupted
+	}
+	return nil
+}
+
+func (x *OcppHandover) GetUnrelayedCalls() [][]byte {
+	if x != nil {
+		return x.UnrelayedCalls
+	}
+	return nil
+}
+
+func (x *OcppHandover) GetBillingRisk() string {
+	if x != nil {
+		return x.BillingRisk
+	}
+	return ""
+}
+
+func (x *OcppHandover) GetHasBacklog() bool {
+	if x != nil {
+		return x.HasBacklog
+	}
+	return false
+}
+
+type OcppTransaction struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
+	// Each is JSON as the charger or the CSMS wrote it, or empty if it is unknown.
+	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	IdToken       string `protobuf:"bytes,3,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	// The gateway has asked for its end.
+	IsStopping    bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OcppTransaction) Reset() {
+	*x = OcppTransaction{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppTransaction) ProtoMessage() {}
+
+func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppTransaction.ProtoReflect.Descriptor instead.
+func (*OcppTransaction) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OcppTransaction) GetOutletId() int32 {
+	if x != nil {
+		return x.OutletId
+	}
+	return 0
+}
+
+func (x *OcppTransaction) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *OcppTransaction) GetIdToken() string {
+	if x != nil {
+		return x.IdToken
+	}
+	return ""
+}
+
+func (x *OcppTransaction) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+// OcppMemory is what the store keeps of a device, so that neither a reconnect nor a
+// takeover restores its trust (O9).
+type OcppMemory struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FirmwareVersion string                 `protobuf:"bytes,1,opt,name=firmware_version,json=firmwareVersion,proto3" json:"firmware_version,omitempty"`
+	// The newest connection that has reported another version than the trusted one.
+	UntrustedFirmwareConnectionId uint64 `protobuf:"varint,2,opt,name=untrusted_firmware_connection_id,json=untrustedFirmwareConnectionId,proto3" json:"untrusted_firmware_connection_id,omitempty"`
+	ConnectorCount                int32  `protobuf:"varint,3,opt,name=connector_count,json=connectorCount,proto3" json:"connector_count,omitempty"`
+	// This is why the record has is_overdrawing.
+	HasLostProfiles bool          `protobuf:"varint,4,opt,name=has_lost_profiles,json=hasLostProfiles,proto3" json:"has_lost_profiles,omitempty"`
+	Handover        *OcppHandover `protobuf:"bytes,5,opt,name=handover,proto3" json:"handover,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OcppMemory) Reset() {
+	*x = OcppMemory{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppMemory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppMemory) ProtoMessage() {}
+
+func (x *OcppMemory) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppMemory.ProtoReflect.Descriptor instead.
+func (*OcppMemory) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OcppMemory) GetFirmwareVersion() string {
+	if x != nil {
+		return x.FirmwareVersion
+	}
+	return ""
+}
+
+func (x *OcppMemory) GetUntrustedFirmwareConnectionId() uint64 {
+	if x != nil {
+		return x.UntrustedFirmwareConnectionId
+	}
+	return 0
+}
+
+func (x *OcppMemory) GetConnectorCount() int32 {
+	if x != nil {
+		return x.ConnectorCount
+	}
+	return 0
+}
+
+func (x *OcppMemory) GetHasLostProfiles() bool {
+	if x != nil {
+		return x.HasLostProfiles
+	}
+	return false
+}
+
+func (x *OcppMemory) GetHandover() *OcppHandover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
 type OcppRefusal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -419,7 +927,7 @@ type OcppRefusal struct {
 
 func (x *OcppRefusal) Reset() {
 	*x = OcppRefusal{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[3]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +939,7 @@ func (x *OcppRefusal) String() string {
 func (*OcppRefusal) ProtoMessage() {}
 
 func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[3]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +952,7 @@ func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppRefusal.ProtoReflect.Descriptor instead.
 func (*OcppRefusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OcppRefusal) GetEpoch() uint64 {
@@ -479,19 +987,29 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\xd1\x01\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\x81\x03\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
 	"\bis_setup\x18\x03 \x01(\bR\aisSetup\x12%\n" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12+\n" +
-	"\x11accepted_sequence\x18\x05 \x01(\x04R\x10acceptedSequence\"\xef\x01\n" +
+	"\x11accepted_sequence\x18\x05 \x01(\x04R\x10acceptedSequence\x12=\n" +
+	"\bhandover\x18\x06 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12)\n" +
+	"\x10refuses_sessions\x18\a \x01(\bR\x0frefusesSessions\x12#\n" +
+	"\rneeds_reading\x18\b \x01(\bR\fneedsReading\x12\x1f\n" +
+	"\vneeds_guard\x18\t \x01(\bR\n" +
+	"needsGuard\"?\n" +
+	"\x12OcppBootAcceptance\x12)\n" +
+	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xaa\x02\n" +
 	"\fOcppEncoding\x12,\n" +
 	"\x12milliwatts_per_amp\x18\x01 \x01(\x03R\x10milliwattsPerAmp\x12\x18\n" +
 	"\adivisor\x18\x02 \x01(\x05R\adivisor\x128\n" +
 	"\x18uses_transaction_default\x18\x03 \x01(\bR\x16usesTransactionDefault\x124\n" +
 	"\x16reading_period_seconds\x18\x04 \x01(\x05R\x14readingPeriodSeconds\x12'\n" +
-	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\"\xc3\x04\n" +
+	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
+	"\vphase_count\x18\x06 \x01(\x05R\n" +
+	"phaseCount\x12\x18\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xd6\t\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -511,13 +1029,53 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\tis_set_up\x18\f \x01(\bR\aisSetUp\x120\n" +
 	"\x14clock_offset_seconds\x18\r \x01(\x03R\x12clockOffsetSeconds\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x0e \x01(\x03R\texpiresAtB\x10\n" +
-	"\x0e_measured_amps\"\x88\x01\n" +
+	"expires_at\x18\x0e \x01(\x03R\texpiresAt\x124\n" +
+	"\x16awaits_boot_acceptance\x18\x0f \x01(\bR\x14awaitsBootAcceptance\x12!\n" +
+	"\fhas_rebooted\x18\x10 \x01(\bR\vhasRebooted\x12,\n" +
+	"\x12is_reading_current\x18\x11 \x01(\bR\x10isReadingCurrent\x12*\n" +
+	"\x0escheduled_amps\x18\x12 \x01(\x05H\x01R\rscheduledAmps\x88\x01\x01\x12,\n" +
+	"\x0fscheduled_watts\x18\x13 \x01(\x05H\x02R\x0escheduledWatts\x88\x01\x01\x12$\n" +
+	"\x0eis_clock_stuck\x18\x14 \x01(\bR\fisClockStuck\x12#\n" +
+	"\rsetup_failure\x18\x15 \x01(\tR\fsetupFailure\x12;\n" +
+	"\x1ais_measurement_lower_bound\x18\x16 \x01(\bR\x17isMeasurementLowerBound\x12=\n" +
+	"\bactivity\x18\x17 \x01(\x0e2!.ampgrant.charger.v1.OcppActivityR\bactivity\x12)\n" +
+	"\x10refuses_sessions\x18\x18 \x01(\bR\x0frefusesSessions\x12=\n" +
+	"\bhandover\x18\x19 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12\x16\n" +
+	"\x06faults\x18\x1a \x03(\tR\x06faults\x12\x1a\n" +
+	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12$\n" +
+	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuardB\x10\n" +
+	"\x0e_measured_ampsB\x11\n" +
+	"\x0f_scheduled_ampsB\x12\n" +
+	"\x10_scheduled_watts\"\x83\x02\n" +
+	"\fOcppHandover\x12>\n" +
+	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
+	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
+	"\x0funrelayed_calls\x18\x03 \x03(\fR\x0eunrelayedCalls\x12!\n" +
+	"\fbilling_risk\x18\x04 \x01(\tR\vbillingRisk\x12\x1f\n" +
+	"\vhas_backlog\x18\x05 \x01(\bR\n" +
+	"hasBacklog\"\x91\x01\n" +
+	"\x0fOcppTransaction\x12\x1b\n" +
+	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
+	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
+	"\vis_stopping\x18\x04 \x01(\bR\n" +
+	"isStopping\"\x94\x02\n" +
+	"\n" +
+	"OcppMemory\x12)\n" +
+	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
+	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
+	"\x0fconnector_count\x18\x03 \x01(\x05R\x0econnectorCount\x12*\n" +
+	"\x11has_lost_profiles\x18\x04 \x01(\bR\x0fhasLostProfiles\x12=\n" +
+	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
 	"\x0eis_unsupported\x18\x03 \x01(\bR\risUnsupported\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription*m\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription*^\n" +
+	"\fOcppActivity\x12\x16\n" +
+	"\x12OCPP_ACTIVITY_IDLE\x10\x00\x12\x1b\n" +
+	"\x17OCPP_ACTIVITY_REQUESTED\x10\x01\x12\x19\n" +
+	"\x15OCPP_ACTIVITY_RUNNING\x10\x02*m\n" +
 	"\n" +
 	"OcppDemand\x12\x17\n" +
 	"\x13OCPP_DEMAND_UNKNOWN\x10\x00\x12\x14\n" +
@@ -537,24 +1095,35 @@ func file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP() []byte {
 	return file_ampgrant_charger_v1_ocpp_proto_rawDescData
 }
 
-var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
-	(OcppDemand)(0),      // 0: ampgrant.charger.v1.OcppDemand
-	(*OcppGrant)(nil),    // 1: ampgrant.charger.v1.OcppGrant
-	(*OcppEncoding)(nil), // 2: ampgrant.charger.v1.OcppEncoding
-	(*OcppStatus)(nil),   // 3: ampgrant.charger.v1.OcppStatus
-	(*OcppRefusal)(nil),  // 4: ampgrant.charger.v1.OcppRefusal
+	(OcppActivity)(0),          // 0: ampgrant.charger.v1.OcppActivity
+	(OcppDemand)(0),            // 1: ampgrant.charger.v1.OcppDemand
+	(*OcppGrant)(nil),          // 2: ampgrant.charger.v1.OcppGrant
+	(*OcppBootAcceptance)(nil), // 3: ampgrant.charger.v1.OcppBootAcceptance
+	(*OcppEncoding)(nil),       // 4: ampgrant.charger.v1.OcppEncoding
+	(*OcppStatus)(nil),         // 5: ampgrant.charger.v1.OcppStatus
+	(*OcppHandover)(nil),       // 6: ampgrant.charger.v1.OcppHandover
+	(*OcppTransaction)(nil),    // 7: ampgrant.charger.v1.OcppTransaction
+	(*OcppMemory)(nil),         // 8: ampgrant.charger.v1.OcppMemory
+	(*OcppRefusal)(nil),        // 9: ampgrant.charger.v1.OcppRefusal
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
-	2, // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
-	0, // 1: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
-	4, // 2: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
+	6, // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	1, // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
+	9, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
+	0, // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
+	6, // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	7, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
+	7, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
+	6, // 8: ampgrant.charger.v1.OcppMemory.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_ocpp_proto_init() }
@@ -562,14 +1131,14 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 	if File_ampgrant_charger_v1_ocpp_proto != nil {
 		return
 	}
-	file_ampgrant_charger_v1_ocpp_proto_msgTypes[2].OneofWrappers = []any{}
+	file_ampgrant_charger_v1_ocpp_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_ocpp_proto_rawDesc), len(file_ampgrant_charger_v1_ocpp_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   4,
+			NumEnums:      2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -175,6 +175,8 @@ type ChargerStatus struct {
 	UncontrolledReason string `json:"uncontrolled_reason,omitempty"`
 	// Fault says what the charger does wrong, such as "rejects profiles".
 	Fault string `json:"fault,omitempty"`
+	// Warning names a risk that has not affected a limit yet, such as "may drop billing messages".
+	Warning string `json:"warning,omitempty"`
 	// Explanation says the same in one sentence.
 	Explanation string `json:"explanation"`
 }

@@ -351,6 +351,9 @@ func formatStatus(s *chargerpb.Status) string {
 }
 
 func formatFrame(frame *chargerpb.Downlink) string {
+	if frame.OcppBootAcceptance != nil {
+		return "BootAcceptance"
+	}
 	g := frame.Grant
 	if g == nil {
 		return fmt.Sprintf("Fence(%d)", frame.Fence.Epoch)

@@ -4,6 +4,8 @@ const (
 	ocppAuthorityFile = "internal/controller/core/authority/ocpp.go"
 	ocppMachineFile   = "internal/controller/core/delivery/ocpp.go"
 	ocppGrantsFile    = "internal/controller/core/delivery/ocpp_grants.go"
+	ocppTrustFile     = "internal/controller/core/delivery/ocpp_trust.go"
+	sessionBootFile   = "internal/gateway/core/ocpp/boot.go"
 	ocppStoreFile     = "internal/store/core/state/ocpp.go"
 	sessionGrantFile  = "internal/gateway/core/ocpp/grant.go"
 	sessionClockFile  = "internal/gateway/core/ocpp/clock.go"
@@ -21,7 +23,7 @@ var ocppMutations = []mutation{
 		{sessionGrantFile, "case reply.IsAccepted():", "case true:"},
 	}},
 	{"O3 anchor is the charger's time alone", []edit{
-		{sessionClockFile, "min(c.anchor, reading.Unix())", "reading.Unix()"},
+		{sessionClockFile, "min(c.anchor, schedule.start.Unix())", "schedule.start.Unix()"},
 	}},
 	{"O4 hold ignores late replies", []edit{
 		{ocppGrantsFile, " + time.Duration(config.OCPP.ReplyTimeoutSeconds)*time.Second", ""},
@@ -30,7 +32,7 @@ var ocppMutations = []mutation{
 		{ocppStoreFile, "r.fallbackCeilingAmps = r.limitCeilingAmps", ""},
 	}},
 	{"O4 the CSMS sets the clock", []edit{
-		{sessionClockFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},
+		{sessionBootFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},
 	}},
 	{"O5 ceiling passes for the limit in force", []edit{
 		{ocppAuthorityFile, "if amps <= knownAmps {", "if true {"},
@@ -42,13 +44,13 @@ var ocppMutations = []mutation{
 		{ocppAuthorityFile, "if !config.Draining {", "if false {"},
 	}},
 	{"O6 no guard", []edit{
-		{sessionSetupFile, "s.writeGuard(grant, true)", "s.readHighestLevel(grant)"},
+		{sessionSetupFile, "s.writeGuard(true, finishSetup)", "finishSetup(now)"},
 	}},
 	{"O6 higher levels stay", []edit{
 		{sessionSetupFile, "level <= highestLevel", "level <= highestLevel && false"},
 	}},
 	{"O6 uncontrolled charger is trusted", []edit{
-		{ocppMachineFile, "case model.Trust == topology.TrustUncontrolled:", "case false:"},
+		{ocppTrustFile, "case model.Trust == topology.TrustUncontrolled:", "case false:"},
 	}},
 	{"O7 second device is admitted", []edit{
 		{bindingFile, "case len(b.deviceID) > 0 && !isSameDevice(b.deviceID):", "case false:"},

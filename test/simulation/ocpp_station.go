@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -192,10 +193,10 @@ func (c *ocppConnection) transmit(frame *chargerpb.Downlink) {
 	case c.isClosed:
 	case frame.Close != nil:
 		c.notifyClose(frame.Close)
-	case frame.Grant != nil:
+	default:
 		// The router is being flushed, so the session's own Status must wait.
 		c.station.schedule(c.station.now, &c.gateway.process, func() {
-			c.session.HandleGrant(c.readClock(), frame.Grant)
+			c.session.HandleFrame(c.readClock(), frame)
 			c.step()
 		})
 	}
@@ -245,6 +246,10 @@ func (c *ocppConnection) step() {
 		})
 	}
 	if output.Status != nil {
+		if s.isTracing() {
+			encoded, _ := json.Marshal(output.Status.Ocpp) // Unlike the text format of protobuf, this is deterministic.
+			s.logf(c.gateway, "reports %s of %v", encoded, s)
+		}
 		c.gateway.handleStatus(c.connection, output.Status)
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -143,6 +145,20 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 		if charger.Fault != "" {
 			r.addLine("%s %s.", charger.ID, charger.Fault)
 		}
+	}
+	r.addWarnings(status.Chargers)
+}
+
+// addWarnings prints each warning once, because all chargers of a model have the same.
+func (r *report) addWarnings(chargers []client.ChargerStatus) {
+	idsByWarning := map[string][]string{}
+	for _, charger := range chargers {
+		if charger.Warning != "" {
+			idsByWarning[charger.Warning] = append(idsByWarning[charger.Warning], charger.ID)
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(idsByWarning)) {
+		r.addLine("Warning for %s: it %s.", strings.Join(idsByWarning[warning], ", "), warning)
 	}
 }
 

@@ -687,6 +687,7 @@ type ChargerReport struct {
 	Protocol           string `protobuf:"bytes,50,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	UncontrolledReason string `protobuf:"bytes,51,opt,name=uncontrolled_reason,json=uncontrolledReason,proto3" json:"uncontrolled_reason,omitempty"`
 	Fault              string `protobuf:"bytes,52,opt,name=fault,proto3" json:"fault,omitempty"`
+	Warning            string `protobuf:"bytes,53,opt,name=warning,proto3" json:"warning,omitempty"`
 	// The latest metered current, if the charger reports one.
 	MeasuredAmps *int32 `protobuf:"varint,41,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
 	// Set if the charger would boot at this current, because it has a step below its fallback.
@@ -875,6 +876,13 @@ func (x *ChargerReport) GetUncontrolledReason() string {
 func (x *ChargerReport) GetFault() string {
 	if x != nil {
 		return x.Fault
+	}
+	return ""
+}
+
+func (x *ChargerReport) GetWarning() string {
+	if x != nil {
+		return x.Warning
 	}
 	return ""
 }
@@ -1829,7 +1837,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xa9\a\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xc3\a\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1859,7 +1867,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0fworst_case_amps\x18< \x01(\x05H\x00R\rworstCaseAmps\x88\x01\x01\x12\x1a\n" +
 	"\bprotocol\x182 \x01(\tR\bprotocol\x12/\n" +
 	"\x13uncontrolled_reason\x183 \x01(\tR\x12uncontrolledReason\x12\x14\n" +
-	"\x05fault\x184 \x01(\tR\x05fault\x12(\n" +
+	"\x05fault\x184 \x01(\tR\x05fault\x12\x18\n" +
+	"\awarning\x185 \x01(\tR\awarning\x12(\n" +
 	"\rmeasured_amps\x18) \x01(\x05H\x01R\fmeasuredAmps\x88\x01\x01\x12$\n" +
 	"\vreboot_amps\x18* \x01(\x05H\x02R\n" +
 	"rebootAmps\x88\x01\x01B\x12\n" +

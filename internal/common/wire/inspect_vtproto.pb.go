@@ -238,6 +238,7 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.Protocol = m.Protocol
 	r.UncontrolledReason = m.UncontrolledReason
 	r.Fault = m.Fault
+	r.Warning = m.Warning
 	if rhs := m.WorstCaseAmps; rhs != nil {
 		tmpVal := *rhs
 		r.WorstCaseAmps = &tmpVal
@@ -961,6 +962,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 		return false
 	}
 	if this.Fault != that.Fault {
+		return false
+	}
+	if this.Warning != that.Warning {
 		return false
 	}
 	if p, q := this.WorstCaseAmps, that.WorstCaseAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -2036,6 +2040,15 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if len(m.Warning) > 0 {
+		i -= len(m.Warning)
+		copy(dAtA[i:], m.Warning)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Warning)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
 	}
 	if len(m.Fault) > 0 {
 		i -= len(m.Fault)
@@ -3348,6 +3361,10 @@ func (m *ChargerReport) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Fault)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Warning)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5788,6 +5805,38 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Fault = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warning", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Warning = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {

@@ -648,12 +648,14 @@ type ChargerRecord struct {
 	RetiredDeviceIds [][]byte `protobuf:"bytes,10,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
 	// The bound OCPP device holds the guard profile (O6).
 	IsConfigured bool `protobuf:"varint,20,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
+	// An encoded OcppMemory of the bound device. In a DepotWrite, unset leaves it unchanged.
+	OcppMemory []byte `protobuf:"bytes,21,opt,name=ocpp_memory,json=ocppMemory,proto3,oneof" json:"ocpp_memory,omitempty"`
 	// Upper bounds of the exposure from the starts of scheduled caps on, in time order.
 	StepCeilings []*StepCeiling `protobuf:"bytes,11,rep,name=step_ceilings,json=stepCeilings,proto3" json:"step_ceilings,omitempty"`
 	// If not 0, the exposure is within fallback_ceiling_amps this long after the
 	// write. Otherwise that may take a whole lease.
 	HoldMs uint32 `protobuf:"varint,12,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	// The charger was measured above its exposure. Only an admin's reset clears this.
+	// The charger was measured above its exposure, or has lost its profiles. Only an admin's reset clears this.
 	IsOverdrawing bool `protobuf:"varint,13,opt,name=is_overdrawing,json=isOverdrawing,proto3" json:"is_overdrawing,omitempty"`
 	// When a paused vehicle may start again, by the store leader's clock.
 	PausedUntilUnixMicros int64 `protobuf:"varint,14,opt,name=paused_until_unix_micros,json=pausedUntilUnixMicros,proto3" json:"paused_until_unix_micros,omitempty"`
@@ -770,6 +772,13 @@ func (x *ChargerRecord) GetIsConfigured() bool {
 		return x.IsConfigured
 	}
 	return false
+}
+
+func (x *ChargerRecord) GetOcppMemory() []byte {
+	if x != nil {
+		return x.OcppMemory
+	}
+	return nil
 }
 
 func (x *ChargerRecord) GetStepCeilings() []*StepCeiling {
@@ -1105,7 +1114,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xb4\x05\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xea\x05\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1121,14 +1130,17 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\tdevice_id\x18\t \x01(\fR\bdeviceId\x12,\n" +
 	"\x12retired_device_ids\x18\n" +
 	" \x03(\fR\x10retiredDeviceIds\x12#\n" +
-	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\x12B\n" +
+	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\x12$\n" +
+	"\vocpp_memory\x18\x15 \x01(\fH\x00R\n" +
+	"ocppMemory\x88\x01\x01\x12B\n" +
 	"\rstep_ceilings\x18\v \x03(\v2\x1d.ampgrant.wire.v1.StepCeilingR\fstepCeilings\x12\x17\n" +
 	"\ahold_ms\x18\f \x01(\rR\x06holdMs\x12%\n" +
 	"\x0eis_overdrawing\x18\r \x01(\bR\risOverdrawing\x127\n" +
 	"\x18paused_until_unix_micros\x18\x0e \x01(\x03R\x15pausedUntilUnixMicros\x12\x1d\n" +
 	"\n" +
 	"usage_amps\x18\x0f \x01(\x05R\tusageAmps\x12\"\n" +
-	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMs\"M\n" +
+	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMsB\x0e\n" +
+	"\f_ocpp_memory\"M\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xa1\x03\n" +
@@ -1219,6 +1231,7 @@ func file_ampgrant_wire_v1_session_proto_init() {
 	file_ampgrant_wire_v1_meter_proto_init()
 	file_ampgrant_wire_v1_model_proto_init()
 	file_ampgrant_wire_v1_total_proto_init()
+	file_ampgrant_wire_v1_session_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -255,6 +255,11 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 		}
 		r.RetiredDeviceIds = tmpContainer
 	}
+	if rhs := m.OcppMemory; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OcppMemory = tmpBytes
+	}
 	if rhs := m.StepCeilings; rhs != nil {
 		tmpContainer := make([]*StepCeiling, len(rhs))
 		for k, v := range rhs {
@@ -781,6 +786,9 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		return false
 	}
 	if this.IsConfigured != that.IsConfigured {
+		return false
+	}
+	if p, q := this.OcppMemory, that.OcppMemory; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1489,6 +1497,15 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OcppMemory != nil {
+		i -= len(m.OcppMemory)
+		copy(dAtA[i:], m.OcppMemory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OcppMemory)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.IsConfigured {
 		i--
 		if m.IsConfigured {
@@ -2097,6 +2114,10 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	}
 	if m.IsConfigured {
 		n += 3
+	}
+	if m.OcppMemory != nil {
+		l = len(m.OcppMemory)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3976,6 +3997,40 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfigured = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OcppMemory", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OcppMemory = append(m.OcppMemory[:0], dAtA[iNdEx:postIndex]...)
+			if m.OcppMemory == nil {
+				m.OcppMemory = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +22,9 @@ const maxCloseReasonBytes = 123
 type Connection struct {
 	server    *Server
 	chargerID string
+	deviceID  string
+	// offeredVersions are the supported subprotocols of the charger's request.
+	offeredVersions []string
 	// id is set before the first update.
 	id routing.ConnectionID
 
@@ -42,17 +44,17 @@ type Connection struct {
 	isClosed      bool
 }
 
-func (c *Connection) run(peer pki.Peer, socket *websocket.Conn) {
+// run takes over upstreamSocket, which is nil unless it was opened to choose the version.
+func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) {
 	now, upstream := time.Now(), c.server.config.Upstream
-	config := ocpp.Config{Version: ocpp.Version(strings.ToLower(socket.Subprotocol())), ConnectionID: c.server.newConnectionID(now)}
-	socket.SetReadLimit(ocpp.MaxMessageBytes)
+	config := ocpp.Config{Version: getVersion(socket), ConnectionID: c.server.newConnectionID(now), ConnectorCount: c.server.recordConnectorCount(c.deviceID, 0)}
 
 	c.mutex.Lock()
 	if upstream != nil {
 		config.Proxy = &upstream.Policy
 		var ctx context.Context
 		ctx, c.stopUpstream = context.WithCancel(context.Background())
-		go c.runUpstream(ctx, config.Version)
+		go c.runUpstream(ctx, config.Version, upstreamSocket)
 	}
 	c.session, c.charger = ocpp.NewSession(config, now), &sender{socket: socket}
 	c.timer = time.AfterFunc(ocpp.ReplyTimeout, func() { c.update(func(time.Time) {}) })
@@ -60,33 +62,20 @@ func (c *Connection) run(peer pki.Peer, socket *websocket.Conn) {
 	c.mutex.Unlock()
 
 	c.update(func(time.Time) {})
-	err := readMessages(socket, func(message []byte) {
+	err := c.server.chargerReader.readMessages(socket, func(message []byte) {
 		c.update(func(now time.Time) { c.session.HandleMessage(now, message) })
 	})
 	c.server.router.Detach(c.id, getCloseReason(err))
 }
 
-func readMessages(socket *websocket.Conn, handle func(message []byte)) error {
-	for {
-		_, message, err := socket.Read(context.Background())
-		if err != nil {
-			return err
-		}
-		handle(message)
-	}
-}
-
 // Deliver passes a frame of the router to the session. It does not block.
 func (c *Connection) Deliver(frame *chargerpb.Downlink) {
-	switch {
-	case frame.Grant != nil:
-		if toCharger, toUpstream := c.step(func(now time.Time) { c.session.HandleGrant(now, frame.Grant) }); toCharger != nil || toUpstream != nil {
-			go flushBoth(toCharger, toUpstream)
-		}
-	case frame.Close != nil:
+	if frame.Close != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.closeReason = frame.Close.Reason
+	} else if toCharger, toUpstream := c.step(func(now time.Time) { c.session.HandleFrame(now, frame) }); toCharger != nil || toUpstream != nil {
+		go flushBoth(toCharger, toUpstream)
 	}
 }
 
@@ -162,6 +151,7 @@ func (c *Connection) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
+	c.server.recordConnectorCount(c.deviceID, c.session.GetConnectorCount())
 	c.timer.Stop()
 	if c.stopUpstream != nil {
 		c.stopUpstream()

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -80,10 +79,9 @@ func (l *Link) upgrade(writer http.ResponseWriter, request *http.Request) {
 		l.config.Logger.Warn("no supported subprotocol", "supported", subprotocols)
 		return
 	}
-	socket.SetReadLimit(ocpp.MaxMessageBytes)
-	l.queueEvent(socketEvent{ocpp.LinkEvent{Version: ocpp.Version(strings.ToLower(socket.Subprotocol()))}, socket})
+	l.queueEvent(socketEvent{ocpp.LinkEvent{Version: getVersion(socket)}, socket})
 	// The session notices a closed connection by its reply timeout.
-	_ = readMessages(socket, func(message []byte) { l.queueEvent(socketEvent{ocpp.LinkEvent{Message: message}, socket}) })
+	_ = newMessageReader().readMessages(socket, func(message []byte) { l.queueEvent(socketEvent{ocpp.LinkEvent{Message: message}, socket}) })
 }
 
 func (l *Link) queueEvent(event socketEvent) {

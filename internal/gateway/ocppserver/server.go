@@ -30,9 +30,6 @@ const (
 	maxHeaderBytes = 8 << 10
 )
 
-// subprotocols is in order of preference.
-var subprotocols = []string{string(ocpp.Version201), string(ocpp.Version16)}
-
 // Router connects chargers to their depots' owners. It calls no method of a Connection
 // from within these.
 type Router interface {
@@ -64,13 +61,22 @@ type Server struct {
 	// startedAt is the origin of monotonic times.
 	startedAt time.Time
 	agreement atomic.Pointer[ocpp.Agreement]
+
+	chargerReader, upstreamReader *messageReader
+
+	// connectorCounts, by device, keeps a connector that was reported while no controller was listening (O9).
+	connectorMutex  sync.Mutex
+	connectorCounts map[string]int32
 }
 
 // New returns a server. Serve starts it.
 func New(config Config, localNode *node.Node, router Router) *Server {
 	listener := handoffListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
-	s := &Server{config: config, node: localNode, router: router, listener: listener, startedAt: time.Now()}
+	s := &Server{
+		config: config, node: localNode, router: router, listener: listener, startedAt: time.Now(),
+		chargerReader: newMessageReader(), upstreamReader: newMessageReader(), connectorCounts: map[string]int32{},
+	}
 	s.agreement.Store(&ocpp.Agreement{})
 	return s
 }
@@ -124,10 +130,11 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	c := &Connection{server: s, chargerID: peer.Name}
+	c := &Connection{server: s, chargerID: peer.Name, deviceID: string(peer.DeviceID), offeredVersions: listOfferedVersions(request)}
+	versions, upstreamSocket := c.chooseVersions(request.Context())
 	countControlFrame := func() { c.update(c.session.HandleControlFrame) }
 	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
-		Subprotocols: subprotocols,
+		Subprotocols: versions,
 		// Firmware libraries send arbitrary origins, and no browser holds a charger's credentials.
 		InsecureSkipVerify: true,
 		OnPingReceived:     func(context.Context, []byte) bool { countControlFrame(); return true },
@@ -135,6 +142,9 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 	})
 	if err != nil {
 		s.node.LogHandshakeFailure(request.RemoteAddr, err)
+		if upstreamSocket != nil {
+			_ = upstreamSocket.CloseNow()
+		}
 		return
 	}
 	if socket.Subprotocol() == "" {
@@ -144,7 +154,7 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	// A new goroutine releases the request and the stack of the HTTP server.
-	go c.run(peer, socket)
+	go c.run(peer, socket, upstreamSocket)
 }
 
 // authenticate checks the credentials for the identity, which is the last segment of the path.
@@ -173,6 +183,16 @@ func authenticate(request *http.Request, passwords *passwordfile.File, credentia
 	}
 	peer := pki.Peer{Role: pki.RoleCharger, Name: identity, DeviceID: deviceID}
 	return peer, credentials.CheckPeer(peer)
+}
+
+// recordConnectorCount returns the highest count of the device so far.
+func (s *Server) recordConnectorCount(deviceID string, count int32) int32 {
+	s.connectorMutex.Lock()
+	defer s.connectorMutex.Unlock()
+	if count > max(s.connectorCounts[deviceID], 1) {
+		s.connectorCounts[deviceID] = count
+	}
+	return s.connectorCounts[deviceID]
 }
 
 func (s *Server) newConnectionID(now time.Time) uint64 {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -37,6 +39,8 @@ type Upstream struct {
 	client *http.Client
 	// logLimiter spares the log a line for each charger during an outage.
 	logLimiter rate.Sometimes
+	// versionsByCharger has the latest choice for each charger that offers several versions. It applies during an outage.
+	versionsByCharger sync.Map
 }
 
 // NewUpstream returns the CSMS whose chargers' URLs are baseURL and their ids.
@@ -58,8 +62,8 @@ func NewUpstream(baseURL string, tlsConfig *tls.Config) (*Upstream, error) {
 	return &Upstream{url: strings.TrimSuffix(baseURL, "/"), client: client, logLimiter: rate.Sometimes{Interval: upstreamLogInterval}}, nil
 }
 
-func (u *Upstream) dial(ctx context.Context, chargerID string, version ocpp.Version) (*websocket.Conn, error) {
-	options := &websocket.DialOptions{HTTPClient: u.client, Subprotocols: []string{string(version)}, HTTPHeader: http.Header{}}
+func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string) (*websocket.Conn, error) {
+	options := &websocket.DialOptions{HTTPClient: u.client, Subprotocols: versions, HTTPHeader: http.Header{}}
 	if u.Passwords != nil {
 		passwords, err := u.Passwords.ListSecrets(chargerID)
 		if len(passwords) > 0 {
@@ -70,28 +74,38 @@ func (u *Upstream) dial(ctx context.Context, chargerID string, version ocpp.Vers
 	}
 	ctx, cancel := context.WithTimeout(ctx, upstreamDialTimeout)
 	defer cancel()
-	socket, _, err := websocket.Dial(ctx, u.url+"/"+url.PathEscape(chargerID), options) //nolint:bodyclose // Dial closes the body.
-	if err != nil {
+	socket, response, err := websocket.Dial(ctx, u.url+"/"+url.PathEscape(chargerID), options) //nolint:bodyclose // Dial closes the body.
+	if err != nil && response != nil && response.StatusCode == http.StatusSwitchingProtocols {
+		return nil, fmt.Errorf("%w of %v: %w", errVersionRefused, versions, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if socket.Subprotocol() == "" {
 		_ = socket.CloseNow()
-		return nil, fmt.Errorf("the CSMS does not speak %s", version)
+		return nil, fmt.Errorf("%w of %v", errVersionRefused, versions)
 	}
-	socket.SetReadLimit(ocpp.MaxMessageBytes)
 	return socket, nil
 }
 
-// runUpstream keeps the charger's connection to the CSMS open until ctx ends.
-func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version) {
+// runUpstream keeps the charger's connection to the CSMS open until ctx ends. socket is the first one, or nil.
+func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, socket *websocket.Conn) {
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxUpstreamBackoff
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {
 		startedAt := time.Now()
-		err := c.useUpstream(ctx, version)
+		var err error
+		if socket == nil {
+			socket, err = c.dialUpstream(ctx, version)
+		}
+		if err == nil {
+			err, socket = c.useUpstream(ctx, socket), nil
+		}
 		c.update(func(time.Time) {
 			c.dropUpstreamLocked(err)
 			c.session.HandleUpstreamState(false)
+			if errors.Is(err, errVersionRefused) {
+				c.session.HandleVersionMismatch()
+			}
 		})
 		if time.Since(startedAt) > maxUpstreamBackoff {
 			delays.Reset()
@@ -99,19 +113,15 @@ func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version) {
 	}
 }
 
-// useUpstream returns why one connection to the CSMS has ended or failed to open.
-func (c *Connection) useUpstream(ctx context.Context, version ocpp.Version) error {
-	socket, err := c.server.config.Upstream.dial(ctx, c.chargerID, version)
-	if err != nil {
-		return err
-	}
+// useUpstream returns why one connection to the CSMS has ended.
+func (c *Connection) useUpstream(ctx context.Context, socket *websocket.Conn) error {
 	defer socket.CloseNow() //nolint:errcheck // It has usually been closed already.
 	defer context.AfterFunc(ctx, func() { _ = socket.CloseNow() })()
 	c.update(func(time.Time) {
 		c.upstream = &sender{socket: socket}
 		c.session.HandleUpstreamState(true)
 	})
-	return readMessages(socket, func(message []byte) {
+	return c.server.upstreamReader.readMessages(socket, func(message []byte) {
 		c.update(func(now time.Time) { c.session.HandleUpstreamMessage(now, message) })
 	})
 }

@@ -75,8 +75,9 @@ type State struct {
 // Charger is one device. It is not safe for concurrent use.
 type Charger struct {
 	Config Config
-	// Fault may be changed at any time.
-	Fault ProfileFault
+	// Fault and Quirks may be changed at any time.
+	Fault  ProfileFault
+	Quirks []Quirk
 
 	clock    clock
 	profiles []profile
@@ -101,6 +102,7 @@ type laggingState struct {
 // New returns a charger that has just been switched on, and holds no profile.
 func New(config Config) *Charger {
 	c := &Charger{Config: config, Fault: NoFault, connectors: make([]connector, config.ConnectorCount)}
+	c.link.maxAttemptCount, c.link.retrySeconds = defaultAttemptCount, defaultRetrySeconds
 	c.Reboot()
 	return c
 }
@@ -111,6 +113,9 @@ func (c *Charger) Reboot() {
 	c.Disconnect()
 	c.clock.isSet, c.link.isAccepted = false, false
 	c.inForce.LimitAmps, c.lagging = 0, nil
+	if c.HasQuirk(VolatileProfiles) {
+		c.profiles = nil
+	}
 	for index := range c.connectors {
 		c.connectors[index].reportedStatus = ""
 	}
@@ -169,7 +174,7 @@ func (c *Charger) GetDrawAmps() (amps int32) {
 // getConnectorAmps shares the limit equally.
 func (c *Charger) getConnectorAmps(index int) int32 {
 	vehicle := c.connectors[index].vehicle
-	if vehicle.IsFull {
+	if vehicle.IsFull || c.connectors[index].stopReason != "" {
 		return 0
 	}
 	return min(vehicle.MaxAmps, c.inForce.LimitAmps/int32(len(c.connectors)))

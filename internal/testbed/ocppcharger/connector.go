@@ -1,8 +1,12 @@
 package ocppcharger
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 )
@@ -16,8 +20,12 @@ type connector struct {
 	hasLeft bool
 	// reportedStatus is empty if a StatusNotification is due.
 	reportedStatus string
-	// startWh is the meter's register at the start of the transaction.
-	startWh          int64
+	// stopReason is set if the transaction has ended with the vehicle plugged in. It then draws nothing.
+	stopReason string
+	// startWh is the meter's register at the vehicle's arrival, and endedWh the energy of its ended transactions.
+	startWh, endedWh int64
+	// transactionID is JSON.
+	transactionID    string
 	transactionCount int
 	eventCount       int
 	// sampleAt is when the next meter values are due, or zero.
@@ -30,7 +38,9 @@ func (c *Charger) SetVehicle(index int, vehicle Vehicle) {
 	o := &c.connectors[index]
 	o.vehicle = vehicle
 	if !vehicle.isPlugged() || vehicle.SessionEnergyWh < o.reported.SessionEnergyWh {
-		o.hasLeft = o.reported.isPlugged()
+		if o.hasLeft, o.stopReason = o.reported.isPlugged(), ""; !o.hasLeft {
+			o.startWh, o.endedWh = o.startWh+o.endedWh, 0
+		}
 	}
 }
 
@@ -55,17 +65,22 @@ func (c *Charger) reportVehicles(now time.Time) time.Time {
 }
 
 func (c *Charger) reportVehicle(now time.Time, index int) {
-	o := &c.connectors[index]
-	timestamp := ocpp.FormatTime(c.clock.read(now))
-	if o.hasLeft {
+	o, timestamp := &c.connectors[index], c.formatTimestamp(now)
+	if c.HasQuirk(EndsAtZero) && o.reported.isPlugged() && c.inForce.LimitAmps == 0 && !o.hasLeft {
+		o.stopReason = cmp.Or(o.stopReason, "Other")
+	}
+	if o.hasLeft || o.stopReason != "" && o.reported.isPlugged() {
 		// The status goes first, because it frees the vehicle's current.
 		c.reportStatus(index, timestamp)
 		c.reportEnd(index, timestamp)
-		o.startWh, o.reported, o.hasLeft = o.startWh+o.reported.SessionEnergyWh, Vehicle{}, false
+		if o.endedWh = o.reported.SessionEnergyWh; o.hasLeft {
+			o.startWh, o.endedWh = o.startWh+o.reported.SessionEnergyWh, 0
+		}
+		o.reported, o.hasLeft = Vehicle{}, false
 	}
 	isSampleDue := !o.sampleAt.IsZero() && !now.Before(o.sampleAt)
 	hasChanged := !o.reported.isPlugged() || o.vehicle.IsFull != o.reported.IsFull || o.vehicle.SessionEnergyWh != o.reported.SessionEnergyWh
-	if !o.vehicle.isPlugged() {
+	if !o.vehicle.isPlugged() || o.stopReason != "" {
 		o.sampleAt = time.Time{}
 	} else if isSampleDue || hasChanged {
 		c.reportTransaction(index, timestamp)
@@ -76,17 +91,54 @@ func (c *Charger) reportVehicle(now time.Time, index int) {
 	c.reportStatus(index, timestamp)
 }
 
+func (c *Charger) formatTimestamp(now time.Time) string {
+	if c.HasQuirk(NonstandardSamples) {
+		return c.clock.read(now).UTC().Add(localTimeOffset).Format("2006-01-02T15:04:05")
+	}
+	return ocpp.FormatTime(c.clock.read(now))
+}
+
 func (c *Charger) reportStatus(index int, timestamp string) {
 	o := &c.connectors[index]
 	status := "Available"
-	if o.vehicle.isPlugged() {
+	if o.stopReason != "" {
+		status = c.choose("Finishing", "Occupied")
+	} else if o.vehicle.isPlugged() {
 		status = c.choose(o.vehicle.getChargingState(), "Occupied")
 	}
 	if status != o.reportedStatus {
 		o.reportedStatus = status
-		c.queueCall("StatusNotification", false, c.choose(`{"connectorId":%d,"errorCode":"NoError","status":%q,"timestamp":%q}`,
-			`{"evseId":%d,"connectorId":1,"connectorStatus":%q,"timestamp":%q}`), index+1, status, timestamp)
+		c.queueStatus(index, status, timestamp)
 	}
+}
+
+func (c *Charger) queueStatus(index int, status, timestamp string) {
+	c.queueCall("StatusNotification", false, c.choose(`{"connectorId":%d,"errorCode":"NoError","status":%q,"timestamp":%q}`,
+		`{"evseId":%d,"connectorId":1,"connectorStatus":%q,"timestamp":%q}`), index+1, status, timestamp)
+}
+
+// handleStartReply ends a transaction that the server has not authorized.
+func (o *connector) handleStartReply(reply ocpp.Frame) error {
+	type authorization struct {
+		Status string `json:"status"`
+	}
+	var result struct {
+		TransactionID jsontext.Value `json:"transactionId"`
+		Info16        authorization  `json:"idTagInfo"`
+		Info201       authorization  `json:"idTokenInfo"`
+	}
+	if err := json.Unmarshal(reply.Payload, &result); err != nil {
+		return fmt.Errorf("reply to the start of a transaction: %w", err)
+	}
+	o.transactionID = cmp.Or(string(result.TransactionID), o.transactionID)
+	if cmp.Or(result.Info16.Status, result.Info201.Status, "Accepted") != "Accepted" && o.isRunning() {
+		o.stopReason = "DeAuthorized"
+	}
+	return nil
+}
+
+func (o *connector) isRunning() bool {
+	return o.reported.isPlugged() && !o.hasLeft
 }
 
 func (v Vehicle) getChargingState() string {
@@ -103,18 +155,23 @@ func (c *Charger) reportTransaction(index int, timestamp string) {
 	values := fmt.Sprintf(`{"timestamp":%q,"sampledValue":[%s]}`, timestamp, c.formatSamples(index))
 	if isNew {
 		o.transactionCount++
+		o.transactionID = fmt.Sprintf(c.choose("%d%02d", `"%d-%d"`), o.transactionCount, index+1)
 	}
+	position := len(c.link.queue)
 	switch {
 	case c.Config.Version == ocpp.Version16 && isNew:
-		c.queueCall("StartTransaction", true, `{"connectorId":%d,"idTag":"sim","meterStart":%d,"timestamp":%q}`, index+1, o.startWh, timestamp)
+		c.queueCall("StartTransaction", true, `{"connectorId":%d,"idTag":"sim","meterStart":%d,"timestamp":%q}`, index+1, o.startWh+o.endedWh, timestamp)
 		fallthrough
 	case c.Config.Version == ocpp.Version16:
-		c.queueCall("MeterValues", true, `{"connectorId":%d,"meterValue":[%s]}`, index+1, values)
+		c.queueCall("MeterValues", true, `{"connectorId":%d,"transactionId":%s,"meterValue":[%s]}`, index+1, o.transactionID, values)
 	case isNew:
-		start := fmt.Sprintf(`{"timestamp":%q,"sampledValue":[{"value":%d,"context":"Transaction.Begin"}]},`, timestamp, o.startWh)
+		start := fmt.Sprintf(`{"timestamp":%q,"sampledValue":[{"value":%d,"context":"Transaction.Begin"}]},`, timestamp, o.startWh+o.endedWh)
 		c.queueEvent(index, timestamp, "Started", "CablePluggedIn", o.vehicle.getChargingState(), start+values)
 	default:
 		c.queueEvent(index, timestamp, "Updated", "MeterValuePeriodic", o.vehicle.getChargingState(), values)
+	}
+	if isNew {
+		c.link.queue[position].startedConnector = o
 	}
 }
 
@@ -122,19 +179,32 @@ func (c *Charger) reportEnd(index int, timestamp string) {
 	o := &c.connectors[index]
 	registerWh := o.startWh + o.reported.SessionEnergyWh
 	if c.Config.Version == ocpp.Version16 {
-		c.queueCall("StopTransaction", true, `{"transactionId":%d,"meterStop":%d,"timestamp":%q}`, o.transactionCount, registerWh, timestamp)
+		c.queueCall("StopTransaction", true, `{"transactionId":%s,"meterStop":%d,"timestamp":%q,"reason":%q}`,
+			o.transactionID, registerWh, timestamp, o.getEndReason())
 		return
 	}
 	values := fmt.Sprintf(`{"timestamp":%q,"sampledValue":[{"value":%d,"context":"Transaction.End"}]}`, timestamp, registerWh)
-	c.queueEvent(index, timestamp, "Ended", "EVDeparted", "Idle", values)
+	if o.hasLeft {
+		c.queueEvent(index, timestamp, "Ended", "EVDeparted", "Idle", values)
+	} else {
+		c.queueEvent(index, timestamp, "Ended", "ChargingStateChanged", "EVConnected", values)
+	}
+}
+
+func (o *connector) getEndReason() string {
+	return cmp.Or(o.stopReason, "EVDisconnected")
 }
 
 func (c *Charger) queueEvent(index int, timestamp, eventType, reason, state, values string) {
 	o := &c.connectors[index]
 	o.eventCount++
+	stoppedReason := ""
+	if eventType == "Ended" {
+		stoppedReason = fmt.Sprintf(`,"stoppedReason":%q`, o.getEndReason())
+	}
 	c.queueCall("TransactionEvent", true, `{"eventType":%q,"timestamp":%q,"triggerReason":%q,"seqNo":%d,"evse":{"id":%d},`+
-		`"transactionInfo":{"transactionId":"%[5]d-%d","chargingState":%q},"meterValue":[%s]}`,
-		eventType, timestamp, reason, o.eventCount, index+1, o.transactionCount, state, values)
+		`"idToken":{"idToken":"sim","type":"ISO14443"},"transactionInfo":{"transactionId":%s,"chargingState":%q%s},"meterValue":[%s]}`,
+		eventType, timestamp, reason, o.eventCount, index+1, o.transactionID, state, stoppedReason, values)
 }
 
 func (c *Charger) formatSamples(index int) string {
@@ -146,6 +216,8 @@ func (c *Charger) formatSamples(index int) string {
 	case c.Config.MeterPeriod == 0:
 	case c.Config.WattsPerAmp != 0:
 		samples += fmt.Sprintf(","+value+`,"measurand":"Power.Active.Import"}`, amps*c.Config.WattsPerAmp)
+	case c.HasQuirk(NonstandardSamples):
+		samples += fmt.Sprintf(`,{"value":" %.1f","measurand":"Current.Import"}`, amps)
 	default:
 		samples += fmt.Sprintf(","+value+`,"measurand":"Current.Import","phase":"L1"}`, amps)
 	}

@@ -27,7 +27,9 @@ type request struct {
 	Level     *int     `json:"stackLevel"`
 	Criteria  *request `json:"chargingProfileCriteria"`
 
-	RequestedMessage string `json:"requestedMessage"`
+	RequestedMessage string         `json:"requestedMessage"`
+	TransactionID    jsontext.Value `json:"transactionId"`
+	settingRequest
 }
 
 type encodedProfile struct {
@@ -56,7 +58,9 @@ func (c *Charger) HandleMessage(now time.Time, message []byte) error {
 		return fmt.Errorf("%s: %w", frame.Action, err)
 	}
 	reply, err := c.executeCall(now, frame, &fields)
-	c.outbox = append(c.outbox, reply.Encode())
+	if encoded := c.encodeReply(frame.Action, reply); encoded != nil {
+		c.outbox = append(c.outbox, encoded)
+	}
 	return err
 }
 
@@ -91,14 +95,16 @@ func (c *Charger) executeCall(now time.Time, frame ocpp.Frame, fields *request) 
 	case "ClearChargingProfile":
 		return newResult(`{"status":%q}`, c.clearProfiles(fields)), nil
 	case "GetCompositeSchedule":
-		schedule := fmt.Sprintf(`"duration":1,"chargingRateUnit":"A","chargingSchedulePeriod":[{"startPeriod":0,"limit":%d}]`, c.inForce.LimitAmps)
+		schedule := fmt.Sprintf(`"duration":1,"chargingRateUnit":%q,"chargingSchedulePeriod":[{"startPeriod":0,"limit":%.0f}]`, c.getUnit(), c.findScheduledLimit(now))
 		return newResult(c.choose(`{"status":"Accepted","connectorId":0,"scheduleStart":%q,"chargingSchedule":{%s}}`,
 			`{"status":"Accepted","schedule":{"evseId":0,"scheduleStart":%q,%s}}`), ocpp.FormatTime(c.clock.read(now)), schedule), nil
-	case "GetConfiguration":
-		return newResult(`{"configurationKey":[{"key":"ChargeProfileMaxStackLevel","readonly":true,"value":"%d"}]}`, highestStackLevel), nil
-	case "GetVariables":
-		return newResult(`{"getVariableResult":[{"attributeStatus":"Accepted","attributeValue":"%d",`+
-			`"component":{"name":"SmartChargingCtrlr"},"variable":{"name":"ProfileStackLevel"}}]}`, highestStackLevel), nil
+	case "GetConfiguration", "GetVariables", "ChangeConfiguration", "SetVariables":
+		payload, err := c.executeSettingCall(frame.Action, &fields.settingRequest)
+		return ocpp.NewResult(frame.ID, payload), err
+	case "RemoteStartTransaction", "RequestStartTransaction":
+		return newResult(`{"status":%q}`, c.startRemotely(cmp.Or(fields.ConnectorID, fields.EVSEID))), nil
+	case "RemoteStopTransaction", "RequestStopTransaction":
+		return newResult(`{"status":%q}`, c.stopRemotely(string(fields.TransactionID))), nil
 	case "TriggerMessage":
 		return newResult(`{"status":%q}`, c.trigger(now, fields.RequestedMessage)), nil
 	}
@@ -118,7 +124,7 @@ func (c *Charger) setProfile(messageID string, fields *request) (status string, 
 	}
 	added := profile{encoded.ID + encoded.ProfileID, encoded.Level, encoded.Purpose, *connectorID, schedules[0]}
 	switch {
-	case err != nil || c.Fault == RejectsProfiles || (added.schedule.Unit == "W") != (c.Config.WattsPerAmp != 0):
+	case err != nil || c.Fault == RejectsProfiles || !c.canStore(&added) || (added.schedule.Unit == "W") != (c.Config.WattsPerAmp != 0):
 		return "Rejected", err
 	case c.Fault == FailsWrites:
 		c.clearProfiles(&request{ID: &added.id})
@@ -144,7 +150,28 @@ func (c *Charger) clearProfiles(fields *request) (status string) {
 	return "Accepted"
 }
 
+func (c *Charger) startRemotely(connectorID *int) (status string) {
+	if connectorID == nil || *connectorID < 1 || *connectorID > len(c.connectors) || c.connectors[*connectorID-1].reported.isPlugged() {
+		return "Rejected"
+	}
+	c.connectors[*connectorID-1].stopReason = ""
+	return "Accepted"
+}
+
+func (c *Charger) stopRemotely(transactionID string) (status string) {
+	for index := range c.connectors {
+		if o := &c.connectors[index]; o.isRunning() && o.transactionID == transactionID {
+			o.stopReason = "Remote"
+			return "Accepted"
+		}
+	}
+	return "Rejected"
+}
+
 func (c *Charger) trigger(now time.Time, requestedMessage string) (status string) {
+	if c.HasQuirk(LacksTrigger) {
+		return "NotImplemented"
+	}
 	for index := range c.connectors {
 		switch requestedMessage {
 		case "Heartbeat":

@@ -11,8 +11,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 )
 
-// bootRetryDelay follows a BootNotification that was not accepted.
-const bootRetryDelay = time.Second
+const (
+	// bootRetryDelay follows a BootNotification that was not accepted.
+	bootRetryDelay = time.Second
+	// These are libocpp's defaults for a billing message.
+	defaultAttemptCount, defaultRetrySeconds = 5, 10
+)
 
 // link is the charger's side of the OCPP conversation.
 type link struct {
@@ -25,6 +29,9 @@ type link struct {
 	queue     []call
 	sentAt    time.Time
 	callCount uint64
+	// A failed billing message blocks the queue until retryAt.
+	retryAt                       time.Time
+	maxAttemptCount, retrySeconds int
 
 	bootAt, heartbeatAt time.Time
 	heartbeatInterval   time.Duration
@@ -32,8 +39,11 @@ type link struct {
 
 type call struct {
 	action, payload string
-	// isBilling calls are kept until the server has answered them.
-	isBilling bool
+	// isBilling calls outlast a connection, and are repeated after an error or a timeout.
+	isBilling    bool
+	failureCount int
+	// startedConnector is set for the start of a transaction.
+	startedConnector *connector
 }
 
 // Connect starts a connection. Nothing of an earlier one may be passed in afterwards.
@@ -60,7 +70,7 @@ func (c *Charger) GetConnectionID() uint64 {
 }
 
 func (c *Charger) queueCall(action string, isBilling bool, template string, arguments ...any) {
-	c.link.queue = append(c.link.queue, call{action, fmt.Sprintf(template, arguments...), isBilling})
+	c.link.queue = append(c.link.queue, call{action: action, payload: fmt.Sprintf(template, arguments...), isBilling: isBilling})
 }
 
 // sendNextCall returns when it is due again.
@@ -72,10 +82,9 @@ func (c *Charger) sendNextCall(now time.Time) time.Time {
 	if timeout := l.sentAt.Add(c.Config.ReplyTimeout); now.Before(timeout) {
 		return timeout
 	}
-	if !l.sentAt.IsZero() && !l.queue[0].isBilling {
-		l.queue = l.queue[1:]
+	if !l.sentAt.IsZero() {
+		l.failCall(now)
 	}
-	l.sentAt = time.Time{}
 	switch {
 	case !l.isAccepted && now.Before(l.bootAt):
 		return l.bootAt
@@ -83,6 +92,8 @@ func (c *Charger) sendNextCall(now time.Time) time.Time {
 		l.queue = slices.Insert(l.queue, 0, call{action: "BootNotification", payload: fmt.Sprintf(c.choose(
 			`{"chargePointVendor":"ampgrant","chargePointModel":"sim","firmwareVersion":%q}`,
 			`{"reason":"PowerUp","chargingStation":{"vendorName":"ampgrant","model":"sim","firmwareVersion":%q}}`), c.Config.FirmwareVersion)})
+	case now.Before(l.retryAt):
+		return l.retryAt
 	case len(l.queue) > 0:
 	case now.Before(l.heartbeatAt):
 		return l.heartbeatAt
@@ -97,14 +108,32 @@ func (c *Charger) sendNextCall(now time.Time) time.Time {
 	return now.Add(c.Config.ReplyTimeout)
 }
 
+// failCall follows an error or a timeout of the outstanding call.
+func (l *link) failCall(now time.Time) {
+	failed := &l.queue[0]
+	failed.failureCount++
+	if l.sentAt = (time.Time{}); failed.isBilling && failed.failureCount < l.maxAttemptCount {
+		l.retryAt = now.Add(time.Duration(failed.failureCount*l.retrySeconds) * time.Second)
+	} else {
+		l.queue = l.queue[1:]
+	}
+}
+
 // handleReply sets the clock to currentTime however late the reply is, as real chargers do.
 func (c *Charger) handleReply(now time.Time, reply ocpp.Frame) error {
 	l := &c.link
 	if reply.ID != strconv.FormatUint(l.callCount, 10) || !now.Before(l.sentAt.Add(c.Config.ReplyTimeout)) {
 		return nil
 	}
+	if reply.Type == ocpp.TypeError {
+		l.failCall(now)
+		return nil
+	}
 	answered := l.queue[0]
 	l.queue, l.sentAt = l.queue[1:], time.Time{}
+	if answered.startedConnector != nil {
+		return answered.startedConnector.handleStartReply(reply)
+	}
 	if answered.action != "BootNotification" && answered.action != "Heartbeat" {
 		return nil
 	}
@@ -116,13 +145,16 @@ func (c *Charger) handleReply(now time.Time, reply ocpp.Frame) error {
 	if err := json.Unmarshal(reply.Payload, &result); err != nil {
 		return fmt.Errorf("reply to %s: %w", answered.action, err)
 	}
-	if !result.CurrentTime.IsZero() {
+	if !result.CurrentTime.IsZero() && (!c.clock.isSet || !c.HasQuirk(StuckClock)) {
 		c.clock.isSet, c.clock.reading, c.clock.readAt = true, result.CurrentTime, now
 	}
 	if answered.action == "BootNotification" {
 		l.isAccepted, l.bootAt = result.Status == "Accepted", now.Add(bootRetryDelay)
 		l.heartbeatInterval = time.Duration(max(result.Interval, 1)) * time.Second
 		l.heartbeatAt = now.Add(l.heartbeatInterval)
+		if l.isAccepted && c.HasQuirk(ExtraConnector) {
+			c.queueStatus(len(c.connectors), "Available", ocpp.FormatTime(c.clock.read(now)))
+		}
 	}
 	return nil
 }

@@ -70,13 +70,21 @@ func (c *Charger) storeProfile(added profile) {
 
 // AddForeignProfile stores a constant limit for the whole station, as a previous load manager would have.
 func (c *Charger) AddForeignProfile(id, level int, purpose string, limit float64) {
-	unit := "A"
-	if c.Config.WattsPerAmp != 0 {
-		unit = "W"
-	}
 	wasCommissioned := c.isCommissioned
-	c.storeProfile(profile{id: id, level: level, purpose: purpose, schedule: schedule{Start: time.Unix(0, 0), Unit: unit, Periods: []period{{0, limit}}}})
+	c.storeProfile(profile{id: id, level: level, purpose: purpose, schedule: schedule{Start: time.Unix(0, 0), Unit: c.getUnit(), Periods: []period{{0, limit}}}})
 	c.isCommissioned = wasCommissioned
+}
+
+func (c *Charger) getUnit() string {
+	if c.Config.WattsPerAmp != 0 {
+		return "W"
+	}
+	return "A"
+}
+
+// findScheduledLimit returns the limit of a composite schedule, in the unit of the profiles.
+func (c *Charger) findScheduledLimit(now time.Time) float64 {
+	return math.Floor(float64(c.findLimitAmps(c.clock.read(now))) * max(c.Config.WattsPerAmp, 1))
 }
 
 // Memory is the part of a charger's flash that a simulator keeps across its own restart.
@@ -117,6 +125,9 @@ func (c *Charger) findLimitAmps(reading time.Time) int32 {
 	stationAmps := c.findProfileAmps(reading, (*profile).isStationMaximum)
 	if c.Config.LimitsEachConnector {
 		stationAmps *= float64(len(c.connectors))
+	}
+	if c.HasQuirk(ExtraConnector) {
+		stationAmps *= 2
 	}
 	var transactionAmps float64
 	for index := range c.connectors {

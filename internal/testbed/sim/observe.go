@@ -93,6 +93,8 @@ type ChargerView struct {
 	SessionEnergyWh int64  `json:"session_energy_wh"`
 	// OCPPVersion is empty for a native charger.
 	OCPPVersion string `json:"ocpp_version,omitempty"`
+	// DrawAmps is what an OCPP charger's vehicles draw, which is 0 without a transaction.
+	DrawAmps *int32 `json:"draw_amps,omitempty"`
 }
 
 func (d *device) getView() ChargerView {

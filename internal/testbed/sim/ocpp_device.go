@@ -272,6 +272,7 @@ func (d *ocppDevice) getView() (view ChargerView) {
 			DemandMinAmps:   d.demand.MinAmps,
 			DemandMaxAmps:   d.demand.MaxAmps,
 			SessionEnergyWh: d.demand.SessionEnergyWh,
+			DrawAmps:        new(d.logic.GetDrawAmps()),
 			OCPPVersion:     string(d.logic.Config.Version),
 		}
 		if d.connection != nil {
@@ -288,6 +289,7 @@ func (d *ocppDevice) applyPatch(patch *ChargerPatch) {
 		patchValue(&d.driftPPM, patch.ClockDriftPPM)
 		d.logic.SetDrift(now, d.driftPPM)
 		patchValue(&d.logic.Fault, patch.ProfileFault)
+		patchValue(&d.logic.Quirks, patch.Quirks)
 		patchDuration(&d.logic.Config.MeterPeriod, patch.MeterPeriodMs)
 		patchValue(&d.logic.Config.FirmwareVersion, patch.FirmwareVersion)
 		var step time.Duration

@@ -63,6 +63,7 @@ type chargerState struct {
 	isConfigured bool
 	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
 	setupWriteNumber uint64
+	ocppState
 	// hold is the longest time for which one lease keeps current reserved.
 	hold    time.Duration
 	binding binding
@@ -122,6 +123,7 @@ func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.Char
 		epoch:        unit.Epoch(a.layoutRevision),
 		hold:         hold,
 		isConfigured: stored.IsConfigured,
+		ocppState:    ocppState{memory: stored.OcppMemory},
 		binding:      binding{stored.DeviceId, stored.RetiredDeviceIds, inherited.isBound},
 		goal: Goal{
 			TargetAmps: inherited.targetAmps, Demand: inherited.demand, IsResponsive: inherited.isResponsive, VehicleState: inherited.vehicle,

@@ -53,7 +53,8 @@ func (a *Authority) continuesCharger(index int, old *Authority, previous int) bo
 func (a *Authority) copyCharger(index int, old *Authority, previous int) {
 	c, known := &a.chargers[index], &old.chargers[previous]
 	c.epoch, c.sequence, c.isFenced, c.goal = known.epoch, known.sequence, known.isFenced, known.goal
-	c.binding.deviceID = known.binding.deviceID
+	c.binding.deviceID, c.lacksClock = known.binding.deviceID, known.lacksClock
+	a.SetMemory(index, known.memory)
 	if !known.isConfigured {
 		a.withdrawSetup(index)
 	}

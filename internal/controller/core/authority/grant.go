@@ -43,7 +43,7 @@ func (a *Authority) RoundToMinimum(index int, amps unit.Amps) unit.Amps {
 // GetCeiling returns the highest limit that the store's ceilings allow (S7).
 func (a *Authority) GetCeiling(index int) unit.Amps {
 	usable := &a.writer.records[index].usable
-	if keepsLimit(&a.layout.Chargers[index]) {
+	if a.KeepsLimit(index) {
 		return usable.fallbackAmps
 	}
 	return usable.limitAmps
@@ -72,9 +72,9 @@ func (a *Authority) ClampLimit(index int, amps unit.Amps) unit.Amps {
 func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant) Terms {
 	usable := &a.writer.records[index].usable
 	// Neither an expiry nor a reboot may raise the limit (S3).
-	fallbackAmps := min(getHighestFallback(&a.layout.Chargers[index]), limitAmps, usable.fallbackAmps)
+	fallbackAmps := min(a.getHighestFallback(index), limitAmps, usable.fallbackAmps)
 	// A charger that keeps its limit has no lower fallback, even if it had one before its trust was edited.
-	if a.isUnconfirmed && !keepsLimit(&a.layout.Chargers[index]) {
+	if a.isUnconfirmed && !a.KeepsLimit(index) {
 		fallbackAmps = min(fallbackAmps, a.ledger.GetStandingFallback(index))
 	}
 	terms := a.addMetering(index, Terms{LimitAmps: limitAmps, FallbackAmps: a.RoundToMinimum(index, fallbackAmps)})
@@ -150,7 +150,7 @@ func (a *Authority) checkGrant(index int, grant *ledger.Reservation, anchoredAt 
 		a.fail(index, "fallback of %d A with a limit of %d A (S3)", grant.FallbackAmps, grant.LimitAmps)
 	case grant.LimitAmps > usable.limitAmps || grant.FallbackAmps > usable.fallbackAmps:
 		a.fail(index, "grant of %d/%d A exceeds the ceilings of %d/%d A (S7)", grant.LimitAmps, grant.FallbackAmps, usable.limitAmps, usable.fallbackAmps)
-	case keepsLimit(&a.layout.Chargers[index]) && grant.FallbackAmps < grant.LimitAmps:
+	case a.KeepsLimit(index) && grant.FallbackAmps < grant.LimitAmps:
 		a.fail(index, "lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
 	case !a.AllowsLease(index, grant.LimitAmps, grant.HeldUntil):
 		a.fail(index, "lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(usable.heldUntil))

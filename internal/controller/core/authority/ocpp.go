@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"bytes"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
@@ -9,18 +11,56 @@ import (
 
 // This file has the rules of docs/ocpp.md that concern the ledger.
 
-// keepsLimit reports whether the charger counts at its limit until it accepts another,
+// ocppState is the part of a chargerState that only an OCPP charger uses.
+type ocppState struct {
+	// lacksClock is set while grants are anchored at the gateway's time alone (O10).
+	lacksClock bool
+	// memory is never modified. memoryWriteNumber is that of the first write with it,
+	// until the store has it, and otherwise 0.
+	memory            []byte
+	memoryWriteNumber uint64
+}
+
+// KeepsLimit reports whether the charger counts at its limit until it accepts another,
 // because its clock is not trusted to end a lease. Its limit is then also its fallback.
-func keepsLimit(config *layout.Charger) bool {
-	return config.OCPP != nil && config.OCPP.Trust != topology.TrustLeased
+func (a *Authority) KeepsLimit(index int) bool {
+	model := a.layout.Chargers[index].OCPP
+	return model != nil && (model.Trust != topology.TrustLeased || a.chargers[index].lacksClock)
+}
+
+// SetClockMissing says whether the next grants have an anchor without the charger's time.
+func (a *Authority) SetClockMissing(now unit.Instant, index int, isMissing bool) {
+	if c := &a.chargers[index]; c.lacksClock != isMissing {
+		c.lacksClock = isMissing
+		a.Review(now, index)
+	}
 }
 
 // getHighestFallback returns the most that the charger may keep without a lease.
-func getHighestFallback(config *layout.Charger) unit.Amps {
-	if keepsLimit(config) {
-		return config.MaxAmps
+func (a *Authority) getHighestFallback(index int) unit.Amps {
+	if a.KeepsLimit(index) {
+		return a.layout.Chargers[index].MaxAmps
 	}
-	return config.FallbackAmps
+	return a.layout.Chargers[index].FallbackAmps
+}
+
+// GetMemory returns the argument of the latest SetMemory, by any owner.
+func (a *Authority) GetMemory(index int) []byte {
+	return a.chargers[index].memory
+}
+
+// SetMemory stores what the charger's device has shown of itself (O9).
+func (a *Authority) SetMemory(index int, memory []byte) {
+	if c := &a.chargers[index]; !bytes.Equal(c.memory, memory) {
+		// In a write, nil would leave the stored value unchanged.
+		c.memory, c.memoryWriteNumber = append([]byte{}, memory...), a.writer.lastNumber+1
+		a.writer.urgent.Add(index)
+	}
+}
+
+// IsMemoryStored reports whether a successor would get the present result of GetMemory.
+func (a *Authority) IsMemoryStored(index int) bool {
+	return a.chargers[index].memoryWriteNumber == 0
 }
 
 // inheritSetup follows the inheritance of a record.
@@ -91,6 +131,9 @@ func (a *Authority) resolveSetup(index int, number uint64, unblocked *layout.Cha
 	if c := &a.chargers[index]; c.setupWriteNumber != 0 && number >= c.setupWriteNumber {
 		c.setupWriteNumber = 0
 		unblocked.Add(index)
+	}
+	if c := &a.chargers[index]; number >= c.memoryWriteNumber {
+		c.memoryWriteNumber = 0
 	}
 }
 

@@ -64,10 +64,10 @@ func (a *Authority) SetGoal(now unit.Instant, index int, goal Goal) {
 // buildRecord returns the record that the charger should have, and the lowest
 // ceiling that covers its exposure and lets it reach its target.
 func (a *Authority) buildRecord(index int) (result record, required ceiling) {
-	c, config := &a.chargers[index], &a.layout.Chargers[index]
+	c := &a.chargers[index]
 	required = ceiling{
 		limitAmps:    max(a.ledger.GetExposure(index), c.goal.TargetAmps),
-		fallbackAmps: max(a.ledger.GetFallbackExposure(index), min(getHighestFallback(config), c.goal.TargetAmps)),
+		fallbackAmps: max(a.ledger.GetFallbackExposure(index), min(a.getHighestFallback(index), c.goal.TargetAmps)),
 		heldUntil:    unit.DistantFuture,
 	}
 	if len(a.horizons) > 0 || len(a.writer.records[index].highest.steps) > 0 {
@@ -184,6 +184,9 @@ func (a *Authority) encodeRecord(now unit.Instant, index int, encoded *wire.Char
 	}
 	if binding := &a.chargers[index].binding; !binding.isStored {
 		encoded.DeviceId = binding.deviceID
+	}
+	if c := &a.chargers[index]; c.memoryWriteNumber != 0 {
+		encoded.OcppMemory = c.memory
 	}
 	return encoded
 }

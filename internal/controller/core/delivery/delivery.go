@@ -37,6 +37,10 @@ type Description struct {
 	UncontrolledReason string
 	// Fault, unless it is empty, is a sentence without its subject, the charger.
 	Fault string
+	// Warning is like Fault, for what has not affected a limit or a vehicle yet.
+	Warning string
+	// ExplainsOverdraw is set if these already say why the charger counts as overdrawing.
+	ExplainsOverdraw bool
 }
 
 // New returns the machine of the charger at index, at the start of an epoch or after
@@ -109,6 +113,8 @@ type Depot struct {
 	// NeedsProbes is set when a prompt charger turns late under a pending cap. Others
 	// may be silent too, and finding them one cut at a time would take a timeout each.
 	NeedsProbes bool
+	// NeedsRationing is set while Ration must be called at each scan of the timers.
+	NeedsRationing bool
 
 	roundTrips roundTrips
 }

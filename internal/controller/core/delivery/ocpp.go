@@ -1,11 +1,11 @@
 package delivery
 
 import (
-	"fmt"
 	"math/bits"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -17,23 +17,22 @@ const (
 	// A refused grant is offered again after a delay that doubles in this range.
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Second
-	// noClock is the anchor of a leased charger whose clock could not be read. It is in
-	// 2020, so that a lease from it has ended.
-	noClock = 1_580_000_000 * 1_000_000
 )
 
 // ocpp is the machine of docs/ocpp.md. Its Status comes from a gateway's session, and a
-// boot id there names a connection. This file handles what is reported, and
-// ocpp_grants.go what is sent.
+// boot id there names a connection. This file handles what is reported, ocpp_trust.go what
+// follows from it for the charger's trust, and ocpp_grants.go what is sent.
 type ocpp struct {
 	Progress
-	// encoding lasts as long as the machine, because an edit of the model replaces both.
+	// encoding is shared with the grants, so it is replaced and never modified.
 	encoding *chargerpb.OcppEncoding
 	// status is the newest one of the current connection, or nil.
 	status      *chargerpb.Status
 	connectedAt unit.Instant
 	anchors     anchors
 	lease       ocppLease
+	// clockMissingAt is when the newest anchor without the charger's time arrived (O10).
+	clockMissingAt unit.Instant
 
 	// accepted is the newest Status that names an accepted grant: an own one, or any on this connection.
 	// Its limit is in force until acceptedUntil, unless a later grant was refused.
@@ -41,31 +40,37 @@ type ocpp struct {
 	acceptedUntil unit.Instant
 	// unacceptedSince is when the oldest grant since then was issued, or unit.DistantFuture.
 	unacceptedSince unit.Instant
+	// unansweredCount counts the connections in a row that have ended without an answer to any grant.
+	unansweredCount int
 
 	// refusal is nil unless the charger has refused the latest grant that it answered.
 	refusal    *chargerpb.OcppRefusal
 	retryDelay time.Duration
 	retryAt    unit.Instant
-	// distrust is the result of findDistrust.
-	distrust string
 	// energyBaseWh is the session's energy from before the gateway's count.
 	energyBaseWh int64
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
+
+	ocppTrust
+	ration ration
 }
 
 func newOCPP(depot *Depot, now unit.Instant, index int) *ocpp {
-	o := &ocpp{Progress: newProgress(depot, now, index), unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture}
+	o := &ocpp{Progress: newProgress(depot, now, index), unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
 	config := o.getConfig()
+	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{
-		MilliwattsPerAmp:       config.OCPP.GetMilliwattsPerAmp(bits.OnesCount(uint(config.PhaseMask)), depot.Layout.Voltage),
+		MilliwattsPerAmp:       config.OCPP.GetMilliwattsPerAmp(phaseCount, depot.Layout.Voltage),
 		Divisor:                config.OCPP.GetDivisor(),
 		UsesTransactionDefault: config.OCPP.LimitMode == topology.LimitTransactionDefault,
 		ReadingPeriodSeconds:   config.OCPP.GetReadingPeriodSeconds(),
 		ConnectorCount:         config.OCPP.Connectors,
+		PhaseCount:             int32(phaseCount),
+		Voltage:                depot.Layout.Voltage,
 	}
-	o.distrust = o.findDistrust()
-	o.IsUncontrolled = o.distrust != ""
+	o.ration = newRation(config)
+	o.loadMemory(now)
 	o.updateDeadline()
 	return o
 }
@@ -84,14 +89,16 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		return false
 	}
 	defer o.updateDeadline()
+	o.updateMemory(status)
+	if status.Ocpp.AwaitsBootAcceptance {
+		o.handleBoot(now, route, status)
+		return true
+	}
 	a.SkipFence(o.Index)
 	previous := o.status
 	if previous.GetBootId() != status.BootId {
-		previous, o.energyBaseWh = nil, o.Demand.EnergyWh-status.SessionEnergyWh
-		// That connection may have been dead for long, and an earlier owner have cut the limit since (O5).
-		if unit.Epoch(o.accepted.GetEpoch()) != a.GetEpoch(o.Index) {
-			o.accepted = nil
-		}
+		previous = nil
+		o.startConnection(now, status)
 	}
 	if o.status = status; o.useRoute(route) || previous == nil {
 		// What awaits an answer went to another connection, and is never sent on this one (O1).
@@ -106,8 +113,44 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.readDemand()
 	o.readAcceptance(now)
 	o.readRefusal(now)
+	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
+	if o.refusal != nil {
+		o.Reported.LimitAmps = a.GetStandingLimit(o.Index)
+	}
 	o.updateTrust(now)
+	o.ration.isPolicyDue = true
 	return true
+}
+
+// startConnection takes the first Status of a connection.
+func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
+	o.energyBaseWh, o.suspicion, o.showsWrongLimit = o.Demand.EnergyWh-status.SessionEnergyWh, nil, false
+	// The last connection may have been dead for long, and an earlier owner have cut the limit since (O5).
+	if !o.isOwn(o.accepted.GetEpoch()) {
+		o.accepted = nil
+	}
+	switch {
+	case o.status == nil:
+		o.ration.refusesSessions = status.Ocpp.RefusesSessions
+	case o.frame != nil && o.status.Sequence == 0 && o.status.Ocpp.Refusal == nil:
+		o.unansweredCount++
+	case o.lease.isSetup && o.status.Sequence != 0 && !o.status.Ocpp.IsSetUp && o.status.Ocpp.SetupFailure == "":
+		o.recordAbortedSetup(now)
+	}
+}
+
+func (o *ocpp) isOwn(epoch uint64) bool {
+	return unit.Epoch(epoch) == o.depot.Authority.GetEpoch(o.Index)
+}
+
+// hasAcceptedLatest reports whether the latest grant was accepted on the current connection.
+func (o *ocpp) hasAcceptedLatest() bool {
+	return o.lease.anchor.bootID == o.status.GetBootId() && o.isOwn(o.status.GetEpoch()) && unit.Sequence(o.status.Sequence) == o.lease.sequence
+}
+
+// notifyGateway sends a frame that awaits no answer. A later Status shows whether it is still needed.
+func (o *ocpp) notifyGateway(route Route, frame *chargerpb.Downlink) {
+	o.depot.Deliveries = append(o.depot.Deliveries, Delivery{route, o.getConfig().ID, wire.Lane_LANE_CUT, frame, true})
 }
 
 // isOutdated orders connections by the gateways' clocks. No rule depends on that order:
@@ -121,12 +164,8 @@ func (o *ocpp) isOutdated(status *chargerpb.Status) bool {
 
 func (o *ocpp) addAnchor(now unit.Instant) {
 	added := anchor{o.status.BootId, time.Unix(o.status.Ocpp.Anchor, 0).UnixMicro(), now}
-	if o.status.Ocpp.LacksClock && o.getConfig().OCPP.Trust == topology.TrustLeased {
-		// One failed reading must not end the lease from the reading before.
-		if o.anchors.newest.bootID == added.bootID && o.anchors.newest.clock != noClock && o.isLive(now, o.anchors.newest) {
-			return
-		}
-		added.clock = noClock
+	if o.status.Ocpp.LacksClock {
+		o.clockMissingAt = now
 	}
 	o.anchors.add(added, o.depot.Authority.GetClock().ConfirmedAt)
 }
@@ -146,6 +185,10 @@ func (o *ocpp) readDemand() {
 		o.Demand, o.energyBaseWh = allocator.Demand{}, 0
 	case chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN:
 	}
+	// Every lease has ended by such a clock, so a higher limit would only keep current from others.
+	if o.hasUnusableClock() {
+		o.Demand.MaxAmps = min(o.Demand.MaxAmps, config.FallbackAmps)
+	}
 }
 
 func (o *ocpp) readAcceptance(now unit.Instant) {
@@ -154,7 +197,8 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 	if sequence == 0 {
 		return
 	}
-	isOwn := unit.Epoch(status.Epoch) == a.GetEpoch(o.Index)
+	isOwn := o.isOwn(status.Epoch)
+	o.unansweredCount = 0
 	o.acceptedUntil = now.Add(time.Duration(status.Ocpp.ExpiresAt-status.Clock) * time.Microsecond)
 	if status.Epoch != o.accepted.GetEpoch() || status.Sequence != o.accepted.GetSequence() {
 		o.accepted = status
@@ -182,13 +226,13 @@ func (o *ocpp) readRefusal(now unit.Instant) {
 		if o.accepted == o.status {
 			o.refusal = nil
 		}
-		if o.refusal == nil && (o.status.Ocpp.IsSetUp || !o.lease.isSetup) {
+		if o.refusal == nil {
 			o.retryDelay = 0
 		}
 		return
 	}
 	o.refusal = refusal
-	isOfLatest := unit.Epoch(refusal.Epoch) == o.depot.Authority.GetEpoch(o.Index) && unit.Sequence(refusal.Sequence) == o.lease.sequence
+	isOfLatest := o.isOwn(refusal.Epoch) && unit.Sequence(refusal.Sequence) == o.lease.sequence
 	if isOfLatest && o.retryAt == unit.DistantFuture && !o.needsGrant {
 		o.stopAwaiting()
 		o.State = Silent
@@ -208,76 +252,10 @@ func (o *ocpp) getKnownAmps(now unit.Instant) unit.Amps {
 	return unit.Amps(o.accepted.GetFallbackAmps())
 }
 
-// updateTrust ends or begins the time for which the charger counts at its hardware maximum (O6).
-func (o *ocpp) updateTrust(now unit.Instant) {
-	a := o.depot.Authority
-	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
-	if o.refusal != nil {
-		o.Reported.LimitAmps = a.GetStandingLimit(o.Index)
-	}
-	o.distrust = o.findDistrust()
-	o.IsUncontrolled = o.distrust != ""
-	hasAcceptedSetup := o.lease.isSetup && o.status.Ocpp.IsSetUp && o.lease.anchor.bootID == o.status.BootId &&
-		unit.Epoch(o.status.Epoch) == a.GetEpoch(o.Index) && unit.Sequence(o.status.Sequence) == o.lease.sequence
-	switch isConfigured := a.IsConfigured(o.Index); {
-	case isConfigured && o.distrust != "":
-		a.CountAtHardwareMax(now, o.Index)
-	case !isConfigured && o.distrust == "" && hasAcceptedSetup:
-		a.RecordSetup(o.Index)
-	}
-}
-
-// findDistrust returns why the charger's profiles are not relied on, or "".
-func (o *ocpp) findDistrust() string {
-	model, reported := o.getConfig().OCPP, o.status.GetOcpp()
-	switch {
-	case model.Trust == topology.TrustUncontrolled:
-		return "its ocpp.trust in the topology is uncontrolled"
-	case reported == nil:
-	case o.refusal.GetIsUnsupported():
-		return "it does not support charging profiles"
-	case reported.ConnectorCount > model.Connectors && model.LimitMode != topology.LimitStation:
-		return fmt.Sprintf("it has more than the %d of ocpp.connectors, and may give its limit to each", model.Connectors)
-	case model.FirmwareVersion == "" || reported.FirmwareVersion == model.FirmwareVersion:
-		return ""
-	case reported.FirmwareVersion != "":
-		return fmt.Sprintf("it runs firmware %q, and its trust is for %q", reported.FirmwareVersion, model.FirmwareVersion)
-	case !o.depot.Authority.IsConfigured(o.Index):
-		return "it must reboot to report its firmware version"
-	}
-	return ""
-}
-
-// Describe implements Machine.
-func (o *ocpp) Describe() Description {
-	config := o.getConfig()
-	description := Description{Protocol: o.status.GetOcpp().GetVersion()}
-	if description.Protocol == "" {
-		description.Protocol = string(topology.ProtocolOCPP)
-	}
-	switch {
-	case o.depot.Authority.IsConfigured(o.Index) || config.Draining && o.status == nil:
-	case o.distrust != "":
-		description.UncontrolledReason = o.distrust
-	default:
-		description.UncontrolledReason = "its guard profile has not been installed"
-	}
-	switch reported := o.status.GetOcpp(); {
-	case o.speaksOtherProtocol:
-		description.Fault = "connects with the native protocol, but its protocol in the topology is ocpp"
-	case o.refusal != nil:
-		description.Fault = fmt.Sprintf("rejects profiles (%s)", o.refusal.Description)
-	case reported.GetLacksClock() && config.OCPP.Trust == topology.TrustLeased:
-		description.Fault = "does not show its clock in GetCompositeSchedule, so it gets no lease"
-	case reported.GetClockOffsetSeconds() > 0:
-		description.Fault = fmt.Sprintf("has a clock that is %d s ahead, which shortens its leases", reported.ClockOffsetSeconds)
-	}
-	return description
-}
-
 // Advance implements Machine.
 func (o *ocpp) Advance(now unit.Instant) (needsService bool) {
 	defer o.updateDeadline()
+	o.acceptBoot()
 	if now >= o.retryAt {
 		o.retryAt, o.needsGrant = unit.DistantFuture, true
 	}
@@ -299,7 +277,7 @@ func (o *ocpp) getProbeTime() unit.Instant {
 
 func (o *ocpp) updateDeadline() {
 	o.Deadline = min(o.getDeadline(), o.getProbeTime(), o.retryAt)
-	if o.needsGrant && o.IsConnected {
+	if o.needsGrant && o.IsConnected || o.bootAcceptance != nil {
 		o.Deadline = unit.DistantPast
 	}
 }

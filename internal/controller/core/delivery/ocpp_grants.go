@@ -3,7 +3,6 @@ package delivery
 import (
 	"time"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -21,6 +20,8 @@ const (
 	maxOCPPStepCount = 2
 	// reconnectSpread is the longest backoff between a native charger's attempts to connect.
 	reconnectSpread = 2 * time.Second
+	// maxCeilingDelay is far above the time of a write, and leaves a cut within P4.
+	maxCeilingDelay = 250 * time.Millisecond
 )
 
 // ocppLease is the latest grant.
@@ -31,7 +32,8 @@ type ocppLease struct {
 	issuedAt unit.Instant
 	isSetup  bool
 	// isTrusted is set if its acceptance releases the hardware maximum.
-	isTrusted bool
+	isTrusted   bool
+	renewsGuard bool
 }
 
 // getLeaseDuration returns the time from its anchor at which a profile goes to the
@@ -59,8 +61,12 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	defer o.updateDeadline()
+	o.depot.NeedsRationing = o.depot.NeedsRationing || o.needsRation()
+	o.sendSessionPolicy()
+	from := o.anchors.confirm(a.GetClock().ConfirmedAt)
+	a.SetClockMissing(now, o.Index, from.receivedAt <= o.clockMissingAt)
 	allowedAmps := o.clampLimit(now, limitAmps)
-	if allowedAmps < limitAmps && o.awaitsHeadroom(now) {
+	if allowedAmps < limitAmps && o.awaitsHeadroom(now) || o.awaitsFallbackCeiling(now) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
@@ -68,7 +74,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	granted := o.lease.terms.ApplySteps(o.getImminentTime(now))
 	// Only a cut goes to a charger that has just refused a grant.
 	hasChanged := !terms.IsEqual(granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
-	needsSetup := a.AllowsSetup(o.Index) && !o.lease.isSetup
+	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
 	mayRelease := a.IsTrusted(o.Index) && !o.lease.isTrusted
 	isDue := o.needsGrant || hasChanged || (needsSetup || mayRelease) && o.retryAt == unit.DistantFuture
 	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
@@ -95,16 +101,23 @@ func (o *ocpp) awaitsHeadroom(now unit.Instant) bool {
 	return now.Sub(o.connectedAt) < timeout
 }
 
+// awaitsFallbackCeiling holds back a leased charger's first grant without a clock. Its limit
+// is also its fallback, so it would be a needless cut until the store has that ceiling.
+func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
+	a := o.depot.Authority
+	isWaiting := now < o.clockMissingAt.Add(maxCeilingDelay) && a.GetCeiling(o.Index) < min(a.GetGoal(o.Index).TargetAmps, o.GrantedAmps)
+	o.needsGrant = o.needsGrant || isWaiting
+	return isWaiting
+}
+
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	a, config := o.depot.Authority, o.getConfig()
 	// A charger that accepts nothing must not hold current for ever.
 	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
 		limitAmps = min(limitAmps, a.GetFallbackExposure(o.Index))
 	}
-	if o.anchors.newest.clock == noClock {
-		limitAmps = min(limitAmps, config.FallbackAmps)
-	}
-	return a.RoundToMinimum(o.Index, a.ClampUnknownLimit(o.Index, limitAmps, o.getKnownAmps(now)))
+	limitAmps = min(limitAmps, a.GetCeiling(o.Index), o.ration.maxAmps)
+	return a.RoundToMinimum(o.Index, a.ClampUnknownLimit(o.Index, limitAmps, max(o.getKnownAmps(now), o.ration.freeAmps)))
 }
 
 func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) authority.Terms {
@@ -186,19 +199,20 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 		return false
 	}
 	terms := o.offerTerms(now, limitAmps, from)
-	grant, reservation := o.buildGrant(terms, from)
+	grant, reservation := o.buildGrant(now, terms, from)
 	epoch, sequence := a.Issue(o.Index, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
-	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(o.Index)}
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(o.Index), o.needsGuard}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
+	o.ration.recordGrant(terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})
 	return true
 }
 
 // buildGrant puts terms on the charger's clock, and on the owner's for the ledger.
-func (o *ocpp) buildGrant(terms authority.Terms, from anchor) (*chargerpb.Grant, ledger.Reservation) {
+func (o *ocpp) buildGrant(now unit.Instant, terms authority.Terms, from anchor) (*chargerpb.Grant, ledger.Reservation) {
 	a, config := o.depot.Authority, o.getConfig()
 	grant := &chargerpb.Grant{
 		RuleVersion:  uint64(o.depot.Revision),
@@ -210,17 +224,23 @@ func (o *ocpp) buildGrant(terms authority.Terms, from anchor) (*chargerpb.Grant,
 		Ocpp: &chargerpb.OcppGrant{
 			Encoding:         o.encoding,
 			Anchor:           time.UnixMicro(from.clock).Unix(),
-			IsSetup:          a.AllowsSetup(o.Index),
+			IsSetup:          o.allowsSetup(now),
 			AcceptedEpoch:    o.accepted.GetEpoch(),
 			AcceptedSequence: o.accepted.GetSequence(),
+			RefusesSessions:  o.ration.refusesSessions,
+			NeedsReading:     o.suspicion != nil,
+			NeedsGuard:       o.needsGuard,
 		},
+	}
+	if o.status.Ocpp.Handover == nil {
+		grant.Ocpp.Handover = o.getHandover()
 	}
 	reservation := ledger.Reservation{LimitAmps: terms.LimitAmps, FallbackAmps: terms.FallbackAmps, HeldUntil: from.receivedAt.Add(GetHold(config))}
 	for _, step := range terms.Steps {
 		// The hold of the period before must have ended when the cap starts.
 		delay := a.GetClock().GetTimeUntil(from.receivedAt, step.StartsAt)/103*100 - getClockMargin(config)
 		heldUntil := from.receivedAt.Add(getPeriodHold(config, delay))
-		if config.OCPP.Trust != topology.TrustLeased {
+		if a.KeepsLimit(o.Index) {
 			heldUntil = unit.DistantFuture
 		}
 		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: heldUntil})

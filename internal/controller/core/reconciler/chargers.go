@@ -181,6 +181,9 @@ func (r *Reconciler) scanTimers(now unit.Instant) {
 		}
 	}
 	r.shared.NeedsProbes = false
+	if r.shared.NeedsRationing {
+		r.shared.Ration(now, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
+	}
 }
 
 func (r *Reconciler) isCongested() bool {

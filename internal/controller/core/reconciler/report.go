@@ -139,6 +139,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		Protocol:           c.description.Protocol,
 		UncontrolledReason: c.description.UncontrolledReason,
 		Fault:              c.description.Fault,
+		Warning:            c.description.Warning,
 		Slow:               c.isSlow,
 		MeasuredAmps:       c.measuredAmps,
 		Draining:           config.Draining,

@@ -89,6 +89,9 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	if c.vehicle.IsOverdrawing(now, m) {
 		r.authority.RecordOverdraw(now, index)
 	}
+	if status.Ocpp.GetIsMeasurementLowerBound() {
+		m.Amps = max(m.Amps, m.LimitAmps) // The vehicle may use all of its limit.
+	}
 	c.vehicle.RecordUsage(m, c.progress.Demand.GetLowerAmps(r.layout.Chargers[index].MinAmps))
 	r.observeVehicle(now, index)
 }
@@ -102,7 +105,7 @@ func (r *Reconciler) getRestraint(now unit.Instant, index int) vehicle.Restraint
 
 func (r *Reconciler) describeCharger(index int) delivery.Description {
 	description := r.chargers[index].machine.Describe()
-	if r.authority.IsOverdrawing(index) {
+	if r.authority.IsOverdrawing(index) && !description.ExplainsOverdraw {
 		description.Fault = "draws more than its limit"
 		description.UncontrolledReason = "its meter has shown that, and no admin has reset it since"
 	}

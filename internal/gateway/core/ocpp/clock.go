@@ -2,10 +2,11 @@ package ocpp
 
 import (
 	"cmp"
+	"math"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const (
@@ -15,12 +16,21 @@ const (
 	// firstReadingDelay lets a BootNotification come first. libocpp sends nothing more
 	// on a connection on which it has received a call before that.
 	firstReadingDelay = 500 * time.Millisecond
+	// firstReadingTimeout is when a charger that answers neither a reading nor its probe is sent a limit all the same.
+	firstReadingTimeout = 15 * time.Second
 	// maxClockOffset is the error from which the gateway asks for a Heartbeat, whose
 	// reply sets the clock. A clock that is ahead shortens every lease.
 	maxClockOffset = 2 * time.Second
 	// minCorrectionInterval spares a charger that takes its time from elsewhere.
 	minCorrectionInterval = time.Minute
+	// correctionTimeout is the time after which a correction should have had its effect.
+	correctionTimeout = 5 * time.Second
+	// maxReplyAge is the most by which a late reply sets a clock back, and so makes it repeat a time.
+	maxReplyAge = topology.MaxReplyTimeoutSeconds * time.Second
 )
+
+// expiredAnchor is so early that every lease from it has ended.
+var expiredAnchor = guardStart.AddDate(0, 1, 0)
 
 // clockState is what the session knows of the charger's clock.
 type clockState struct {
@@ -32,18 +42,84 @@ type clockState struct {
 	lacksClock    bool
 	offsetSeconds int64
 	correctedAt   time.Time
+	// isCorrecting is set from a correction until the offset is 0.
+	isCorrecting bool
+	isStuck      bool
+
+	// schedule is from the latest reading, which was sent at readAt. acceptedBefore was in force then.
+	schedule       compositeSchedule
+	readAt         time.Time
+	acceptedBefore *chargerpb.Grant
+	// ignoresReadings is set if the latest one got no reply.
+	ignoresReadings bool
+	// hasReplied is set once any reading or probe has got one.
+	hasReplied bool
+
+	timestamps timestampSkew
 }
 
 const readingAction = "GetCompositeSchedule"
 
-// newReadingCall reads the charger's clock. The limit in the reply is not used:
-// many models compute it wrongly.
+// reading is one GetCompositeSchedule, and the probe that may follow it.
+type reading struct {
+	sentAt         time.Time
+	acceptedBefore *chargerpb.Grant
+	isRecorded     bool
+}
+
+// newReadingCall reads the charger's clock and its present limit.
 func (s *Session) newReadingCall(now time.Time) *call {
-	payload := formatPayload(`{%q:0,"duration":1}`, s.config.Version.choose("connectorId", "evseId"))
+	durationSeconds := 1
+	if s.boot.phase == bootAccepted {
+		// A lease at the hardware maximum looks like no profile, except for its fallback.
+		durationSeconds = topology.MaxLeaseSeconds
+	}
+	payload := formatPayload(`{%q:0,"duration":%d}`, s.config.Version.choose("connectorId", "evseId"), durationSeconds)
 	s.clock.readingDueAt = now.Add(s.getNextReadingDelay(now))
-	return &call{action: readingAction, payload: payload, handleReply: func(arrival time.Time, reply Frame) {
-		s.handleReading(now, arrival, reply)
+	r := &reading{sentAt: now, acceptedBefore: s.grants.accepted}
+	return &call{kind: readingCall, action: readingAction, payload: payload, reading: r, handleReply: func(arrival time.Time, reply Frame) {
+		switch {
+		case !isTimeout(reply):
+			s.clock.hasReplied, s.clock.ignoresReadings = true, false
+			s.recordReading(arrival, r, parseCompositeSchedule(reply))
+		case r.isRecorded:
+		case s.clock.hasReplied:
+			s.failForTimeout(readingAction, arrival.Sub(now))
+		default:
+			s.recordIgnoredReading(arrival, r)
+		}
 	}}
+}
+
+// newProbeCall follows an unanswered reading. A charger that is merely slow answers both in
+// order, so one that answers the probe first has ignored the reading (O10).
+func (s *Session) newProbeCall(r *reading) *call {
+	probe := s.newSettingRead(stackLevelSetting, func(now time.Time, _ string, reply Frame) {
+		if !isTimeout(reply) && !r.isRecorded {
+			s.clock.hasReplied = true
+			s.recordIgnoredReading(now, r)
+		}
+	})
+	probe.reading = r
+	return probe
+}
+
+func (s *Session) recordIgnoredReading(now time.Time, r *reading) {
+	s.clock.ignoresReadings = true
+	phase := s.boot.phase
+	if s.recordReading(now, r, compositeSchedule{}); !s.calls.hasReplied {
+		// The link may just be stalled, and the clock behind. A lease from this anchor has ended,
+		// so it can only cut. A reply to it shows that the reading was really ignored.
+		s.clock.anchor, s.boot.phase = expiredAnchor.Unix(), phase
+	}
+}
+
+// replaceExpiredAnchor follows the first reply on a connection, to a call from sentAt.
+func (s *Session) replaceExpiredAnchor(sentAt time.Time) {
+	if c := &s.clock; c.anchor == expiredAnchor.Unix() {
+		c.anchor, s.isStatusDue = sentAt.Unix(), true
+		c.readingCount++
+	}
 }
 
 func (s *Session) getReadingPeriod() time.Duration {
@@ -69,69 +145,92 @@ func (s *Session) advanceReading(now time.Time) {
 	}
 }
 
-func (s *Session) handleReading(sentAt, now time.Time, reply Frame) {
+func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSchedule) {
 	c := &s.clock
-	c.readingCount++
-	s.isStatusDue = true
-	reading, hasReading := parseScheduleStart(reply)
-	c.anchor, c.lacksClock, c.offsetSeconds = sentAt.Unix(), !hasReading, 0
-	if !hasReading {
+	if r.isRecorded = true; r.sentAt.Before(c.readAt) {
 		return
 	}
-	// A clock that is ahead may be set back to UTC later.
-	c.anchor = min(c.anchor, reading.Unix())
-	if reading.Before(sentAt.Add(-maxClockOffset)) || reading.After(now.Add(maxClockOffset)) {
-		c.offsetSeconds = reading.Unix() - now.Unix()
+	c.readingCount++
+	c.anchor, c.lacksClock, c.offsetSeconds = r.sentAt.Unix(), !s.showsClock(r, schedule.start), 0
+	c.schedule, c.readAt, c.acceptedBefore, s.isStatusDue = schedule, r.sentAt, r.acceptedBefore, true
+	if s.boot.phase == bootAccepted {
+		s.boot.phase = bootRead
 	}
+	if !c.lacksClock {
+		// A clock that is ahead may be set back to UTC later.
+		c.anchor = min(c.anchor, schedule.start.Unix())
+		if schedule.start.Before(r.sentAt.Add(-maxClockOffset)) || schedule.start.After(now.Add(maxClockOffset)) {
+			c.offsetSeconds = schedule.start.Unix() - now.Unix()
+		}
+	}
+	s.correctClock(now)
+}
+
+// showsClock is false for a model that returns the start of a profile, or any other constant.
+// Each lease would otherwise be anchored earlier than the one before.
+func (s *Session) showsClock(r *reading, start time.Time) bool {
+	if accepted := r.acceptedBefore; accepted != nil && start.Equal(profileForms[s.setup.formIndex].newProfile(accepted).Start) {
+		return false
+	}
+	c := &s.clock
+	isConstant := start.After(guardStart) && start.Equal(c.schedule.start) && (c.lacksClock || r.sentAt.Sub(start) > maxReplyAge)
+	return !start.IsZero() && !start.Equal(guardStart) && !isConstant
+}
+
+// correctClock asks for a Heartbeat, whose reply sets the clock.
+func (s *Session) correctClock(now time.Time) {
+	c := &s.clock
+	c.isCorrecting = c.isCorrecting && c.offsetSeconds != 0
+	c.isStuck = c.isCorrecting && (c.isStuck || c.readAt.Sub(c.correctedAt) >= correctionTimeout)
 	if c.offsetSeconds != 0 && now.Sub(c.correctedAt) >= minCorrectionInterval {
-		c.correctedAt = now
+		c.correctedAt, c.isCorrecting = now, true
 		s.queueTrigger("Heartbeat", "")
 	}
 }
 
-func parseScheduleStart(reply Frame) (start time.Time, exists bool) {
-	var result struct {
-		Status        string    `json:"status"`
-		ScheduleStart time.Time `json:"scheduleStart"`
-		Schedule      struct {
-			ScheduleStart time.Time `json:"scheduleStart"`
-		} `json:"schedule"`
-	}
-	if reply.Type != TypeResult || json.Unmarshal(reply.Payload, &result) != nil || result.Status != "Accepted" {
-		return time.Time{}, false
-	}
-	start = cmp.Or(result.ScheduleStart, result.Schedule.ScheduleStart)
-	return start, !start.IsZero()
+// compositeSchedule is the usable part of a reply to a reading.
+type compositeSchedule struct {
+	start       time.Time
+	amps, watts *int32
 }
 
-// replyToCharger answers a CALL of the charger. It stamps currentTime itself, because
-// a CSMS could otherwise extend a lease by setting the clock back (O4).
-func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
-	isBoot := action == "BootNotification"
-	if reply.Type == TypeResult && (isBoot || action == "Heartbeat") {
-		reply.Payload = stampTime(now, isBoot, reply.Payload)
-		if isBoot || s.clock.offsetSeconds != 0 {
-			s.clock.readingDueAt = now
+func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
+	type period struct {
+		Limit text `json:"limit"`
+	}
+	type schedule struct {
+		Start   text                `json:"scheduleStart"`
+		Unit    text                `json:"chargingRateUnit"`
+		Periods eachElement[period] `json:"chargingSchedulePeriod"`
+	}
+	limit := math.Inf(1)
+	readPeriod := func(p *period) {
+		if value, isNumber := p.Limit.parseNumber(); isNumber && value >= 0 {
+			limit = min(limit, value)
 		}
 	}
-	// A charger ignores the calls that it receives before its boot is accepted.
-	if isBoot && s.outstanding != nil && s.outstanding.action == readingAction && !s.outstanding.isUpstream {
-		s.outstanding = nil
+	result := struct {
+		Status      text     `json:"status"`
+		Start       text     `json:"scheduleStart"`
+		Schedule16  schedule `json:"chargingSchedule"`
+		Schedule201 schedule `json:"schedule"`
+	}{Schedule16: schedule{Periods: readPeriod}, Schedule201: schedule{Periods: readPeriod}}
+	if reply.Type != TypeResult || decodeLeniently(reply.Payload, &result) != nil || result.Status != "Accepted" {
+		return parsed
 	}
-	s.sendToCharger(reply)
-}
-
-// stampTime rebuilds the payload, so that no other spelling of currentTime remains.
-func stampTime(now time.Time, isBoot bool, payload jsontext.Value) jsontext.Value {
-	if !isBoot {
-		return formatPayload(`{"currentTime":%q}`, FormatTime(now))
+	// A time without a zone may be local.
+	start, hasZone := parseTimestamp(cmp.Or(result.Start, result.Schedule201.Start))
+	if hasZone {
+		parsed.start = start
 	}
-	var boot struct {
-		Status   string `json:"status"`
-		Interval int32  `json:"interval"`
+	// By an unset clock no profile has begun, so the limit says nothing of them.
+	if !math.IsInf(limit, 1) && (start.IsZero() || !start.Before(guardStart)) {
+		switch rounded := int32(min(limit, math.MaxInt32)); cmp.Or(result.Schedule16.Unit, result.Schedule201.Unit) {
+		case "A":
+			parsed.amps = &rounded
+		case "W":
+			parsed.watts = &rounded
+		}
 	}
-	if json.Unmarshal(payload, &boot) != nil || (boot.Status != "Accepted" && boot.Status != "Rejected") {
-		boot.Status = "Pending"
-	}
-	return formatPayload(`{"currentTime":%q,"interval":%d,"status":%q}`, FormatTime(now), boot.Interval, boot.Status)
+	return parsed
 }

@@ -32,13 +32,13 @@ var harmlessSettings = strings.Fields(`AllowOfflineTxForUnknownId AuthorizationC
 	BlinkRepeat ClockAlignedDataInterval ConnectionTimeOut HeartbeatInterval LightIntensity LocalAuthListEnabled
 	LocalAuthorizeOffline LocalPreAuthorize MaxEnergyOnInvalidId MeterValueSampleInterval MeterValuesAlignedData
 	MeterValuesSampledData MinimumStatusDuration ResetRetries StopTransactionOnEVSideDisconnect
-	StopTransactionOnInvalidId StopTxnAlignedData StopTxnSampledData TransactionMessageAttempts
-	TransactionMessageRetryInterval UnlockConnectorOnEVSideDisconnect WebSocketPingInterval
+	StopTransactionOnInvalidId StopTxnAlignedData StopTxnSampledData
+	UnlockConnectorOnEVSideDisconnect WebSocketPingInterval
 	AlignedDataCtrlr AuthCacheCtrlr AuthCtrlr DisplayMessageCtrlr LocalAuthListCtrlr MonitoringCtrlr ReservationCtrlr
 	SampledDataCtrlr TariffCostCtrlr TxCtrlr`)
 
-// upstreamCall has the fields that the filter inspects, in both versions.
-type upstreamCall struct {
+// upstreamFields has the fields that the filter inspects, in both versions.
+type upstreamFields struct {
 	Profile16 *profileHeader `json:"csChargingProfiles"`
 	Profile   *profileHeader `json:"chargingProfile"`
 
@@ -89,6 +89,9 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		return
 	}
 	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {
+		if request.Action == "ChangeConfiguration" || request.Action == "SetVariables" {
+			s.prepareForOutage()
+		}
 		reply.ID = request.ID
 		s.sendToUpstream(reply)
 	})
@@ -96,7 +99,7 @@ func (s *Session) filterUpstreamCall(request Frame) {
 
 func (s *Session) findRefusal(request Frame) (refusal Frame, isRefused bool) {
 	rejected := NewResult(request.ID, jsontext.Value(`{"status":"Rejected"}`))
-	var fields upstreamCall
+	var fields upstreamFields
 	switch request.Action {
 	case setProfileAction, "RemoteStartTransaction", "RequestStartTransaction":
 		return rejected, decodeStrictly(request.Payload, &fields) != nil || !s.isHarmless(fields.Profile) || !s.isHarmless(fields.Profile16)
@@ -121,7 +124,7 @@ func (s *Session) isSettingAllowed(name string) bool {
 // mayUseTransactionProfiles is false while the charger's model is unknown, since for
 // some models those profiles take precedence over the lease.
 func (s *Session) mayUseTransactionProfiles() bool {
-	return s.grants.encoding != nil && !s.grants.encoding.UsesTransactionDefault
+	return s.grants.encoding != nil && !s.grants.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
 }
 
 // isHarmless reports whether a profile, which may be nil, can only lower the limit.

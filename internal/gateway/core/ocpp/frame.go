@@ -65,6 +65,9 @@ func ParseFrame(message []byte) (Frame, error) {
 		return Frame{}, fmt.Errorf("message type: %w", err)
 	}
 	texts := frame.listTexts()
+	if frame.Type == TypeError && elements.count >= 3 {
+		elements.completeError()
+	}
 	if texts == nil || elements.count != len(texts)+2 {
 		return Frame{}, fmt.Errorf("message of type %d cannot have %d elements", frame.Type, elements.count)
 	}
@@ -101,6 +104,17 @@ func (e *boundedElements) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	}
 	_, err := decoder.ReadToken()
 	return err
+}
+
+// completeError fills in the description and the details of a CALLERROR. Some firmware omits
+// them, sends the details in place of the description, or sends a string as the details.
+func (e *boundedElements) completeError() {
+	if e.count = len(e.values); e.values[3].Kind() != '"' {
+		e.values[3] = jsontext.Value(`""`)
+	}
+	if e.values[4].Kind() != '{' {
+		e.values[4] = emptyPayload
+	}
 }
 
 // listTexts returns the elements between the type and the payload, or nil for an unknown type.
@@ -160,7 +174,7 @@ func (f Frame) GetStatus() string {
 	if json.Unmarshal(f.Payload, &result) != nil || result.Status == "" || len(result.Status) > maxIDLength {
 		return "no valid status"
 	}
-	return result.Status
+	return removeControlCharacters(result.Status)
 }
 
 // IsAccepted reports whether f is a CALLRESULT with the status Accepted.
@@ -173,8 +187,8 @@ func FormatTime(t time.Time) string {
 	return t.UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-// formatPayload fills in a JSON template. Its arguments are numbers and the
-// package's own constants, which need no escaping.
+// formatPayload fills in a JSON template. Its arguments are numbers, JSON values and
+// the package's own constants, which need no escaping.
 func formatPayload(template string, arguments ...any) jsontext.Value {
 	return fmt.Appendf(nil, template, arguments...)
 }

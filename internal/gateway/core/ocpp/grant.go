@@ -12,8 +12,6 @@ import (
 const (
 	setProfileAction   = "SetChargingProfile"
 	clearProfileAction = "ClearChargingProfile"
-	// idBase is that of the numbers in message ids.
-	idBase = 36
 )
 
 // grantState follows the grants on one connection.
@@ -24,9 +22,14 @@ type grantState struct {
 	// encoding is that of highest.
 	encoding *chargerpb.OcppEncoding
 	refusal  *chargerpb.OcppRefusal
-	setup    setupState
-	// hasClearedLeaseLevel is set once a setup has removed a profile that kept the lease out.
-	hasClearedLeaseLevel bool
+	// guardFailure is set if the latest write of the guard has failed.
+	guardFailure string
+	// blockingCall is a call of the CSMS during which the charger has refused to take a grant, or nil.
+	blockingCall *call
+	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
+	pauseStart time.Time
+	// These are the latest acceptances that replaced a limit of 0 A, and a higher one.
+	pausedUntil, runningUntil time.Time
 }
 
 // HandleGrant queues a grant from the depot's owner, and retains it. It replaces an
@@ -37,7 +40,10 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		return
 	}
 	order := cmp.Or(cmp.Compare(grant.Epoch, g.highest.GetEpoch()), cmp.Compare(grant.Sequence, g.highest.GetSequence()))
-	if order == 0 && s.outstanding == nil {
+	if order >= 0 && s.admission.refusesSessions != grant.Ocpp.RefusesSessions {
+		s.admission.refusesSessions, s.isStatusDue = grant.Ocpp.RefusesSessions, true
+	}
+	if order == 0 && s.calls.latest == nil {
 		// The owner repeats a grant to learn whether the charger is alive. A reading shows that without a write.
 		s.clock.readingDueAt = now
 	}
@@ -47,56 +53,112 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	previous := g.encoding
 	g.highest, g.unsent, g.encoding = grant, grant, grant.Ocpp.Encoding
 	s.advanceReading(now)
+	if !grant.Ocpp.IsSetup || previous.GetUsesTransactionDefault() != g.encoding.UsesTransactionDefault {
+		s.resetSetup()
+	}
 	if previous == nil {
+		s.applyHandover(now, grant.Ocpp.Handover)
 		s.requestStationState()
-	} else if previous.UsesTransactionDefault != g.encoding.UsesTransactionDefault {
-		g.setup = setupNotStarted
+		s.prepareForOutage()
 	}
 }
 
-// takeGrantCall returns the call for the unsent grant. Its message id names the
-// grant, so that a charger's log can be matched with the controller's.
+func (s *Session) isGrantDue(now time.Time) bool {
+	blocking := s.grants.blockingCall
+	return s.grants.unsent != nil && (blocking == nil || !blocking.answeredAt.IsZero() || s.isDue(now, blocking.sentAt.Add(ReplyTimeout)))
+}
+
+// getGrantWait returns how long the unsent grant waits for the reply to another call.
+func (s *Session) getGrantWait(renewalWait time.Duration) time.Duration {
+	if g := &s.grants; g.accepted != nil && g.accepted.LimitAmps == g.unsent.LimitAmps {
+		return renewalWait
+	}
+	return urgentWait
+}
+
 func (s *Session) takeGrantCall() *call {
-	grant := s.grants.unsent
-	s.grants.unsent = nil
+	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
+	s.grants.unsent, s.grants.blockingCall = nil, nil
+	sent := s.newGrantCall(grant, form)
+	sent.handleReply = func(now time.Time, reply Frame) {
+		switch {
+		case reply.IsAccepted(): // Nothing else acknowledges (O2).
+			s.recordAcceptance(now, grant, form)
+		case sent.overtaken != nil && s.grants.highest == grant:
+			// Some chargers answer with an error while they are busy with another call.
+			s.grants.unsent, s.grants.blockingCall = grant, sent.overtaken
+		case !s.tryOtherForm(grant, reply):
+			s.recordRefusal(grant, reply)
+		}
+	}
+	return sent
+}
+
+// newGrantCall returns a call whose message id names the grant, so that a charger's
+// log can be matched with the controller's.
+func (s *Session) newGrantCall(grant *chargerpb.Grant, form profileForm) *call {
 	return &call{
+		kind:    profileCall,
 		action:  setProfileAction,
-		payload: newLeaseProfile(grant).Encode(s.config.Version, grant.Ocpp.Encoding),
+		payload: form.encodeGrant(s.config.Version, grant),
 		idPrefix: strconv.FormatUint(grant.Epoch, idBase) + "." + strconv.FormatUint(grant.Sequence, idBase) + "." +
 			strconv.FormatUint(grant.RuleVersion, idBase),
-		handleReply: func(_ time.Time, reply Frame) { s.handleGrantReply(grant, reply) },
 	}
 }
 
-// handleGrantReply takes only Accepted for an acknowledgement (O2).
-func (s *Session) handleGrantReply(grant *chargerpb.Grant, reply Frame) {
+// repeatDroppedGrant is for a charger that discards a call while it is busy with one of the CSMS.
+// It repeats the same profile, so the order of the two writes does not matter.
+func (s *Session) repeatDroppedGrant(now time.Time) {
+	dropped := s.calls.latest
+	if dropped == nil || dropped.kind != profileCall || dropped.overtaken == nil || dropped.overtaken.answeredAt.IsZero() {
+		return
+	}
+	if s.isDue(now, dropped.overtaken.answeredAt.Add(max(urgentWait, 2*s.calls.roundTrip))) {
+		s.calls.removeCalls(func(c *call) bool { return c == dropped })
+		dropped.overtaken = nil
+		s.calls.urgent = append(s.calls.urgent, dropped)
+	}
+}
+
+func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form profileForm) {
 	g := &s.grants
-	switch {
-	case reply.IsAccepted():
-		g.accepted, g.refusal, s.isStatusDue = grant, nil, true
-		if grant.Ocpp.IsSetup && g.setup == setupNotStarted {
-			s.startSetup(grant)
-		}
-	case grant.Ocpp.IsSetup && g.setup == setupNotStarted && !g.hasClearedLeaseLevel && !isUnsupported(reply):
-		// Some models reject a profile for a level that a foreign one holds.
-		g.hasClearedLeaseLevel = true
-		s.queueClear(grant, clearCriteria{purpose: getPurpose(s.config.Version, grant.Ocpp.Encoding), level: new(int32(leaseLevel))}, func() {
-			if g.highest == grant {
-				g.unsent = grant
-			}
-		})
-	default:
-		s.recordRefusal(grant, setProfileAction, reply)
+	g.recordPause(now, form.newProfile(grant).findPauseStart())
+	g.accepted, g.refusal, s.isStatusDue = grant, nil, true
+	if s.boot.phase == bootRead {
+		s.boot.phase = bootChecked
+	}
+	if grant.Ocpp.NeedsReading {
+		s.clock.readingDueAt = now
+	}
+	if grant.Ocpp.IsSetup && g.highest.Ocpp.IsSetup && grant.Ocpp.Encoding.UsesTransactionDefault == g.encoding.UsesTransactionDefault {
+		s.startSetup(now, form)
+	} else if grant.Ocpp.NeedsGuard && grant == g.highest {
+		s.renewGuard()
 	}
 }
 
-func (s *Session) recordRefusal(grant *chargerpb.Grant, action string, reply Frame) {
+// recordPause precedes the acceptance of a profile that reaches 0 A at nextPauseStart.
+func (g *grantState) recordPause(now, nextPauseStart time.Time) {
+	if g.isPaused(now) {
+		g.pausedUntil = now
+	} else {
+		g.runningUntil = now
+	}
+	g.pauseStart = nextPauseStart
+}
+
+// isPaused reports whether the limit may be 0 A.
+func (g *grantState) isPaused(now time.Time) bool {
+	return g.accepted == nil || g.refusal != nil || !g.pauseStart.IsZero() && !now.Add(maxClockOffset).Before(g.pauseStart)
+}
+
+func (s *Session) recordRefusal(grant *chargerpb.Grant, reply Frame) {
 	s.isStatusDue = true
 	s.grants.refusal = &chargerpb.OcppRefusal{
 		Epoch:         grant.Epoch,
 		Sequence:      grant.Sequence,
 		IsUnsupported: isUnsupported(reply),
-		Description:   fmt.Sprintf("%s: %s", action, reply.GetStatus()),
+		Description:   fmt.Sprintf("%s: %s", setProfileAction, reply.GetStatus()),
 	}
 }
 

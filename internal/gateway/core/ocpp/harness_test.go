@@ -1,6 +1,8 @@
 package ocpp_test
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,8 +22,12 @@ type harness struct {
 	config   ocpp.Config
 	session  *ocpp.Session
 	charger  *ocppcharger.Charger
+	quirks   []ocppcharger.Quirk
 	encoding *chargerpb.OcppEncoding
 	sequence uint64
+	// These are the owner's part.
+	lacksOwner, refusesSessions, repeatsSetup bool
+	handover                                  *chargerpb.OcppHandover
 
 	status  *chargerpb.Status
 	failure error
@@ -44,13 +50,14 @@ func newHarness(t *testing.T, version ocpp.Version, changes ...func(*harness, *o
 		t:        t,
 		now:      time.Date(2030, time.March, 1, 12, 0, 0, 0, time.UTC),
 		config:   ocpp.Config{Version: version, ConnectionID: connectionID},
-		encoding: &chargerpb.OcppEncoding{Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 10},
+		encoding: &chargerpb.OcppEncoding{Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 10, PhaseCount: 1, Voltage: 230},
 	}
 	config := ocppcharger.Config{Version: version, HardwareMaxAmps: 32, ConnectorCount: 1, ReplyTimeout: time.Minute, FirmwareVersion: "1.0"}
 	for _, change := range changes {
 		change(h, &config)
 	}
 	h.charger = ocppcharger.New(config)
+	h.charger.Quirks = h.quirks
 	h.connect()
 	return h
 }
@@ -69,8 +76,11 @@ func (h *harness) exchange() {
 		output := h.session.Step(h.now)
 		h.failure = output.Failure
 		require.True(h.t, h.failure != nil || output.Deadline.After(h.now), "deadline %v is not after %v", output.Deadline, h.now)
-		if output.Status != nil {
-			h.status = output.Status
+		acceptsBoot := output.Status.GetOcpp().GetAwaitsBootAcceptance() && !h.lacksOwner
+		if acceptsBoot {
+			h.session.HandleFrame(h.now, &chargerpb.Downlink{OcppBootAcceptance: &chargerpb.OcppBootAcceptance{FirmwareVersion: output.Status.Ocpp.FirmwareVersion}})
+		} else if output.Status != nil {
+			h.status, h.handover = output.Status, cmp.Or(output.Status.Ocpp.Handover, h.handover)
 		}
 		if output.UpstreamFailure != nil {
 			h.upstreamFailure = output.UpstreamFailure
@@ -84,7 +94,7 @@ func (h *harness) exchange() {
 			h.toCharger = nil
 		}
 		messages, _ := h.charger.Step(h.now)
-		if len(messages) == 0 {
+		if len(messages) == 0 && !acceptsBoot {
 			return
 		}
 		for _, message := range messages {
@@ -118,7 +128,9 @@ func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
 	return &chargerpb.Grant{
 		Epoch: 1, Sequence: h.sequence, BootId: connectionID, LimitAmps: limitAmps, FallbackAmps: fallbackAmps,
 		ExpiresAt: time.Unix(anchor+27, 0).UnixMicro(),
-		Ocpp:      &chargerpb.OcppGrant{Encoding: h.encoding, Anchor: anchor, IsSetup: h.sequence == 1},
+		Ocpp: &chargerpb.OcppGrant{
+			Encoding: h.encoding, Anchor: anchor, IsSetup: h.sequence == 1 || h.repeatsSetup, Handover: h.handover, RefusesSessions: h.refusesSessions,
+		},
 	}
 }
 
@@ -146,4 +158,25 @@ func getMaximumPurpose(version ocpp.Version) string {
 		return "ChargePointMaxProfile"
 	}
 	return "ChargingStationMaxProfile"
+}
+
+func withQuirks(quirks ...ocppcharger.Quirk) func(*harness, *ocppcharger.Config) {
+	return func(h *harness, _ *ocppcharger.Config) { h.quirks = quirks }
+}
+
+// receive passes the session a message that the simulated charger would not send.
+func (h *harness) receive(template string, arguments ...any) {
+	h.session.HandleMessage(h.now, fmt.Appendf(nil, template, arguments...))
+	h.exchange()
+}
+
+func (h *harness) plug() {
+	h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
+	h.exchange()
+}
+
+func (h *harness) requireDraw(expectedAmps int32) {
+	h.t.Helper()
+	require.NoError(h.t, h.failure)
+	require.Equal(h.t, expectedAmps, h.charger.GetDrawAmps())
 }

@@ -1,48 +1,24 @@
 package ocpp
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// maxSampleAge excludes the samples that a charger has queued while it was offline.
-const maxSampleAge = 10 * time.Second
-
-type meterValue struct {
-	Timestamp time.Time `json:"timestamp"`
-	Samples   []sample  `json:"sampledValue"`
-}
-
-type sample struct {
-	// Value is a string in OCPP 1.6 and a number in 2.0.1.
-	Value         jsontext.Value `json:"value"`
-	Context       string         `json:"context"`
-	Measurand     string         `json:"measurand"`
-	Phase         string         `json:"phase"`
-	Unit          string         `json:"unit"`
-	UnitOfMeasure struct {
-		Unit       string `json:"unit"`
-		Multiplier int    `json:"multiplier"`
-	} `json:"unitOfMeasure"`
-}
-
-// getValue returns amperes, watts or watt-hours. Signed data is not a number.
-func (s *sample) getValue() (value float64, isValid bool) {
-	value, err := strconv.ParseFloat(strings.Trim(string(s.Value), `"`), 64)
-	value *= math.Pow10(s.UnitOfMeasure.Multiplier)
-	if strings.HasPrefix(s.Unit+s.UnitOfMeasure.Unit, "k") {
-		value *= 1000
-	}
-	return value, err == nil && value >= 0 && !math.IsInf(value, 0)
-}
+const (
+	// highestVoltageFactor is the tolerance of a public supply (EN 50160).
+	highestVoltageFactor = 1.1
+	// maxOutletLag leaves out an outlet that has stopped sampling, which would date every sum.
+	maxOutletLag = 2 * time.Minute
+	// minReportsWithoutLoad is above the reports at the start of a transaction, which often have only the energy.
+	minReportsWithoutLoad = 3
+)
 
 // meter holds an outlet's latest values.
 type meter struct {
@@ -51,81 +27,144 @@ type meter struct {
 	startWh, registerWh          float64
 	hasRegister, hasSessionStart bool
 
-	amps                [topology.PhaseCount]float64
-	watts               float64
-	ampsTime, wattsTime time.Time
+	// load has the gateway's time, which is zero without a usable sample.
+	load        load
+	reportCount int
+	// problem says why the latest sample of the load was not usable, or is empty.
+	problem string
 }
 
 func (m *meter) startSession(registerWh float64) {
 	m.startWh, m.registerWh, m.hasRegister, m.hasSessionStart = registerWh, registerWh, true, true
 }
 
-func (m *meter) record(now time.Time, values []meterValue) {
-	for _, value := range values {
-		isFresh := now.Sub(value.Timestamp).Abs() <= maxSampleAge
-		for index := range value.Samples {
-			sampled := &value.Samples[index]
-			number, isValid := sampled.getValue()
-			switch {
-			case !isValid:
-			case sampled.Measurand == "Current.Import" && isFresh:
-				m.recordCurrent(value.Timestamp, sampled.Phase, number)
-			case sampled.Phase != "":
-			case sampled.Measurand == "Power.Active.Import" && isFresh:
-				m.watts, m.wattsTime = number, value.Timestamp
-			case sampled.Measurand == "" || sampled.Measurand == "Energy.Active.Import.Register":
-				m.recordRegister(sampled.Context, number)
-			}
+func (m *meter) getEnergyWh() float64 {
+	return max(m.registerWh-m.startWh, 0)
+}
+
+func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockState) {
+	if values.hasStart {
+		m.startSession(values.startWh)
+	}
+	if values.hasRegister {
+		if m.registerWh = values.registerWh; !m.hasRegister {
+			m.startWh, m.hasRegister = values.registerWh, true
+		}
+		m.reportCount++
+	}
+	if values.load == (load{}) {
+		m.problem = cmp.Or(values.problem, m.problem)
+		return
+	}
+	sampledAt := values.load.sampledAt
+	if !sampledAt.IsZero() {
+		sampledAt = clock.convertTimestamp(now, sampledAt)
+	}
+	if now.Sub(sampledAt).Abs() > maxSampleAge {
+		m.problem = fmt.Sprintf("timestamp %.40q is not the present time", values.loadTimestamp)
+		return
+	}
+	m.load, m.problem = values.load, values.problem
+	m.load.sampledAt = sampledAt
+}
+
+// phaseAmps is the current on each phase.
+type phaseAmps struct {
+	amps [topology.PhaseCount]float64
+	// isLowerBound is set if the current may be higher.
+	isLowerBound bool
+	isKnown      bool
+	// problem says why an overdraw may go unnoticed, or is empty.
+	problem string
+}
+
+// getAmps never overstates the current, because a charger loses its trust by an overdraw.
+func (l *load) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
+	hasWatts, isSinglePhase := l.watts.hasPhases || l.watts.hasTotal, encoding.PhaseCount == 1
+	switch {
+	case encoding.MilliwattsPerAmp != 0 && hasWatts:
+		watts := max(l.watts.values[noPhase], l.watts.values[0]+l.watts.values[1]+l.watts.values[2])
+		result.amps[0] = watts * 1000 / float64(encoding.MilliwattsPerAmp)
+	case encoding.MilliwattsPerAmp != 0 && !l.sampledAt.IsZero():
+		// A DC charger's Current.Import is its output current.
+		return phaseAmps{problem: "ocpp.unit W needs Power.Active.Import"}
+	case l.amps.hasPhases || l.amps.hasTotal && isSinglePhase:
+		result.amps = l.amps.divideAmongPhases(encoding.PhaseCount, 1)
+	case l.amps.hasTotal || hasWatts && encoding.Voltage > 0:
+		// A current without a phase is the sum of the phases in some models, and their mean in others.
+		result.amps, result.isLowerBound = l.amps.divideAmongPhases(encoding.PhaseCount, 1), true
+		if fromPower := l.watts.divideAmongPhases(encoding.PhaseCount, highestVoltageFactor*float64(encoding.Voltage)); slices.Max(fromPower[:]) > result.amps[0] {
+			result.amps = fromPower
+		}
+		if !isSinglePhase && !l.watts.hasPhases {
+			result.problem = fmt.Sprintf("they have no phase, but the topology gives it %d, so only their mean is checked", encoding.PhaseCount)
+		}
+	default:
+		return phaseAmps{}
+	}
+	if amps := slices.Max(result.amps[:]); amps > topology.MaxChargerAmps {
+		return phaseAmps{problem: fmt.Sprintf("they amount to %.0f A, so their unit is wrong", amps)}
+	}
+	result.isKnown = true
+	return result
+}
+
+// divideAmongPhases returns the value of each phase divided by divisor. A value without a phase is divided equally.
+func (p *phaseValues) divideAmongPhases(phaseCount int32, divisor float64) (result [topology.PhaseCount]float64) {
+	for phase := range result {
+		if p.hasPhases {
+			result[phase] = p.values[phase] / divisor
+		} else if phase < int(phaseCount) {
+			result[phase] = p.values[noPhase] / float64(phaseCount) / divisor
 		}
 	}
-}
-
-// recordCurrent ignores a value without a phase, which may be the sum of three.
-func (m *meter) recordCurrent(sampledAt time.Time, phase string, amps float64) {
-	if index := slices.Index([]string{"L1", "L2", "L3"}, strings.TrimSuffix(phase, "-N")); index >= 0 {
-		m.amps[index], m.ampsTime = amps, sampledAt
-	}
-}
-
-func (m *meter) recordRegister(context string, registerWh float64) {
-	switch {
-	case context == "Transaction.Begin":
-		m.startSession(registerWh)
-	case !m.hasRegister:
-		m.startWh, m.hasRegister = registerWh, true
-	}
-	m.registerWh = registerWh
-}
-
-// getAmps returns the current on each phase and its time, which is zero without a
-// sample. A DC charger's Current.Import is its output current, so its power is used.
-func (m *meter) getAmps(encoding *chargerpb.OcppEncoding) ([topology.PhaseCount]float64, time.Time) {
-	if encoding.MilliwattsPerAmp == 0 {
-		return m.amps, m.ampsTime
-	}
-	amps := m.watts * 1000 / float64(encoding.MilliwattsPerAmp)
-	return [...]float64{amps, amps, amps}, m.wattsTime
+	return result
 }
 
 // fillMeasurement sums the outlets' currents, as of the oldest of their samples. The
 // station's own meter counts only if no outlet has a sample.
-func (s *station) fillMeasurement(extension *chargerpb.OcppStatus, encoding *chargerpb.OcppEncoding) {
+func (s *Session) fillMeasurement(extension *chargerpb.OcppStatus) {
+	if s.grants.encoding == nil {
+		return
+	}
 	var sums [topology.PhaseCount]float64
 	var oldest time.Time
-	for id := len(s.outlets) - 1; id >= 0; id-- {
-		amps, sampledAt := s.outlets[id].meter.getAmps(encoding)
-		if sampledAt.IsZero() || id == 0 && !oldest.IsZero() {
-			continue
-		}
-		for phase := range sums {
-			sums[phase] += amps[phase]
-		}
-		if oldest.IsZero() || sampledAt.Before(oldest) {
-			oldest = sampledAt
+	var problem string
+	newest := s.station.findNewestSample()
+	for id := len(s.station.outlets) - 1; id >= 0 && (id > 0 || oldest.IsZero()); id-- {
+		m := &s.station.outlets[id].meter
+		current := m.load.getAmps(s.grants.encoding)
+		problem = cmp.Or(problem, m.problem, current.problem)
+		switch {
+		case !current.isKnown:
+			if id > 0 && m.reportCount >= minReportsWithoutLoad && newest.IsZero() {
+				problem = cmp.Or(problem, "they have neither Current.Import nor Power.Active.Import")
+			}
+		case newest.Sub(m.load.sampledAt) > maxOutletLag:
+			extension.IsMeasurementLowerBound = true
+		default:
+			for phase := range sums {
+				sums[phase] += current.amps[phase]
+			}
+			if oldest.IsZero() || m.load.sampledAt.Before(oldest) {
+				oldest = m.load.sampledAt
+			}
+			extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || current.isLowerBound
 		}
 	}
 	if !oldest.IsZero() {
-		extension.MeasuredAmps = new(int32(math.Round(min(slices.Max(sums[:]), topology.MaxCircuitAmps))))
-		extension.MeasuredAt = oldest.UnixMicro()
+		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
 	}
+	if problem != "" {
+		extension.Warnings = append(extension.Warnings, fmt.Sprintf("sends meter samples that cannot be used to check its limit (%s)", problem))
+	}
+}
+
+func (s *station) findNewestSample() (newest time.Time) {
+	for id := range s.outlets {
+		if sampledAt := s.outlets[id].meter.load.sampledAt; sampledAt.After(newest) {
+			newest = sampledAt
+		}
+	}
+	return newest
 }

@@ -20,8 +20,13 @@ const (
 	leaseLevel = 1
 )
 
-// leaseBackdating keeps the guard from interrupting a vehicle when the clock is set back a little.
-const leaseBackdating = 120 * time.Second
+const (
+	// leaseBackdating keeps the guard from interrupting a vehicle when the clock is set back a little.
+	leaseBackdating = 120 * time.Second
+	// singleBackdating covers a clock in the wrong time zone, because nothing limits a
+	// charger before its only profile has begun.
+	singleBackdating = 15 * time.Hour
+)
 
 var guardStart = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -43,16 +48,59 @@ func newGuardProfile() Profile {
 	return Profile{ID: GuardProfileID, Level: guardLevel, Start: guardStart, Periods: []Period{{0, 0}}}
 }
 
-// newLeaseProfile returns the profile of a grant. Its limits never rise, so a clock
+// profileForm is a way to write a grant.
+type profileForm struct {
+	// isSingle takes the guard's id and level, so that a later guard replaces it.
+	isSingle bool
+	// usesTransactionDefault overrides the purpose of the grant's encoding.
+	usesTransactionDefault bool
+	// isConstant leaves out all periods but the first.
+	isConstant  bool
+	description string
+}
+
+// profileForms lists the forms in the order in which a setup tries them (O11). Only the first earns trust.
+var profileForms = []profileForm{
+	{},
+	{isSingle: true, description: "a single profile at stack level 0"},
+	{isSingle: true, usesTransactionDefault: true, description: "a TxDefaultProfile (see ocpp.limit_mode)"},
+	{isSingle: true, isConstant: true, description: "a profile of one period"},
+	{isSingle: true, usesTransactionDefault: true, isConstant: true, description: "a TxDefaultProfile of one period"},
+}
+
+// newProfile returns the profile of a grant. Its limits never rise, so a clock
 // that steps forward only lowers them.
-func newLeaseProfile(grant *chargerpb.Grant) Profile {
-	start := time.Unix(grant.Ocpp.Anchor, 0).Add(-leaseBackdating)
-	profile := Profile{ID: LeaseProfileID, Level: leaseLevel, Start: start, Periods: []Period{{0, grant.LimitAmps}}}
+func (f profileForm) newProfile(grant *chargerpb.Grant) Profile {
+	anchor := time.Unix(grant.Ocpp.Anchor, 0)
+	profile := Profile{ID: LeaseProfileID, Level: leaseLevel, Start: anchor.Add(-leaseBackdating), Periods: []Period{{0, grant.LimitAmps}}}
+	if f.isSingle {
+		profile.ID, profile.Level, profile.Start = GuardProfileID, guardLevel, anchor.Add(-singleBackdating)
+	}
+	if f.isConstant {
+		return profile
+	}
 	profile.lowerFrom(grant.ExpiresAt, grant.FallbackAmps)
 	for _, step := range grant.Steps {
 		profile.lowerFrom(step.Clock, step.MaxAmps)
 	}
 	return profile
+}
+
+func (f profileForm) encodeGrant(version Version, grant *chargerpb.Grant) jsontext.Value {
+	encoding := grant.Ocpp.Encoding
+	if f.usesTransactionDefault {
+		encoding = encoding.CloneVT()
+		encoding.UsesTransactionDefault = true
+	}
+	return f.newProfile(grant).Encode(version, encoding)
+}
+
+// findPauseStart returns when the limit becomes 0 A, or the zero time if it never does.
+func (p Profile) findPauseStart() time.Time {
+	if last := p.Periods[len(p.Periods)-1]; last.Amps == 0 {
+		return p.Start.Add(time.Duration(last.StartSeconds) * time.Second)
+	}
+	return time.Time{}
 }
 
 // lowerFrom limits the profile to amps from unixMicros on, rounded down to a second.

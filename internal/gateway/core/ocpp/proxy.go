@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -9,15 +10,13 @@ import (
 )
 
 const (
-	// upstreamCallPreemption is how long a grant waits for the reply to a call of the
-	// CSMS, which then counts as timed out. Its reply is still relayed.
-	upstreamCallPreemption = 500 * time.Millisecond
+	// upstreamCallTimeout is how long the reply to a call of the CSMS is still relayed.
+	upstreamCallTimeout = 2 * time.Minute
 	// upstreamReplyTimeout is how long a call that the gateway can answer waits for the CSMS.
 	upstreamReplyTimeout = 5 * time.Second
-	// HoldTimeout is how long any other call waits. A charger drops a billing message
-	// after a few timeouts, typically of 30 s or more, but keeps it while it is
-	// disconnected. So the gateway closes the connection first, and the charger's next
-	// one renews the lease.
+	// HoldTimeout is how long any other call waits, if it must not be answered with an error.
+	// Most chargers count a timeout, typically of 30 s or more, as a failed attempt, but not
+	// a disconnect. So the gateway closes the connection first, and the next one renews the lease.
 	HoldTimeout = 20 * time.Second
 	// maxQueuedCalls bounds the calls that wait in each direction. A station has a
 	// status for each connector, and otherwise one call at a time.
@@ -39,28 +38,48 @@ type proxyState struct {
 	generation int
 	rate       rateWindow
 	// requests holds the charger's calls that the CSMS has not answered, oldest first.
-	// Only the first is in flight.
 	requests []*request
+	// inFlight is the one that was sent at sentAt on the current connection, or nil.
+	inFlight *request
+	sentAt   time.Time
+	// isUnresponsive is set from a timeout until the next reply.
+	isUnresponsive bool
+	// late is the latest billing message whose reply may have missed the charger. Its
+	// repetition gets lateReply, so that the CSMS does not record it twice.
+	late      *request
+	lateReply Frame
+	// fault says why the CSMS cannot be used although it is up, or is empty.
+	fault string
 	// calls holds the CSMS's calls that have not been sent.
 	calls []*call
-	// abandoned is the latest call of the CSMS that timed out.
-	abandoned *call
 }
 
 // request is a CALL of the charger.
 type request struct {
-	frame      Frame
+	frame Frame
+	// replyID and receivedAt are those of its latest repetition.
+	replyID    string
 	receivedAt time.Time
-	// sentAt is zero until it is sent on the current connection to the CSMS.
-	sentAt time.Time
+	// isBilling is set for a message of a transaction, which the charger repeats after an error.
+	isBilling bool
 	// isAnswered is set if the gateway has answered. The CSMS is still to learn of it.
 	isAnswered bool
+	// isDropped is set if the charger will not repeat it.
+	isDropped bool
+	// These count the errors with which the CSMS has answered it.
+	firstErrorAt   time.Time
+	rejectionCount int
+}
+
+// repeats reports whether r is another attempt at earlier, which may be nil.
+func (r *request) repeats(earlier *request) bool {
+	return earlier != nil && r.frame.Action == earlier.frame.Action && bytes.Equal(r.frame.Payload, earlier.frame.Payload)
 }
 
 // canAnswerLocally is true for the calls without which a charger stops working, and
 // of which only the latest matters to the CSMS.
 func (r *request) canAnswerLocally() bool {
-	return slices.Contains([]string{"BootNotification", "Heartbeat", "StatusNotification"}, r.frame.Action)
+	return slices.Contains([]string{bootAction, "Heartbeat", "StatusNotification"}, r.frame.Action)
 }
 
 // supersedes reports whether the CSMS needs no older once it has r.
@@ -70,7 +89,7 @@ func (r *request) supersedes(older *request) bool {
 		EVSEID      int32 `json:"evseId"`
 	}
 	var own, other subject
-	return older.isAnswered && older.sentAt.IsZero() && older.frame.Action == r.frame.Action &&
+	return older.isAnswered && older.canAnswerLocally() && older.frame.Action == r.frame.Action &&
 		json.Unmarshal(r.frame.Payload, &own) == nil && json.Unmarshal(older.frame.Payload, &other) == nil && own == other
 }
 
@@ -79,13 +98,15 @@ func (r *request) supersedes(older *request) bool {
 func (s *Session) HandleUpstreamState(isOpen bool) {
 	p := &s.proxy
 	if p.state = upstreamDown; isOpen {
-		p.state = upstreamOpen
+		p.state, p.fault = upstreamOpen, ""
 	}
 	p.generation++
-	p.calls = nil
-	for _, pending := range p.requests {
-		pending.sentAt = time.Time{}
-	}
+	p.calls, p.inFlight = nil, nil
+}
+
+// HandleVersionMismatch records that the CSMS has refused the session's version.
+func (s *Session) HandleVersionMismatch() {
+	s.proxy.fault, s.isStatusDue = fmt.Sprintf("speaks %s, which the CSMS refuses, so nothing is relayed", s.config.Version), true
 }
 
 // HandleUpstreamMessage processes a message from the CSMS without retaining it.
@@ -96,11 +117,8 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 	case p.state != upstreamOpen:
 	case err != nil:
 		s.failUpstream(fmt.Errorf("%w: %w", ErrMalformed, err))
-	case frame.Type != TypeCall && len(p.requests) > 0 && frame.ID == p.requests[0].frame.ID:
-		answered := p.requests[0]
-		if p.requests = p.requests[1:]; !answered.isAnswered {
-			s.replyToCharger(now, answered.frame.Action, frame)
-		}
+	case frame.Type != TypeCall && p.inFlight != nil && frame.ID == p.inFlight.frame.ID:
+		s.handleUpstreamReply(now, frame)
 	case !p.rate.admit(now, len(message)) || len(p.calls) >= maxQueuedCalls:
 		s.failUpstream(newRateLimitError())
 	case frame.Type == TypeCall:
@@ -108,15 +126,52 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 	}
 }
 
+func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
+	p, answered := &s.proxy, s.proxy.inFlight
+	p.removeRequest(answered)
+	p.inFlight, p.isUnresponsive = nil, false
+	if answered.isBilling && reply.Type == TypeResult && answered == s.outage.failed {
+		p.late, p.lateReply = answered, reply
+	}
+	if answered.isAnswered {
+		s.isStatusDue = true // It may have been in the handover.
+	} else {
+		s.relayReply(now, answered, reply)
+	}
+}
+
+func (p *proxyState) removeRequest(removed *request) {
+	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool { return r == removed })
+}
+
+func (s *Session) answerRequest(now time.Time, pending *request, reply Frame) {
+	pending.isAnswered, reply.ID = true, pending.replyID
+	s.replyToCharger(now, pending.frame.Action, reply)
+}
+
 func (s *Session) failUpstream(cause error) {
 	s.output.UpstreamFailure, s.output.ToUpstream = cause, nil
 	s.HandleUpstreamState(false)
 }
 
-func (s *Session) queueForUpstream(now time.Time, frame Frame) {
+func (s *Session) queueForUpstream(now time.Time, added *request) {
 	p := &s.proxy
-	added := &request{frame: frame, receivedAt: now}
-	p.requests = append(slices.DeleteFunc(p.requests, added.supersedes), added)
+	if added.repeats(p.late) {
+		s.relayReply(now, added, p.lateReply)
+		return
+	}
+	if added.isBilling {
+		p.late, p.lateReply = nil, Frame{}
+	}
+	if failed := s.outage.failed; added.repeats(failed) {
+		failed.replyID, failed.receivedAt, failed.isAnswered, added = added.replyID, now, false, failed
+	} else {
+		s.observeNextCall(added)
+	}
+	p.requests = slices.DeleteFunc(p.requests, func(older *request) bool { return older != p.inFlight && added.supersedes(older) })
+	if !slices.Contains(p.requests, added) {
+		p.requests = append(p.requests, added)
+	}
 	byteCount := 0
 	for _, pending := range p.requests {
 		byteCount += len(pending.frame.Payload)
@@ -128,49 +183,26 @@ func (s *Session) queueForUpstream(now time.Time, frame Frame) {
 
 func (s *Session) stepProxy(now time.Time) {
 	p := &s.proxy
-	for _, pending := range p.requests {
-		switch {
-		case pending.isAnswered:
-		case !pending.canAnswerLocally():
-			if now.Sub(pending.receivedAt) >= HoldTimeout {
-				s.output.Failure = fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, pending.frame.Action, HoldTimeout)
-			}
-		case p.state == upstreamDown || now.Sub(pending.receivedAt) >= upstreamReplyTimeout:
-			pending.isAnswered = true
-			s.replyToCharger(now, pending.frame.Action, getStandaloneReply(s.config.Version, pending.frame))
+	if expired := p.inFlight; expired != nil && s.isDue(now, p.sentAt.Add(HoldTimeout)) {
+		s.failUpstream(fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, expired.frame.Action, HoldTimeout))
+		if p.isUnresponsive = true; expired.frame.Action != bootAction {
+			// One message that the CSMS never answers must not block the others.
+			p.removeRequest(expired)
+			p.requests = append(p.requests, expired)
 		}
 	}
-	if len(p.requests) == 0 || p.state != upstreamOpen {
-		return
-	}
-	if first := p.requests[0]; first.sentAt.IsZero() {
-		first.sentAt = now
-		s.sendToUpstream(first.frame)
-	} else if now.Sub(first.sentAt) >= HoldTimeout {
-		s.failUpstream(fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, first.frame.Action, HoldTimeout))
-	}
-}
-
-// limitDeadline returns the earlier of deadline and the next timeout of stepProxy.
-func (p *proxyState) limitDeadline(deadline time.Time) time.Time {
-	limit := func(timeout time.Time) {
-		if timeout.Before(deadline) {
-			deadline = timeout
+	p.requests = slices.DeleteFunc(p.requests, func(pending *request) bool {
+		if !pending.isAnswered {
+			s.answerWithoutUpstream(now, pending)
 		}
+		// Any other call is a question, whose answer the charger no longer waits for.
+		return pending.isAnswered && !pending.isBilling && !pending.isDropped && !pending.canAnswerLocally()
+	})
+	if p.state == upstreamOpen && p.inFlight == nil && len(p.requests) > 0 {
+		p.inFlight, p.sentAt = p.requests[0], now
+		s.sendToUpstream(p.inFlight.frame)
+		s.scheduleStep(now.Add(HoldTimeout))
 	}
-	for _, pending := range p.requests {
-		if !pending.sentAt.IsZero() {
-			limit(pending.sentAt.Add(HoldTimeout))
-		}
-		switch {
-		case pending.isAnswered:
-		case pending.canAnswerLocally():
-			limit(pending.receivedAt.Add(upstreamReplyTimeout))
-		default:
-			limit(pending.receivedAt.Add(HoldTimeout))
-		}
-	}
-	return deadline
 }
 
 func (s *Session) sendToUpstream(frame Frame) {
@@ -181,16 +213,9 @@ func (s *Session) sendToUpstream(frame Frame) {
 // ids. With the CSMS's id, its late reply could pass for the acceptance of a grant.
 func (s *Session) relayUpstreamCall(action string, payload []byte, handleReply func(Frame)) {
 	generation := s.proxy.generation
-	s.proxy.calls = append(s.proxy.calls, &call{action: action, payload: payload, isUpstream: true, handleReply: func(_ time.Time, reply Frame) {
-		if generation == s.proxy.generation {
+	s.proxy.calls = append(s.proxy.calls, &call{kind: upstreamCall, action: action, payload: payload, handleReply: func(_ time.Time, reply Frame) {
+		if generation == s.proxy.generation && !isTimeout(reply) {
 			handleReply(reply)
 		}
 	}})
-}
-
-func (p *proxyState) handleLateReply(now time.Time, reply Frame) {
-	if late := p.abandoned; late != nil && late.id == reply.ID {
-		p.abandoned = nil
-		late.handleReply(now, reply)
-	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // newProxyHarness returns a charger at 20 A whose calls the CSMS has all answered.
-func newProxyHarness(t *testing.T, version ocpp.Version) *harness {
-	h := newHarness(t, version, func(h *harness, _ *ocppcharger.Config) { h.config.Proxy = &ocpp.ProxyPolicy{} })
+func newProxyHarness(t *testing.T, version ocpp.Version, quirks ...ocppcharger.Quirk) *harness {
+	h := newHarness(t, version, withQuirks(quirks...), func(h *harness, _ *ocppcharger.Config) { h.config.Proxy = &ocpp.ProxyPolicy{} })
 	h.openUpstream()
 	h.sendGrant(20, 6)
 	h.answerUpstream()
@@ -75,6 +75,7 @@ func TestCSMSCannotLiftALimit(t *testing.T) {
 			{"ClearChargingProfile", fmt.Sprintf(`{"chargingProfilePurpose":%q}`, maximum), "Unknown"},
 			{"ChangeConfiguration", `{"key":"AuthorizationKey","value":"x"}`, "Rejected"},
 			{"SetVariables", `{"setVariableData":[{"component":{"name":"TxCtrlr"}},{"component":{"name":"ClockCtrlr"}}]}`, "SecurityError"},
+			{"ChangeConfiguration", `{"key":"TransactionMessageAttempts","value":"3"}`, "Rejected"},
 			{"UpdateFirmware", `{}`, "SecurityError"},
 			{"DataTransfer", `{"vendorId":"x"}`, "SecurityError"},
 			{"Reset", `{"type":"Soft"}`, "NotImplemented"},
@@ -120,7 +121,7 @@ func TestLateReplyToTheCSMSAcknowledgesNoGrant(t *testing.T) {
 }
 
 func TestOutageOfTheCSMSLosesNoBillingMessage(t *testing.T) {
-	h := newProxyHarness(t, ocpp.Version16)
+	h := newProxyHarness(t, ocpp.Version16, ocppcharger.FixedAttempts)
 	h.session.HandleUpstreamState(false)
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
 	h.advance(ocpp.HoldTimeout - time.Second)

@@ -44,7 +44,7 @@ func newFailure(format string, arguments ...any) error {
 // It stops at the first experiment that fails, and passes each outcome to report.
 func Qualify(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report func(experiment string, failure error)) (Qualification, error) {
 	q := &qualifier{link: link, model: model, encoding: &chargerpb.OcppEncoding{
-		Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: milliwattsPerAmp,
+		Divisor: 1, ConnectorCount: 1, PhaseCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: milliwattsPerAmp,
 	}}
 	q.model.Trust = topology.TrustUncontrolled
 	experiments := []struct {
@@ -89,11 +89,11 @@ func (q *qualifier) testSetup() error {
 	if err := q.waitForBoot(); err != nil {
 		return err
 	}
-	q.model.FirmwareVersion = q.session.firmwareVersion
+	q.model.FirmwareVersion = q.session.boot.firmwareVersion
 	err := q.setUp()
 	if errors.As(err, &experimentFailure{}) {
 		q.encoding = &chargerpb.OcppEncoding{
-			Divisor: 1, ConnectorCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: q.encoding.MilliwattsPerAmp, UsesTransactionDefault: true,
+			Divisor: 1, ConnectorCount: 1, PhaseCount: 1, ReadingPeriodSeconds: 1, MilliwattsPerAmp: q.encoding.MilliwattsPerAmp, UsesTransactionDefault: true,
 		}
 		if q.setUp() == nil {
 			err, q.model.LimitMode = nil, topology.LimitTransactionDefault
@@ -226,7 +226,7 @@ func (q *qualifier) getLowWatts() float64 {
 	}
 	phaseCount := 0
 	for phase := range topology.PhaseCount {
-		if slices.ContainsFunc(q.session.station.outlets, func(o outlet) bool { return o.meter.amps[phase] > toleranceAmps }) {
+		if slices.ContainsFunc(q.session.station.outlets, func(o outlet) bool { return o.meter.load.getAmps(q.encoding).amps[phase] > toleranceAmps }) {
 			phaseCount++
 		}
 	}

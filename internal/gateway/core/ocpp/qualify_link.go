@@ -86,6 +86,7 @@ func (q *qualifier) waitUntil(timeout time.Duration, isDone func() bool) (isMet 
 				q.heartbeatID, q.delaysHeartbeat = frame.ID, false
 			}
 			q.session.HandleMessage(q.link.Now(), event.Message)
+			q.session.boot.awaitsOwner = false
 		}
 	}
 }
@@ -118,7 +119,7 @@ func (q *qualifier) withholdReplies(duration time.Duration) error {
 // waitForBoot returns after a clock reading on a connection with a BootNotification.
 func (q *qualifier) waitForBoot() error {
 	for end := q.link.Now().Add(rebootTimeout); ; {
-		isMet, err := q.waitUntil(end.Sub(q.link.Now()), func() bool { return q.status != nil && q.session.firmwareVersion != "" })
+		isMet, err := q.waitUntil(end.Sub(q.link.Now()), func() bool { return q.status != nil && q.session.boot.firmwareVersion != "" })
 		switch {
 		case errors.Is(err, errReconnected):
 		case errors.Is(err, ErrReplyTimeout):
@@ -150,13 +151,15 @@ func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool
 	q.session.HandleGrant(q.link.Now(), grant)
 	isRefused := func() bool { return q.status.Ocpp.Refusal.GetSequence() == q.sequence }
 	isMet, err := q.waitUntil(stepTimeout, func() bool {
-		return isRefused() || q.status.Sequence == q.sequence && (!isSetup || q.status.Ocpp.IsSetUp)
+		return isRefused() || q.status.Sequence == q.sequence && (!isSetup || q.status.Ocpp.IsSetUp || q.status.Ocpp.SetupFailure != "")
 	})
 	switch {
 	case err != nil:
 		return err
 	case isRefused():
 		return newFailure("%s", q.status.Ocpp.Refusal.Description)
+	case q.status.Ocpp.SetupFailure != "":
+		return newFailure("%s", q.status.Ocpp.SetupFailure)
 	case !isMet:
 		return newFailure("it has not accepted %d A within %v", limitAmps, stepTimeout)
 	}
@@ -166,7 +169,7 @@ func (q *qualifier) sendGrant(limitAmps int32, lease time.Duration, isSetup bool
 // callCharger returns after any reply.
 func (q *qualifier) callCharger(action string, payload jsontext.Value) error {
 	isAnswered := false
-	q.session.background = append(q.session.background,
+	q.session.calls.background = append(q.session.calls.background,
 		&call{action: action, payload: payload, handleReply: func(time.Time, Frame) { isAnswered = true }})
 	_, err := q.waitUntil(stepTimeout, func() bool { return isAnswered })
 	return err
@@ -175,7 +178,7 @@ func (q *qualifier) callCharger(action string, payload jsontext.Value) error {
 // waitForSample passes isDone each measurement that was taken after start.
 func (q *qualifier) waitForSample(start time.Time, timeout time.Duration, isDone func(amps int32) bool) (isMet bool, err error) {
 	for end := q.link.Now().Add(timeout); err == nil && !isMet && q.link.Now().Before(end); {
-		if len(q.session.background) == 0 {
+		if len(q.session.calls.background) == 0 {
 			q.session.queueTrigger("MeterValues", "")
 		}
 		isMet, err = q.waitUntil(samplePeriod, func() bool {

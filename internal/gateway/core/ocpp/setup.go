@@ -1,108 +1,186 @@
 package ocpp
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// maxStackLevel bounds the calls of a setup.
-const maxStackLevel = 1000
+const (
+	// maxStackLevel bounds the calls of a setup.
+	maxStackLevel = 1000
+	// A failed setup is resumed after a delay that doubles in this range.
+	minSetupDelay = time.Second
+	maxSetupDelay = time.Minute
+)
 
 // setupState is the progress of a setup (O6). A setup follows an accepted lease: it
 // writes the guard, and then clears each level above the lease. Clearing the whole
 // purpose would take one call, but leave the charger unlimited until the next.
-type setupState int
+type setupState struct {
+	// hasLease is set once the charger has accepted the first of profileForms.
+	hasLease bool
+	// hasGuard keeps a retry from writing the guard again, because a failed write deletes it.
+	hasGuard bool
+	isDone   bool
+	// formIndex selects the form of the next grant from profileForms.
+	formIndex int
+	// hasClearedLeaseLevel is set once nothing is left at the lease's level.
+	hasClearedLeaseLevel bool
 
-const (
-	setupNotStarted setupState = iota
-	setupRunning
-	// setupDone lasts for the connection, because a failed write deletes the guard.
-	setupDone
-)
-
-func (s *Session) startSetup(grant *chargerpb.Grant) {
-	s.grants.setup = setupRunning
-	s.writeGuard(grant, true)
+	failure    string
+	retryAt    time.Time
+	retryDelay time.Duration
 }
 
-// queueSetupCall runs handleReply unless another purpose has made the setup obsolete.
-func (s *Session) queueSetupCall(grant *chargerpb.Grant, action string, payload []byte, handleReply func(Frame)) {
-	s.background = append(s.background, &call{action: action, payload: payload, handleReply: func(_ time.Time, reply Frame) {
-		if grant.Ocpp.Encoding.UsesTransactionDefault == s.grants.encoding.UsesTransactionDefault {
-			handleReply(reply)
+// resetSetup cancels the setup. The next grant with is_setup starts another.
+func (s *Session) resetSetup() {
+	s.setup = setupState{}
+	s.calls.background = slices.DeleteFunc(s.calls.background, func(c *call) bool { return c.isOfSetup })
+	for _, sent := range slices.Concat(s.calls.unanswered, s.calls.urgent) {
+		if sent.isOfSetup {
+			sent.handleReply = nil
 		}
-	}})
-}
-
-// abortSetup blames the latest grant, because that is the one that the owner awaits.
-func (s *Session) abortSetup(action string, reply Frame) {
-	s.grants.setup = setupNotStarted
-	s.recordRefusal(s.grants.highest, action, reply)
-}
-
-func (s *Session) writeGuard(grant *chargerpb.Grant, mayRetry bool) {
-	version, encoding := s.config.Version, grant.Ocpp.Encoding
-	s.queueSetupCall(grant, setProfileAction, newGuardProfile().Encode(version, encoding), func(reply Frame) {
-		switch {
-		case reply.IsAccepted():
-			s.readHighestLevel(grant)
-		case mayRetry:
-			s.queueClear(grant, clearCriteria{purpose: getPurpose(version, encoding), level: new(int32(guardLevel))},
-				func() { s.writeGuard(grant, false) })
-		default:
-			s.abortSetup(setProfileAction+" of the guard", reply)
-		}
-	})
-}
-
-func (s *Session) readHighestLevel(grant *chargerpb.Grant) {
-	version := s.config.Version
-	action := version.choose("GetConfiguration", "GetVariables")
-	payload := version.choose(`{"key":["ChargeProfileMaxStackLevel"]}`,
-		`{"getVariableData":[{"component":{"name":"SmartChargingCtrlr"},"variable":{"name":"ProfileStackLevel"}}]}`)
-	s.queueSetupCall(grant, action, []byte(payload), func(reply Frame) {
-		highestLevel, err := strconv.Atoi(ParseSettingValue(reply))
-		if err != nil || highestLevel > maxStackLevel {
-			s.abortSetup(action+" of the highest stack level", reply)
-			return
-		}
-		s.clearAll(grant, listForeignProfiles(version, grant.Ocpp.Encoding, int32(highestLevel)))
-	})
-}
-
-// ParseSettingValue returns the value in a reply to GetConfiguration or GetVariables
-// for one setting, or "" if it has none.
-func ParseSettingValue(reply Frame) string {
-	var result struct {
-		Keys []struct {
-			Value string `json:"value"`
-		} `json:"configurationKey"`
-		Variables []struct {
-			Value string `json:"attributeValue"`
-		} `json:"getVariableResult"`
 	}
+}
+
+// queueSetupCall goes before the other background calls, which a charger may leave unanswered.
+func (s *Session) queueSetupCall(added *call) {
+	added.isOfSetup = true
+	s.calls.background = slices.Insert(s.calls.background, 0, added)
+}
+
+// tryOtherForm reports whether a refused grant gets another attempt (O11). The other forms
+// replace the guard, so they are only for a charger that has accepted no lease in this setup.
+func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
+	u := &s.setup
 	switch {
-	case reply.Type != TypeResult || json.Unmarshal(reply.Payload, &result) != nil:
-		return ""
-	case len(result.Keys) == 1:
-		return result.Keys[0].Value
-	case len(result.Variables) == 1:
-		return result.Variables[0].Value
+	case !grant.Ocpp.IsSetup || !s.grants.highest.Ocpp.IsSetup || u.hasLease:
+		return false
+	case !u.hasClearedLeaseLevel && !isUnsupported(reply):
+		// Some models reject a profile for a level that a foreign one holds.
+		u.hasClearedLeaseLevel = true
+		s.calls.urgent = append(s.calls.urgent, s.newClearCall(s.selectLevel(leaseLevel)))
+	case u.formIndex+1 < len(profileForms):
+		u.formIndex++
+	default:
+		u.formIndex = 0
+		return false
 	}
-	return ""
+	s.grants.unsent = s.grants.highest
+	return true
+}
+
+// startSetup follows the acceptance of a grant with is_setup.
+func (s *Session) startSetup(now time.Time, form profileForm) {
+	switch u := &s.setup; {
+	case !form.isSingle && !u.hasLease:
+		u.hasLease, u.hasClearedLeaseLevel, u.formIndex, u.retryAt = true, false, 0, time.Time{}
+		s.readHighestLevel()
+	case !form.isSingle:
+	case u.hasLease && !u.hasClearedLeaseLevel:
+		// The charger has accepted a lease above its highest level, which may override this profile.
+		u.hasClearedLeaseLevel = true
+		s.queueClear(s.selectLevel(leaseLevel), func() {})
+	case !u.hasLease && u.retryAt.IsZero():
+		s.failSetup(now, "it accepts only %s, and so has no guard", form.description)
+	}
+}
+
+func (s *Session) failSetup(now time.Time, format string, arguments ...any) {
+	u := &s.setup
+	u.retryDelay = min(max(2*u.retryDelay, minSetupDelay), maxSetupDelay)
+	u.failure, u.retryAt, s.isStatusDue = fmt.Sprintf(format, arguments...), now.Add(u.retryDelay), true
+}
+
+// stepSetup resumes a failed setup. It repeats no write that the charger has accepted.
+func (s *Session) stepSetup(now time.Time) {
+	u, grant := &s.setup, s.grants.accepted
+	if grant != s.grants.highest || !s.isDue(now, u.retryAt) {
+		return
+	}
+	if u.retryAt = (time.Time{}); u.hasLease {
+		s.readHighestLevel()
+		return
+	}
+	retry := s.newGrantCall(grant, profileForms[0])
+	retry.isOfSetup, retry.handleReply = true, func(now time.Time, reply Frame) {
+		if reply.IsAccepted() {
+			s.startSetup(now, profileForms[0])
+		} else {
+			s.failSetup(now, "%s", u.failure)
+		}
+	}
+	// No later grant may get ahead of this one (O1).
+	s.calls.urgent = append(s.calls.urgent, retry)
+}
+
+func (s *Session) readHighestLevel() {
+	s.queueSetupCall(s.newSettingRead(stackLevelSetting, func(now time.Time, value string, reply Frame) {
+		highestLevel, err := strconv.ParseUint(value, 10, 32)
+		finishSetup := func(now time.Time) {
+			if err != nil || highestLevel > maxStackLevel {
+				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(stackLevelSetting, value, reply))
+			} else {
+				s.clearAll(s.listForeignProfiles(int32(highestLevel)))
+			}
+		}
+		switch {
+		case err == nil && highestLevel < leaseLevel:
+			s.setup.formIndex, s.grants.unsent, s.isStatusDue = 1, s.grants.highest, true
+			s.setup.failure = "it has only stack level 0, and so no guard"
+		case s.setup.hasGuard:
+			finishSetup(now)
+		default:
+			s.writeGuard(true, finishSetup)
+		}
+	}))
+}
+
+// writeGuard calls next once the charger holds the guard.
+func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
+	s.queueSetupCall(s.newGuardCall(func(now time.Time) {
+		switch {
+		case s.grants.guardFailure == "":
+			s.setup.hasGuard = true
+			next(now)
+		case mayRetry:
+			s.grants.guardFailure = ""
+			s.queueClear(s.selectLevel(guardLevel), func() { s.writeGuard(false, next) })
+		default:
+			s.failSetup(now, "%s", s.grants.guardFailure)
+		}
+	}))
+}
+
+// renewGuard directly follows an accepted lease, which limits the charger if the write fails.
+func (s *Session) renewGuard() {
+	s.calls.urgent = append(s.calls.urgent, s.newGuardCall(func(time.Time) { s.isStatusDue = true }))
+}
+
+func (s *Session) newGuardCall(next func(now time.Time)) *call {
+	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
+	return &call{kind: profileCall, action: setProfileAction, payload: payload, handleReply: func(now time.Time, reply Frame) {
+		if s.grants.guardFailure = ""; !reply.IsAccepted() {
+			s.grants.guardFailure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
+		}
+		next(now)
+	}}
+}
+
+func (s *Session) selectLevel(level int32) clearCriteria {
+	return clearCriteria{purpose: getPurpose(s.config.Version, s.grants.encoding), level: &level}
 }
 
 // listForeignProfiles selects every profile that would take precedence over the lease.
-func listForeignProfiles(version Version, encoding *chargerpb.OcppEncoding, highestLevel int32) []clearCriteria {
-	var list []clearCriteria
+func (s *Session) listForeignProfiles(highestLevel int32) (list []clearCriteria) {
 	for level := int32(leaseLevel + 1); level <= highestLevel; level++ {
-		list = append(list, clearCriteria{purpose: getPurpose(version, encoding), level: new(level)})
+		list = append(list, s.selectLevel(level))
 	}
-	if encoding.UsesTransactionDefault {
+	if encoding := s.grants.encoding; encoding.UsesTransactionDefault {
 		list = append(list, clearCriteria{purpose: purposeTransaction})
 		for index := range encoding.ConnectorCount {
 			list = append(list, clearCriteria{purpose: purposeTransactionDefault, connector: new(index + 1)})
@@ -111,21 +189,27 @@ func listForeignProfiles(version Version, encoding *chargerpb.OcppEncoding, high
 	return list
 }
 
-func (s *Session) clearAll(grant *chargerpb.Grant, remaining []clearCriteria) {
+func (s *Session) clearAll(remaining []clearCriteria) {
 	if len(remaining) == 0 {
-		s.grants.setup, s.isStatusDue = setupDone, true
+		s.setup.isDone, s.setup.failure, s.isStatusDue = true, "", true
 		return
 	}
-	s.queueClear(grant, remaining[0], func() { s.clearAll(grant, remaining[1:]) })
+	s.queueClear(remaining[0], func() { s.clearAll(remaining[1:]) })
+}
+
+func (s *Session) newClearCall(criteria clearCriteria) *call {
+	return &call{action: clearProfileAction, payload: criteria.encode(s.config.Version)}
 }
 
 // queueClear calls next once the charger holds no profile that matches criteria.
-func (s *Session) queueClear(grant *chargerpb.Grant, criteria clearCriteria, next func()) {
-	s.queueSetupCall(grant, clearProfileAction, criteria.encode(s.config.Version), func(reply Frame) {
+func (s *Session) queueClear(criteria clearCriteria, next func()) {
+	added := s.newClearCall(criteria)
+	added.handleReply = func(now time.Time, reply Frame) {
 		if reply.IsAccepted() || reply.GetStatus() == "Unknown" {
 			next()
 		} else {
-			s.abortSetup(clearProfileAction, reply)
+			s.failSetup(now, "its setup cannot remove foreign profiles (%s: %s)", clearProfileAction, reply.GetStatus())
 		}
-	})
+	}
+	s.queueSetupCall(added)
 }

@@ -3,7 +3,6 @@ package ocpp
 import (
 	"hash/crc32"
 	"math"
-	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -57,20 +56,6 @@ var standaloneResults = map[Version]map[string]string{
 		"StatusNotification":                `{}`,
 		"TransactionEvent":                  `{"idTokenInfo":{"status":"Accepted"}}`,
 	},
-}
-
-// handleCall processes a CALL of the charger.
-func (s *Session) handleCall(now time.Time, request Frame) {
-	err := s.observeCall(now, request)
-	switch {
-	case s.config.Proxy != nil:
-		// The CSMS may understand a billing message that the gateway does not.
-		s.queueForUpstream(now, request)
-	case err != nil:
-		s.sendToCharger(NewError(request.ID, s.config.Version.choose("FormationViolation", "FormatViolation"), "the payload does not match the schema"))
-	default:
-		s.replyToCharger(now, request.Action, getStandaloneReply(s.config.Version, request))
-	}
 }
 
 func getStandaloneReply(version Version, request Frame) Frame {

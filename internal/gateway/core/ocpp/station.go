@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -17,10 +18,6 @@ const (
 	demandNone    = chargerpb.OcppDemand_OCPP_DEMAND_NONE
 	demandMinimum = chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM
 	demandMaximum = chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM
-
-	maxFirmwareVersionLength = 50
-	// guardYear sorts after the timestamps of an unset clock.
-	guardYear = "2020"
 )
 
 // station is what a charger has reported of its vehicles on one connection.
@@ -30,16 +27,27 @@ type station struct {
 	outlets []outlet
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
+	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
+	startingOutletID int32
+	// earlyEnds holds the ends of transactions that began on an earlier connection, until the handover.
+	earlyEnds []*report
 }
 
 // outlet serves one vehicle at a time.
 type outlet struct {
 	demand chargerpb.OcppDemand
+	// queuedDemand is from the latest event out of the charger's queue. It applies once that
+	// queue is empty, or the end of an earlier session would pause the present vehicle.
+	queuedDemand chargerpb.OcppDemand
 	// occupiedMask has a bit for each occupied connector of an EVSE.
 	occupiedMask uint32
-	// transactionID finds the EVSE, which only a transaction's first event must name.
-	transactionID string
-	meter         meter
+	// isVacant is set while the latest status shows no usable vehicle, and vacantAt is its time.
+	isVacant bool
+	vacantAt time.Time
+	// previousEnergyWh is the energy of the last session.
+	previousEnergyWh float64
+	transaction      transaction
+	meter            meter
 }
 
 // getOutlet returns nil for an id that no station has.
@@ -55,91 +63,133 @@ func (s *station) getOutlet(id int32) *outlet {
 
 // report has the fields of all the calls that the session observes, in both versions.
 type report struct {
-	FirmwareVersion string `json:"firmwareVersion"`
+	FirmwareVersion text `json:"firmwareVersion"`
 	ChargingStation struct {
-		FirmwareVersion string `json:"firmwareVersion"`
+		FirmwareVersion text `json:"firmwareVersion"`
 	} `json:"chargingStation"`
 
-	ConnectorID     int32  `json:"connectorId"`
-	EVSEID          int32  `json:"evseId"`
-	Status          string `json:"status"`
-	ConnectorStatus string `json:"connectorStatus"`
-	Timestamp       string `json:"timestamp"`
+	ConnectorID     text `json:"connectorId"`
+	EVSEID          text `json:"evseId"`
+	Status          text `json:"status"`
+	ConnectorStatus text `json:"connectorStatus"`
+	Timestamp       text `json:"timestamp"`
 
-	MeterStart  float64      `json:"meterStart"`
-	MeterValues []meterValue `json:"meterValue"`
+	MeterStart    text           `json:"meterStart"`
+	MeterValues   meterValues    `json:"meterValue"`
+	TransactionID jsontext.Value `json:"transactionId"`
+	IDTag         jsontext.Value `json:"idTag"`
+	Reason        text           `json:"reason"`
 
-	EventType string `json:"eventType"`
-	IsOffline bool   `json:"offline"`
-	EVSE      struct {
-		ID int32 `json:"id"`
+	EventType     text           `json:"eventType"`
+	TriggerReason text           `json:"triggerReason"`
+	Offline       text           `json:"offline"`
+	IDToken       jsontext.Value `json:"idToken"`
+	EVSE          struct {
+		ID text `json:"id"`
 	} `json:"evse"`
 	TransactionInfo struct {
-		TransactionID string `json:"transactionId"`
-		ChargingState string `json:"chargingState"`
+		TransactionID jsontext.Value `json:"transactionId"`
+		ChargingState text           `json:"chargingState"`
+		StoppedReason text           `json:"stoppedReason"`
 	} `json:"transactionInfo"`
+
+	// occurredAt is the timestamp by the gateway's clock, or the time of arrival without one.
+	occurredAt time.Time
+	// isQueued is set for a message that has waited in the charger, and so may be outdated.
+	isQueued bool
 }
 
 var observers = map[string]func(*Session, time.Time, *report){
-	"BootNotification":   (*Session).observeBoot,
+	bootAction:           (*Session).observeBoot,
 	"StatusNotification": (*Session).observeStatus,
+	"Authorize":          (*Session).observeAuthorize,
 	"StartTransaction":   (*Session).observeStart,
+	"StopTransaction":    (*Session).observeEnd,
 	"MeterValues":        (*Session).observeMeterValues,
 	"TransactionEvent":   (*Session).observeTransactionEvent,
 }
 
-func (s *Session) observeCall(now time.Time, request Frame) error {
-	observe := observers[request.Action]
-	if observe == nil {
-		return nil
-	}
-	var decoded report
-	if err := json.Unmarshal(request.Payload, &decoded); err != nil {
-		return err
-	}
-	observe(s, now, &decoded)
-	s.isStatusDue = true
-	return nil
-}
-
-func (s *Session) observeBoot(_ time.Time, boot *report) {
-	version := cmp.Or(boot.FirmwareVersion, boot.ChargingStation.FirmwareVersion, "unknown")
-	s.firmwareVersion = fmt.Sprintf("%.*s", maxFirmwareVersionLength, version)
-}
-
-func (s *Session) observeStatus(_ time.Time, notification *report) {
-	// MicroOcpp sends a status from before its boot after the current one.
-	if notification.Timestamp >= guardYear {
-		s.station.hasSetClock = true
-	} else if notification.Timestamp != "" && s.station.hasSetClock {
-		return
-	}
-	if s.config.Version == Version16 {
-		if o := s.station.getOutlet(notification.ConnectorID); o != nil {
-			o.setDemand(getDemand(notification.Status))
+// handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
+func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) {
+	added := &request{frame: frame, replyID: frame.ID, receivedAt: now}
+	if observe := observers[frame.Action]; observe != nil {
+		decoded := s.decodeReport(now, frame)
+		added.isBilling = decoded.TransactionID != nil || strings.Contains(frame.Action, "Transaction")
+		isQueuedBilling = added.isBilling && decoded.isQueued
+		if !added.repeats(s.outage.failed) {
+			observe(s, now, decoded)
+			s.isStatusDue = s.isStatusDue || !isQueuedBilling
 		}
+	}
+	if isQueuedBilling {
+		s.outage.backlogEndsAt = now.Add(backlogGap)
+	}
+	// No CSMS could read a payload that is not JSON, and an error would make the charger repeat it.
+	if s.config.Proxy != nil && frame.Payload != nil {
+		s.queueForUpstream(now, added)
+	} else {
+		s.replyToCharger(now, frame.Action, getStandaloneReply(s.config.Version, frame))
+	}
+	return isQueuedBilling
+}
+
+// decodeReport returns the fields before the first that cannot be read.
+func (s *Session) decodeReport(now time.Time, frame Frame) *report {
+	decoded := &report{}
+	if err := decodeLeniently(frame.Payload, decoded); err != nil {
+		s.malformedWarning = fmt.Sprintf("has sent a malformed %s", frame.Action)
+	}
+	decoded.occurredAt = now
+	if timestamp, _ := parseTimestamp(cmp.Or(decoded.Timestamp, decoded.MeterValues.timestamp)); !timestamp.IsZero() {
+		decoded.occurredAt = now.Add(min(s.clock.convertTimestamp(now, timestamp).Sub(now), 0))
+	}
+	decoded.isQueued = decoded.Offline == "true" || now.Sub(decoded.occurredAt) > maxSampleAge
+	return decoded
+}
+
+func (s *Session) observeStatus(now time.Time, notification *report) {
+	// MicroOcpp sends a status from before its boot after the current one.
+	if timestamp, _ := parseTimestamp(notification.Timestamp); timestamp.After(guardStart) {
+		s.station.hasSetClock = true
+	} else if !timestamp.IsZero() && s.station.hasSetClock {
 		return
 	}
-	o := s.station.getOutlet(notification.EVSEID)
-	if o == nil {
-		return
+	id, status := notification.ConnectorID, notification.Status
+	if s.config.Version == Version201 {
+		id, status = notification.EVSEID, notification.ConnectorStatus
 	}
-	wasOccupied, bit := o.occupiedMask != 0, uint32(1)<<(notification.ConnectorID&31)
-	if o.occupiedMask &^= bit; notification.ConnectorStatus == "Occupied" {
+	switch o := s.station.getOutlet(id.parseID()); {
+	case o == nil || status == "":
+	case s.config.Version == Version201:
+		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
+	case status == "Finishing":
+		s.recordFinishing(now, o)
+	case getDemand(status) == demandNone:
+		o.vacate(notification.occurredAt, status)
+	default:
+		o.recordState(now, status)
+	}
+}
+
+// recordConnectorStatus takes a status of OCPP 2.0.1, in which an EVSE may have several connectors.
+func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, status text) {
+	wasOccupied, bit := o.occupiedMask != 0, uint32(1)<<(connectorID&31)
+	if o.occupiedMask &^= bit; status == "Occupied" {
 		o.occupiedMask |= bit
+		o.isVacant = false
 	}
 	switch {
-	case o.transactionID != "" && o.demand != demandUnknown && (o.occupiedMask != 0 || !wasOccupied):
+	case o.transaction.isRunning && o.demand > demandNone && (o.occupiedMask != 0 || !wasOccupied):
 		// The transaction's chargingState says more, and may be of another connector.
 	case o.occupiedMask == 0:
-		o.setDemand(demandNone)
+		o.vacate(occurredAt, status)
 	case !wasOccupied:
 		o.setDemand(demandMaximum)
 	}
 }
 
 // getDemand takes a status of OCPP 1.6 or a chargingState of 2.0.1.
-func getDemand(state string) chargerpb.OcppDemand {
+func getDemand(state text) chargerpb.OcppDemand {
 	switch state {
 	case "Preparing", "EVConnected", "Charging", "SuspendedEVSE":
 		return demandMaximum
@@ -149,95 +199,98 @@ func getDemand(state string) chargerpb.OcppDemand {
 	return demandNone
 }
 
-func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
-	if o.demand = demand; demand == demandNone {
-		// Meter values end with the transaction, so the last one would stay for ever.
-		o.meter = meter{}
+// recordState takes a state in which a vehicle is present.
+func (o *outlet) recordState(now time.Time, state text) {
+	o.setDemand(getDemand(state))
+	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
+	if o.isVacant = false; state == "Charging" || state == "SuspendedEV" {
+		o.transaction.markRunning(now)
 	}
 }
 
-func (s *Session) observeStart(_ time.Time, start *report) {
-	if o := s.station.getOutlet(start.ConnectorID); o != nil {
-		o.meter.startSession(start.MeterStart)
+// vacate keeps the transaction through a fault, which may pass with the vehicle still there.
+func (o *outlet) vacate(occurredAt time.Time, status text) {
+	o.setDemand(demandNone)
+	if o.isVacant = true; status != "Faulted" {
+		o.transaction, o.vacantAt = transaction{}, occurredAt
+	}
+}
+
+func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
+	if o.demand, o.queuedDemand = demand, demandUnknown; demand == demandNone {
+		// Meter values end with the transaction, so the last one would stay for ever.
+		o.previousEnergyWh, o.meter = cmp.Or(o.meter.getEnergyWh(), o.previousEnergyWh), meter{}
 	}
 }
 
 func (s *Session) observeMeterValues(now time.Time, values *report) {
-	if o := s.station.getOutlet(max(values.ConnectorID, values.EVSEID)); o != nil {
-		o.meter.record(now, values.MeterValues)
+	o := s.station.getOutlet(cmp.Or(values.ConnectorID, values.EVSEID).parseID())
+	if o == nil || o.isOutdated(values) {
+		return
+	}
+	if o.meter.recordValues(now, &values.MeterValues, &s.clock); o.transaction.isRunning {
+		o.transaction.id = cmp.Or(o.transaction.id, copyValue(values.TransactionID))
 	}
 }
 
-func (s *Session) observeTransactionEvent(now time.Time, event *report) {
-	o := s.findTransactionOutlet(event)
-	// An event from the charger's queue says nothing about the present.
-	if o == nil || event.IsOffline {
-		return
-	}
-	if event.EventType == "Ended" {
-		o.transactionID = ""
-		o.setDemand(demandNone)
-		return
-	}
-	o.transactionID = fmt.Sprintf("%.*s", maxIDLength, event.TransactionInfo.TransactionID)
-	if state := event.TransactionInfo.ChargingState; state != "" {
-		o.setDemand(getDemand(state))
-	}
-	o.meter.record(now, event.MeterValues)
-}
-
-func (s *Session) findTransactionOutlet(event *report) *outlet {
-	if event.EVSE.ID != 0 {
-		return s.station.getOutlet(event.EVSE.ID)
-	}
-	for index := range s.station.outlets {
-		if o := &s.station.outlets[index]; o.transactionID == event.TransactionInfo.TransactionID {
-			return o
-		}
-	}
-	if s.grants.encoding.GetConnectorCount() == 1 {
-		return s.station.getOutlet(1)
-	}
-	return nil
+// isOutdated reports whether a message is of a vehicle that has left.
+func (o *outlet) isOutdated(message *report) bool {
+	return message.isQueued && message.occurredAt.Before(o.vacantAt)
 }
 
 // requestStationState asks for what a charger reports by itself only after a boot.
 func (s *Session) requestStationState() {
-	if s.firmwareVersion != "" {
+	if s.boot.firmwareVersion != "" {
 		return
 	}
 	if s.config.Version == Version16 {
-		s.queueTrigger("StatusNotification", "")
-		s.queueTrigger("MeterValues", "")
+		s.requestStatuses()
+		s.requestTransactions()
 		return
 	}
 	// The transactions come first, or a full vehicle would demand the maximum for a moment.
-	s.queueTrigger("TransactionEvent", "")
-	for index := range s.grants.encoding.ConnectorCount {
+	s.requestTransactions()
+	s.requestStatuses()
+}
+
+func (s *Session) requestTransactions() {
+	s.queueTrigger(s.config.Version.choose("MeterValues", "TransactionEvent"), "")
+}
+
+func (s *Session) requestStatuses() {
+	if s.config.Version == Version16 {
+		s.queueTrigger("StatusNotification", "")
+		return
+	}
+	for index := range s.grants.encoding.GetConnectorCount() {
 		s.queueTrigger("StatusNotification", fmt.Sprintf(`,"evse":{"id":%d,"connectorId":1}`, index+1))
 	}
 }
 
-// fillStatus adds the demand and the meter's values. encoding is nil before the first grant.
-func (s *station) fillStatus(status *chargerpb.Status, encoding *chargerpb.OcppEncoding) {
-	extension := status.Ocpp
+// fillDemand adds what the vehicles want, and what they have had.
+func (s *Session) fillDemand(status *chargerpb.Status) {
+	extension, outlets := status.Ocpp, s.station.outlets
 	var reportedCount int32
-	var energyWh float64
-	for id := 1; id < len(s.outlets); id++ {
-		o := &s.outlets[id]
+	var energyWh, previousEnergyWh float64
+	for id := 1; id < len(outlets); id++ {
+		o := &outlets[id]
 		if o.demand != demandUnknown {
 			reportedCount++
-			extension.ConnectorCount, extension.Demand = int32(id), max(extension.Demand, o.demand)
 		}
-		energyWh += max(o.meter.registerWh-o.meter.startWh, 0)
+		if extension.Demand = max(extension.Demand, o.demand); o.awaitsResume() {
+			extension.Demand = demandMaximum
+		}
+		energyWh, previousEnergyWh = energyWh+o.meter.getEnergyWh()+o.transaction.earlierEnergyWh, previousEnergyWh+o.previousEnergyWh
 		extension.IsEnergyPartial = extension.IsEnergyPartial || o.demand != demandNone && !o.meter.hasSessionStart
 	}
-	status.SessionEnergyWh = int64(min(energyWh, math.MaxInt32))
-	// The idle connector that reports first must not pause the other's vehicle.
-	if extension.Demand != demandMaximum && (encoding == nil || reportedCount < encoding.ConnectorCount) {
-		extension.Demand = demandUnknown
+	// In OCPP 2.0.1 only a transaction's event, which waits in the queue, would show that a vehicle resumes.
+	if s.outage.isBlocked || s.outage.failed != nil && s.config.Version == Version201 && extension.Demand == demandMinimum {
+		// With the last session's energy, a vehicle that may not exist is paused before a real one.
+		extension.Demand, energyWh = demandMaximum, cmp.Or(energyWh, previousEnergyWh)
 	}
-	if encoding != nil {
-		s.fillMeasurement(extension, encoding)
+	extension.ConnectorCount, status.SessionEnergyWh = s.GetConnectorCount(), int64(min(energyWh, math.MaxInt32))
+	// The idle connector that reports first must not pause the other's vehicle.
+	if encoding := s.grants.encoding; extension.Demand != demandMaximum && (encoding == nil || reportedCount < encoding.ConnectorCount) {
+		extension.Demand = demandUnknown
 	}
 }

@@ -14,6 +14,8 @@ const MaxRetiredDeviceCount = 16
 type binding struct {
 	deviceID         []byte
 	retiredDeviceIDs [][]byte
+	// ocppMemory is opaque to the store, and ends with the device.
+	ocppMemory []byte
 }
 
 func (b binding) canBind(deviceID []byte) bool {
@@ -39,13 +41,12 @@ type bindingSpan struct {
 }
 
 // bindingLog holds each binding as the fields of a wire.ChargerRecord. It is only
-// appended to, so a snapshot may share it. A charger binds once at most before
-// rebuildDepots starts a new log.
+// appended to, so a snapshot may share it.
 type bindingLog []byte
 
 func (l *bindingLog) appendBinding(added binding) bindingSpan {
 	start := len(*l)
-	*l = appendMessage(*l, &wire.ChargerRecord{DeviceId: added.deviceID, RetiredDeviceIds: added.retiredDeviceIDs})
+	*l = appendMessage(*l, &wire.ChargerRecord{DeviceId: added.deviceID, RetiredDeviceIds: added.retiredDeviceIDs, OcppMemory: added.ocppMemory})
 	return bindingSpan{uint32(start), uint32(len(*l))}
 }
 
@@ -54,8 +55,40 @@ func (l *bindingLog) getFields(span bindingSpan) []byte {
 }
 
 func (l *bindingLog) getBinding(span bindingSpan) binding {
-	decoded := decodeMessage(l.getFields(span), &wire.ChargerRecord{})
-	return binding{decoded.DeviceId, decoded.RetiredDeviceIds}
+	return decodeBinding(decodeMessage(l.getFields(span), &wire.ChargerRecord{}))
+}
+
+func decodeBinding(encoded *wire.ChargerRecord) binding {
+	return binding{encoded.DeviceId, encoded.RetiredDeviceIds, encoded.OcppMemory}
+}
+
+// writeBinding applies the part of written that concerns the device. The records must be writable.
+func (d *depot) writeBinding(written *wire.ChargerRecord) {
+	if len(written.DeviceId) == 0 && written.OcppMemory == nil {
+		return
+	}
+	next, previousCapacity := d.getBinding(int(written.Index)), cap(d.bindings)
+	if len(next.deviceID) == 0 {
+		next.deviceID = written.DeviceId
+	}
+	if written.OcppMemory != nil {
+		next.ocppMemory = written.OcppMemory
+	}
+	d.records[written.Index].binding = d.bindings.appendBinding(next)
+	if cap(d.bindings) != previousCapacity {
+		d.compactBindings()
+	}
+}
+
+// compactBindings drops the replaced bindings, and leaves room for as many bytes again.
+func (d *depot) compactBindings() {
+	var compacted bindingLog
+	for index := range d.records {
+		span, start := &d.records[index].binding, len(compacted)
+		compacted = append(compacted, d.bindings.getFields(*span)...)
+		*span = bindingSpan{uint32(start), uint32(len(compacted))}
+	}
+	d.bindings = slices.Grow(compacted, len(compacted))
 }
 
 // keepRetiredDevices remembers the retired devices of a charger that leaves the

@@ -161,12 +161,8 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	for _, written := range write.Records {
 		stored, next := &records[written.Index], decodeRecord(written)
 		next.binding = stored.binding
-		if len(written.DeviceId) > 0 {
-			if current := target.getBinding(int(written.Index)); len(current.deviceID) == 0 {
-				next.binding = target.bindings.appendBinding(binding{written.DeviceId, current.retiredDeviceIDs})
-			}
-		}
 		*stored = next
+		target.writeBinding(written)
 		endsDrain = endsDrain || stored.isDrained() && int(written.Index) >= target.activeCount
 	}
 	update := target.newUpdate()

@@ -57,7 +57,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	records := make([]boundRecord, len(layout.slots))
 	for index, slot := range layout.slots {
 		encoded := stored.Records[index]
-		records[index] = boundRecord{decodeRecord(encoded), binding{encoded.DeviceId, encoded.RetiredDeviceIds}}
+		records[index] = boundRecord{decodeRecord(encoded), decodeBinding(encoded)}
 		if !slot.isForeign {
 			s.chargers.addCounting(slot.charger.Id, depot)
 		}

@@ -1,0 +1,63 @@
+package delivery
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// Describe implements Machine.
+func (o *ocpp) Describe() Description {
+	description := Description{
+		Protocol:         cmp.Or(o.status.GetOcpp().GetVersion(), string(topology.ProtocolOCPP)),
+		Fault:            strings.Join(o.listFaults(), "; "),
+		Warning:          strings.Join(o.listWarnings(), "; "),
+		ExplainsOverdraw: o.hasLostProfiles(),
+	}
+	switch {
+	case o.hasLostProfiles():
+		description.UncontrolledReason = "it may lose its profiles again, and no admin has reset it since"
+	case o.depot.Authority.IsConfigured(o.Index) || o.getConfig().Draining && o.status == nil:
+	default:
+		description.UncontrolledReason = cmp.Or(o.distrust, "its guard profile has not been installed")
+	}
+	return description
+}
+
+func (o *ocpp) listFaults() (faults []string) {
+	reported := o.status.GetOcpp()
+	switch {
+	case o.speaksOtherProtocol:
+		return []string{"connects with the native protocol, but its protocol in the topology is ocpp"}
+	case o.refusal != nil:
+		faults = append(faults, fmt.Sprintf("rejects profiles (%s)", o.refusal.Description))
+	case o.ignoresGrants():
+		faults = append(faults, "does not answer SetChargingProfile")
+	case o.hasLostProfiles():
+		faults = append(faults, "has lost its charging profiles")
+	}
+	if o.ration.refusesSessions && reported.GetActivity() != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
+		faults = append(faults, "has its sessions refused or stopped, because what it may draw does not fit")
+	}
+	switch offsetSeconds := reported.GetClockOffsetSeconds(); {
+	case o.hasUnusableClock():
+		faults = append(faults, fmt.Sprintf("has a clock that is off by %+d s and cannot be set, so it gets only its fallback", offsetSeconds))
+	case offsetSeconds > 0:
+		faults = append(faults, fmt.Sprintf("has a clock that is %d s ahead, which shortens its leases", offsetSeconds))
+	}
+	return append(faults, reported.GetFaults()...)
+}
+
+func (o *ocpp) listWarnings() (warnings []string) {
+	reported := o.status.GetOcpp()
+	if reported.GetLacksClock() && o.getConfig().OCPP.Trust == topology.TrustLeased {
+		warnings = append(warnings, "does not show its clock in GetCompositeSchedule, so the end of its lease frees no current")
+	}
+	if o.showsWrongLimit {
+		warnings = append(warnings, "shows a higher limit in GetCompositeSchedule than it has accepted")
+	}
+	return append(warnings, reported.GetWarnings()...)
+}

@@ -1,0 +1,266 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// The ledger counts a charger without trust at its hardware maximum. If two 32 A chargers on
+// a 40 A fuse both lose their trust, it can only say that the fuse may be exceeded. Rationing
+// keeps what they really draw within 40 A all the same, by the means that are left (O11).
+// It frees nothing in the ledger, so no trusted charger's limit depends on it.
+
+// ration is a charger's part in that.
+type ration struct {
+	// maxAmps lowers the limit of an uncontrolled charger beside one that follows no limit.
+	maxAmps unit.Amps
+	// freeAmps is what other chargers without a guard have left to this one.
+	freeAmps unit.Amps
+	// refusesSessions is set for a charger that follows no limit, unless its session fits.
+	refusesSessions bool
+	// isPolicyDue is set until refusesSessions has been compared with the gateway's.
+	isPolicyDue bool
+
+	// drawAmps is the highest limit that the vehicle may still follow. It becomes settlingAmps at settledAt.
+	drawAmps, settlingAmps unit.Amps
+	settledAt              unit.Instant
+}
+
+func newRation(config *layout.Charger) ration {
+	return ration{maxAmps: unit.Unlimited, drawAmps: config.HardwareMaxAmps, settledAt: unit.DistantFuture}
+}
+
+func (r *ration) recordGrant(limitAmps unit.Amps) {
+	r.drawAmps, r.settlingAmps = max(r.drawAmps, limitAmps), max(r.settlingAmps, limitAmps)
+}
+
+// getDrawBound returns the most that the charger draws if it follows the limits that it accepts.
+func (o *ocpp) getDrawBound(now unit.Instant) unit.Amps {
+	r := &o.ration
+	if r.settledAt == unit.DistantFuture && o.hasAcceptedLatest() && o.lease.terms.LimitAmps < r.drawAmps {
+		r.settlingAmps, r.settledAt = o.lease.terms.LimitAmps, now.Add(o.getConfig().Settle)
+	}
+	if now >= r.settledAt {
+		r.drawAmps, r.settledAt = r.settlingAmps, unit.DistantFuture
+	}
+	return r.drawAmps
+}
+
+// ignoresGrants needs two connections, because any link may fail once during a call.
+func (o *ocpp) ignoresGrants() bool {
+	return o.unansweredCount >= 2
+}
+
+// isUnlimited reports whether only the end of its session can lower what the charger draws.
+// One refusal may be a failed write, so it takes two.
+func (o *ocpp) isUnlimited() bool {
+	keepsRefusing := o.refusal != nil && (o.refusal.IsUnsupported || o.retryDelay > minRetryDelay || o.ration.refusesSessions)
+	return keepsRefusing || o.ignoresGrants() || o.depot.Authority.IsOverdrawing(o.Index) && !o.hasLostProfiles()
+}
+
+// isLimitable reports whether the charger counts at its hardware maximum, but seems to follow its limits.
+func (o *ocpp) isLimitable() bool {
+	return (o.IsUncontrolled || o.hasLostProfiles()) && o.IsConnected && !o.isUnlimited()
+}
+
+// lacksOnlyGuard reports whether the charger would be trusted if its setup could be completed.
+func (o *ocpp) lacksOnlyGuard() bool {
+	return o.IsUncontrolled && o.distrust == o.setupFailure && o.refusal == nil && !o.isUnlimited()
+}
+
+func (o *ocpp) needsRation() bool {
+	return o.isUnlimited() || o.lacksOnlyGuard() || o.ration.refusesSessions
+}
+
+// sendSessionPolicy repeats the latest grant if the gateway has another refuses_sessions.
+func (o *ocpp) sendSessionPolicy() {
+	r := &o.ration
+	if !r.isPolicyDue || o.frame == nil {
+		return
+	}
+	r.isPolicyDue = false
+	hasChanged := o.frame.Grant.Ocpp.RefusesSessions != r.refusesSessions
+	if hasChanged {
+		o.frame = o.frame.CloneVT()
+		o.frame.Grant.Ocpp.RefusesSessions = r.refusesSessions
+	}
+	if hasChanged || o.status.Ocpp.RefusesSessions != r.refusesSessions {
+		o.notifyGateway(o.route, o.frame)
+	}
+}
+
+// rationing is one call of Ration.
+type rationing struct {
+	*Depot
+	now        unit.Instant
+	limits     *policy.Policy
+	getMachine func(index int) Machine
+	stations   []*ocpp
+}
+
+// Ration updates the rations of all OCPP chargers, and adds those that Serve is due for to changed.
+func (d *Depot) Ration(now unit.Instant, limits *policy.Policy, getMachine func(index int) Machine, changed *layout.ChargerList) {
+	r := rationing{Depot: d, now: now, limits: limits, getMachine: getMachine}
+	var previous []ration
+	for index := range d.Layout.Chargers {
+		if o, isOCPP := getMachine(index).(*ocpp); isOCPP {
+			r.stations, previous = append(r.stations, o), append(previous, o.ration)
+		}
+	}
+	r.lowerLimitable()
+	r.shareAmongUnguarded()
+	r.admitSessions()
+	for position, o := range r.stations {
+		if o.ration != previous[position] {
+			o.ration.isPolicyDue = true
+			changed.Add(o.Index)
+		}
+	}
+	d.NeedsRationing = slices.ContainsFunc(r.stations, (*ocpp).needsRation)
+}
+
+// computeHeadroom returns what the caps leave if each charger draws the result of getAmps.
+// Its second argument is nil for a native charger.
+func (r *rationing) computeHeadroom(getAmps func(index int, o *ocpp) unit.Amps) layout.Counters {
+	headroom := slices.Clone(r.limits.Caps)
+	for index := range r.Layout.Chargers {
+		o, _ := r.getMachine(index).(*ocpp)
+		headroom.Add(&r.Layout.Chargers[index], -getAmps(index, o))
+	}
+	return headroom
+}
+
+// getLowest returns the least of values on the charger's circuits and phases.
+func (o *ocpp) getLowest(values layout.Counters) unit.Amps {
+	amps := unit.Unlimited / 2
+	for _, counter := range o.getConfig().Counters {
+		amps = min(amps, values[counter])
+	}
+	return amps
+}
+
+// getFixedAmps returns what a charger goes on drawing if it follows no further limit.
+func (r *rationing) getFixedAmps(index int) unit.Amps {
+	if r.Authority.IsOverdrawing(index) {
+		return r.Authority.GetExposure(index)
+	}
+	return r.Authority.GetStandingLimit(index)
+}
+
+// lowerLimitable makes room for the chargers that follow no limit. The planner does that only
+// with trusted chargers: it leaves each uncontrolled one the share that it has if all obey.
+func (r *rationing) lowerLimitable() {
+	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
+		if o != nil && o.isUnlimited() {
+			return r.getFixedAmps(index)
+		}
+		return r.Authority.GetGoal(index).TargetAmps
+	})
+	for _, o := range r.stations {
+		o.ration.maxAmps = unit.Unlimited
+	}
+	for _, mayPause := range []bool{false, true} {
+		for _, o := range r.stations {
+			excessAmps, goal := -o.getLowest(headroom), r.Authority.GetGoal(o.Index)
+			if excessAmps <= 0 || !o.isLimitable() {
+				continue
+			}
+			previousAmps := min(goal.TargetAmps, o.ration.maxAmps)
+			if o.ration.maxAmps = 0; !mayPause {
+				o.ration.maxAmps = min(previousAmps, max(previousAmps-excessAmps, goal.Demand.GetLowerAmps(o.getConfig().MinAmps)))
+			}
+			headroom.Add(o.getConfig(), previousAmps-o.ration.maxAmps)
+		}
+	}
+}
+
+// shareAmongUnguarded lets a charger without a guard rise into what another such charger has given up.
+func (r *rationing) shareAmongUnguarded() {
+	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
+		if o != nil && o.lacksOnlyGuard() {
+			return o.getDrawBound(r.now)
+		}
+		return r.Authority.GetExposure(index)
+	})
+	for _, o := range r.stations {
+		if o.ration.freeAmps = 0; !o.lacksOnlyGuard() || !o.IsConnected || r.Authority.IsUnconfirmed() {
+			continue
+		}
+		drawAmps := o.getDrawBound(r.now)
+		o.ration.freeAmps = min(drawAmps+o.getLowest(headroom), r.Authority.GetGoal(o.Index).TargetAmps)
+		headroom.Add(o.getConfig(), -max(o.ration.freeAmps-drawAmps, 0))
+	}
+}
+
+// admitSessions keeps an admitted session if it fits once the other chargers have been cut,
+// and admits another only into current that is free already.
+func (r *rationing) admitSessions() {
+	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
+		if o != nil && (o.isLimitable() || o.isUnlimited() && o.IsConnected) || r.getMachine(index).GetProgress().State != Silent {
+			return 0
+		}
+		return r.getFixedAmps(index)
+	})
+	var candidates []*ocpp
+	for _, activity := range []chargerpb.OcppActivity{activityRunning, activityRequested, activityIdle} {
+		for _, o := range r.stations {
+			switch {
+			case !o.isUnlimited():
+				o.ration.refusesSessions = false
+			case !o.IsConnected || o.getActivity() != activity:
+			case activity == activityIdle:
+				o.ration.refusesSessions = true
+			case o.ration.refusesSessions:
+				candidates = append(candidates, o)
+			default:
+				r.admitSession(o, headroom, r.getFixedAmps(o.Index))
+			}
+		}
+	}
+	if len(candidates) > 0 {
+		r.admitCandidates(candidates)
+	}
+}
+
+func (r *rationing) admitCandidates(candidates []*ocpp) {
+	getDrawAmps := func(index int, o *ocpp) unit.Amps {
+		switch {
+		case o != nil && o.isLimitable():
+			return o.getDrawBound(r.now)
+		case o != nil && o.IsConnected && o.ration.refusesSessions && o.getActivity() != activityRunning:
+			return 0
+		}
+		return r.Authority.GetExposure(index)
+	}
+	headroom := r.computeHeadroom(getDrawAmps)
+	for _, o := range candidates {
+		r.admitSession(o, headroom, r.Authority.GetExposure(o.Index)-getDrawAmps(o.Index, o))
+	}
+}
+
+// admitSession takes addedAmps from headroom, or refuses the charger's sessions.
+func (r *rationing) admitSession(o *ocpp, headroom layout.Counters, addedAmps unit.Amps) {
+	fixedAmps := r.getFixedAmps(o.Index)
+	fits := fixedAmps == 0 || addedAmps <= o.getLowest(headroom) && min(fixedAmps, o.getConfig().MaxAmps) <= r.limits.Chargers[o.Index].CapAmps
+	if o.ration.refusesSessions = !fits; fits {
+		headroom.Add(o.getConfig(), -addedAmps)
+	}
+}
+
+const (
+	activityIdle      = chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
+	activityRequested = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
+	activityRunning   = chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
+)
+
+// getActivity assumes that an admitted vehicle is charging until this connection says otherwise.
+func (o *ocpp) getActivity() chargerpb.OcppActivity {
+	if o.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && o.Demand.MaxAmps > 0 && !o.ration.refusesSessions {
+		return activityRunning
+	}
+	return o.status.Ocpp.Activity
+}

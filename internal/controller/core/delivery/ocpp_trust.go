@@ -1,0 +1,253 @@
+package delivery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// guardStartSeconds is 2020-01-01 in Unix seconds. No power flows by an earlier clock (A3).
+	guardStartSeconds = 1_577_836_800
+	// After maxAbortedSetupCount, each further setup waits for abortedSetupDelay.
+	maxAbortedSetupCount = 3
+	abortedSetupDelay    = time.Minute
+)
+
+// ocppTrust is the evidence on which a charger's profiles are relied on.
+type ocppTrust struct {
+	// memory is what the store gets. handover also has the running transactions.
+	memory   *chargerpb.OcppMemory
+	handover *chargerpb.OcppHandover
+	// bootAcceptance, unless it is nil, goes to bootRoute once the store has memory.
+	bootAcceptance *chargerpb.OcppBootAcceptance
+	bootRoute      Route
+	// setupFailure lasts until a setup is completed, on any connection.
+	setupFailure string
+	// abortedSetupCount counts the connections in a row that have ended during a setup.
+	abortedSetupCount int
+	setupAllowedAt    unit.Instant
+	// distrust is the result of findDistrust.
+	distrust string
+
+	// needsGuard is set from a doubt about the profiles until a grant that renews the guard is accepted.
+	needsGuard bool
+	// suspicion ends with its connection, which may have been dead before the latest cut.
+	suspicion *suspicion
+	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
+	showsWrongLimit bool
+}
+
+// suspicion is a reading with a higher limit than any that the charger was sent.
+type suspicion struct {
+	shownAmps unit.Amps
+	// sequence is that of the latest grant before the reading.
+	sequence      unit.Sequence
+	wasConfigured bool
+}
+
+// loadMemory starts from what earlier owners have stored.
+func (o *ocpp) loadMemory(now unit.Instant) {
+	o.memory = &chargerpb.OcppMemory{}
+	if err := o.memory.UnmarshalVT(o.depot.Authority.GetMemory(o.Index)); err != nil {
+		panic(fmt.Sprintf("charger %s: decode ocpp_memory: %v", o.getConfig().ID, err))
+	}
+	o.handover, o.setupAllowedAt = o.memory.Handover, unit.DistantPast
+	o.applyMemory(now)
+}
+
+// updateMemory keeps what status shows beyond the end of its connection (O9).
+func (o *ocpp) updateMemory(status *chargerpb.Status) {
+	m, reported := o.memory, status.Ocpp
+	hasNewHandover := reported.Handover != nil && !reported.Handover.EqualVT(o.handover)
+	wasReset := m.HasLostProfiles && !o.hasLostProfiles()
+	// After a restore, the store may lack a boot that has been accepted. An own grant shows that its connection is live.
+	hasNewFirmware := reported.AwaitsBootAcceptance || reported.FirmwareVersion != "" && reported.FirmwareVersion != m.FirmwareVersion &&
+		(m.FirmwareVersion == "" || o.IsConnected && status.BootId == o.status.BootId && o.hasAcceptedLatest())
+	if !hasNewFirmware && reported.ConnectorCount <= m.ConnectorCount && !hasNewHandover && !wasReset {
+		return
+	}
+	m.ConnectorCount, m.HasLostProfiles = max(m.ConnectorCount, reported.ConnectorCount), o.hasLostProfiles()
+	if hasNewFirmware {
+		o.recordFirmware(status.BootId, reported.FirmwareVersion)
+	}
+	if hasNewHandover {
+		o.handover, m.Handover = reported.Handover, reported.Handover.CloneVT()
+		m.Handover.Running = slices.DeleteFunc(m.Handover.Running, func(t *chargerpb.OcppTransaction) bool { return !t.IsStopping })
+	}
+	o.storeMemory()
+}
+
+// getHandover returns what the first grant of a connection tells the gateway.
+func (o *ocpp) getHandover() *chargerpb.OcppHandover {
+	if o.Demand.MaxAmps == 0 || o.getConfig().OCPP.Connectors > 1 || o.handover != o.memory.Handover || len(o.handover.GetRunning())+len(o.handover.GetInterrupted()) > 0 {
+		return o.handover
+	}
+	// Of an earlier owner's running transaction, the store has only the demand.
+	handover := cmp.Or(o.handover.CloneVT(), &chargerpb.OcppHandover{})
+	handover.Running = []*chargerpb.OcppTransaction{{OutletId: 1}}
+	return handover
+}
+
+// recordFirmware takes the trusted version only from a connection that is certainly not older
+// than one with another version. A paused gateway may report a boot long after the next one.
+func (o *ocpp) recordFirmware(connectionID uint64, version string) {
+	m, trustedVersion := o.memory, o.getConfig().OCPP.FirmwareVersion
+	switch untrustedID := m.UntrustedFirmwareConnectionId; {
+	case trustedVersion != "" && version != trustedVersion:
+		m.FirmwareVersion, m.UntrustedFirmwareConnectionId = version, max(untrustedID, connectionID)
+	case connectionID == untrustedID || connectionID > untrustedID+uint64(gatewayClockError.Microseconds()):
+		m.FirmwareVersion = version
+	}
+}
+
+func (o *ocpp) storeMemory() {
+	encoded, _ := o.memory.MarshalVT() // The generated code has no failing path for this message.
+	o.depot.Authority.SetMemory(o.Index, encoded)
+}
+
+// handleBoot takes the Status of a charger that executes no call until its boot is accepted.
+func (o *ocpp) handleBoot(now unit.Instant, route Route, status *chargerpb.Status) {
+	o.HandleDetach(o.route)
+	o.bootAcceptance, o.bootRoute = &chargerpb.OcppBootAcceptance{FirmwareVersion: status.Ocpp.FirmwareVersion}, route
+	o.applyMemory(now)
+}
+
+// acceptBoot waits for the store, because a charger reports its firmware only until it is accepted (O9).
+func (o *ocpp) acceptBoot() {
+	if o.bootAcceptance != nil && o.depot.Authority.IsMemoryStored(o.Index) {
+		o.notifyGateway(o.bootRoute, &chargerpb.Downlink{OcppBootAcceptance: o.bootAcceptance})
+		o.bootAcceptance = nil
+	}
+}
+
+// updateTrust ends or begins the time for which the charger counts at its hardware maximum (O6).
+func (o *ocpp) updateTrust(now unit.Instant) {
+	a, reported := o.depot.Authority, o.status.Ocpp
+	if reported.IsSetUp || reported.SetupFailure != "" || a.IsConfigured(o.Index) {
+		o.setupFailure, o.abortedSetupCount = reported.SetupFailure, 0
+	}
+	if reported.HasLostGuard {
+		o.requireSetup(now)
+	}
+	o.applyMemory(now)
+	if !a.IsConfigured(o.Index) && o.distrust == "" && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
+		a.RecordSetup(o.Index)
+	}
+	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
+	o.checkProfiles(now)
+}
+
+// recordAbortedSetup spares the flash of a charger that crashes at one of the setup's calls.
+func (o *ocpp) recordAbortedSetup(now unit.Instant) {
+	if o.abortedSetupCount++; o.abortedSetupCount >= maxAbortedSetupCount {
+		o.setupFailure, o.setupAllowedAt = "its connection ends during each setup", now.Add(abortedSetupDelay)
+	}
+}
+
+func (o *ocpp) allowsSetup(now unit.Instant) bool {
+	return now >= o.setupAllowedAt && o.depot.Authority.AllowsSetup(o.Index)
+}
+
+// applyMemory acts on what is known of the device, whether or not it is connected.
+func (o *ocpp) applyMemory(now unit.Instant) {
+	o.distrust = o.findDistrust()
+	if o.IsUncontrolled = o.distrust != ""; o.IsUncontrolled {
+		o.requireSetup(now)
+	}
+	if o.hasUndeclaredConnector() && o.encoding.Divisor != o.memory.ConnectorCount {
+		o.encoding, o.needsGrant = o.encoding.CloneVT(), true
+		o.encoding.Divisor = o.memory.ConnectorCount
+	}
+}
+
+func (o *ocpp) requireSetup(now unit.Instant) {
+	if a := o.depot.Authority; a.IsConfigured(o.Index) {
+		a.CountAtHardwareMax(now, o.Index)
+	}
+}
+
+// findDistrust returns why the charger's profiles are not relied on, or "".
+func (o *ocpp) findDistrust() string {
+	model, isConfigured := o.getConfig().OCPP, o.depot.Authority.IsConfigured(o.Index)
+	hasOtherFirmware := model.FirmwareVersion != "" && o.memory.FirmwareVersion != model.FirmwareVersion
+	switch {
+	case model.Trust == topology.TrustUncontrolled:
+		return "its ocpp.trust in the topology is uncontrolled"
+	case o.refusal.GetIsUnsupported():
+		return "it does not support charging profiles"
+	case o.hasUndeclaredConnector():
+		return fmt.Sprintf("it has more than the %d of ocpp.connectors, and may give its limit to each", model.Connectors)
+	case hasOtherFirmware && o.memory.FirmwareVersion != "":
+		return fmt.Sprintf("it runs firmware %q, and its trust is for %q", o.memory.FirmwareVersion, model.FirmwareVersion)
+	case hasOtherFirmware && !isConfigured:
+		return "it must reboot to report its firmware version"
+	case o.setupFailure != "" && !isConfigured:
+		return o.setupFailure
+	}
+	return ""
+}
+
+func (o *ocpp) hasUndeclaredConnector() bool {
+	model := o.getConfig().OCPP
+	return o.memory.ConnectorCount > model.Connectors && model.LimitMode != topology.LimitStation
+}
+
+// hasLostProfiles is true until an admin's reset.
+func (o *ocpp) hasLostProfiles() bool {
+	return o.memory.HasLostProfiles && o.depot.Authority.IsOverdrawing(o.Index)
+}
+
+// checkProfiles compares the limit in the latest reading with those that were sent (O9). Many
+// models compute that limit wrongly, so it proves a loss only if rewriting the lease corrects it.
+func (o *ocpp) checkProfiles(now unit.Instant) {
+	a, config := o.depot.Authority, o.getConfig()
+	shownAmps, isShown := o.getShownLimit()
+	wasConfigured, acceptedAmps := a.IsConfigured(o.Index), unit.Amps(o.status.LimitAmps)
+	isExcessive := isShown && shownAmps > max(acceptedAmps, min(a.GetExposure(o.Index), o.getDrawBound(now)))
+	if o.status.Ocpp.HasRebooted && (!isShown || isExcessive || shownAmps >= config.HardwareMaxAmps) {
+		o.needsGuard = true
+	}
+	switch suspected := o.suspicion; {
+	case suspected == nil:
+		if isExcessive && !o.showsWrongLimit && (wasConfigured || o.IsUncontrolled) && o.isReadingRecent(now) {
+			o.suspicion, o.needsGrant, o.needsGuard = &suspicion{shownAmps, o.lease.sequence, wasConfigured}, true, true
+		}
+	case o.isOwn(o.status.Epoch) && unit.Sequence(o.status.Sequence) > suspected.sequence && o.status.Ocpp.IsReadingCurrent:
+		o.suspicion, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
+		if !o.showsWrongLimit && shownAmps < suspected.shownAmps && suspected.wasConfigured {
+			// It may do so again while it is cut off, so a new guard does not restore its trust.
+			a.RecordOverdraw(now, o.Index)
+			o.requireSetup(now)
+			o.memory.HasLostProfiles = true
+			o.storeMemory()
+		}
+	}
+}
+
+// getShownLimit returns false if the latest reading has no limit in the unit of the profiles, or is outdated.
+func (o *ocpp) getShownLimit() (amps unit.Amps, isShown bool) {
+	reported := o.status.Ocpp
+	if o.encoding.MilliwattsPerAmp == 0 {
+		return unit.Amps(reported.GetScheduledAmps()), reported.ScheduledAmps != nil && reported.IsReadingCurrent
+	}
+	return unit.Amps(int64(reported.GetScheduledWatts()) * 1000 / o.encoding.MilliwattsPerAmp), reported.ScheduledWatts != nil && reported.IsReadingCurrent
+}
+
+// isReadingRecent is false if the reading may show a lease that has been released since.
+func (o *ocpp) isReadingRecent(now unit.Instant) bool {
+	clock := o.depot.Authority.GetClock()
+	return clock.IsKnown() && clock.GetStoreTime(now).ToTime().Sub(time.Unix(o.status.Ocpp.Anchor, 0)).Abs() < getClockMargin(o.getConfig())
+}
+
+// hasUnusableClock reports whether the charger's clock ends each lease before its renewal, or is unset.
+func (o *ocpp) hasUnusableClock() bool {
+	config, reported := o.getConfig(), o.status.GetOcpp()
+	reserveSeconds := int64(getLeaseDuration(config)/time.Second) - int64(config.OCPP.LeaseSeconds/3)
+	return reported.GetIsClockStuck() && (reported.ClockOffsetSeconds >= reserveSeconds || reported.Anchor < guardStartSeconds)
+}

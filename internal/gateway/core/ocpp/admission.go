@@ -1,0 +1,145 @@
+package ocpp
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// admissionTimeout is the time that the owner has to admit a new session.
+	admissionTimeout = time.Second
+	// authorizationLifetime is how long an authorized driver usually has to plug in.
+	authorizationLifetime = 2 * time.Minute
+	stopRetryDelay        = 5 * time.Second
+)
+
+// admissionState keeps a charger that follows no limit from running sessions that do not fit (O11).
+type admissionState struct {
+	refusesSessions bool
+	// requestedAt is the time of the latest Authorize, unless it was refused.
+	requestedAt time.Time
+	heldReplies []heldReply
+}
+
+// heldReply is a reply to the charger that waits for the owner.
+type heldReply struct {
+	action string
+	frame  Frame
+	heldAt time.Time
+}
+
+// authorization has the fields of a reply that lets a session start, in both versions.
+type authorization struct {
+	Info16 struct {
+		Status text `json:"status"`
+	} `json:"idTagInfo"`
+	Info201 struct {
+		Status text `json:"status"`
+	} `json:"idTokenInfo"`
+	TransactionID jsontext.Value `json:"transactionId"`
+}
+
+func parseAuthorization(reply Frame) (parsed authorization) {
+	_ = decodeLeniently(reply.Payload, &parsed) // What cannot be read authorizes nothing.
+	return parsed
+}
+
+func (s *Session) observeAuthorize(now time.Time, _ *report) {
+	s.admission.requestedAt = now
+}
+
+// replyToCharger answers a CALL of the charger, as soon as the owner allows that.
+func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
+	if o := s.station.getOutlet(s.station.startingOutletID); action == "StartTransaction" && o != nil {
+		o.transaction.id = copyValue(parseAuthorization(reply).TransactionID)
+	}
+	held := heldReply{action, reply, now}
+	if !s.mustHold(&held) {
+		s.sendReply(now, action, reply)
+		return
+	}
+	// The charger has given up on an earlier call of the same action.
+	s.admission.heldReplies = append(slices.DeleteFunc(s.admission.heldReplies, func(other heldReply) bool { return other.action == action }), held)
+}
+
+func (s *Session) mustHold(held *heldReply) bool {
+	switch {
+	case held.action == bootAction:
+		return s.boot.awaitsOwner
+	case !s.admission.refusesSessions:
+		return false
+	case held.action == "StartTransaction" || held.action == "TransactionEvent":
+		if o := s.station.getOutlet(s.station.startingOutletID); o == nil || !o.transaction.isRunning || !o.transaction.stopSentAt.IsZero() && o.transaction.stopSentAt.Before(held.heldAt) {
+			return false
+		}
+	case held.action != "Authorize":
+		return false
+	}
+	parsed := parseAuthorization(held.frame)
+	return cmp.Or(parsed.Info16.Status, parsed.Info201.Status) == "Accepted"
+}
+
+func (s *Session) releaseReplies(now time.Time) {
+	s.admission.heldReplies = slices.DeleteFunc(s.admission.heldReplies, func(held heldReply) bool {
+		switch {
+		case !s.mustHold(&held):
+		case held.action != bootAction && s.isDue(now, held.heldAt.Add(admissionTimeout)):
+			held.frame.Payload = s.refuseSession(now, &held)
+		default:
+			return false
+		}
+		s.sendReply(now, held.action, held.frame)
+		return true
+	})
+}
+
+// refuseSession returns the payload that replaces that of held. The refusal expires at once,
+// or the charger's authorization cache would lock the driver out.
+func (s *Session) refuseSession(now time.Time, held *heldReply) jsontext.Value {
+	s.admission.requestedAt, s.isStatusDue = time.Time{}, true
+	info := s.encodeAuthorization(s.config.Version.choose("Blocked", "NotAtThisTime"), now)
+	if transactionID := copyValue(parseAuthorization(held.frame).TransactionID); transactionID != "" {
+		return formatPayload(`{%s,"transactionId":%s}`, info, transactionID)
+	}
+	return formatPayload(`{%s}`, info)
+}
+
+// encodeAuthorization returns a field of a reply.
+func (s *Session) encodeAuthorization(status string, expiry time.Time) []byte {
+	return formatPayload(s.config.Version.choose(`"idTagInfo":{"status":%q,"expiryDate":%q}`, `"idTokenInfo":{"status":%q,"cacheExpiryDateTime":%q}`), status, FormatTime(expiry))
+}
+
+// stopTransaction asks for the end of a transaction that the owner has not admitted.
+func (s *Session) stopTransaction(now time.Time, t *transaction) {
+	if !s.isDue(now, t.startedAt.Add(admissionTimeout)) || !s.isDue(now, t.stopSentAt.Add(stopRetryDelay)) || len(s.calls.urgent) >= len(s.station.outlets) {
+		return
+	}
+	t.stopSentAt = now
+	s.scheduleStep(now.Add(stopRetryDelay))
+	if t.id == "" {
+		s.requestTransactions()
+		return
+	}
+	action := s.config.Version.choose("RemoteStopTransaction", "RequestStopTransaction")
+	s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id)})
+}
+
+func (s *Session) getActivity(now time.Time) chargerpb.OcppActivity {
+	activity := chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
+	if now.Sub(s.admission.requestedAt) < authorizationLifetime {
+		activity = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
+	}
+	for id := 1; id < len(s.station.outlets); id++ {
+		if o := &s.station.outlets[id]; o.transaction.isRunning {
+			return chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
+		} else if o.awaitsResume() {
+			activity = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
+		}
+	}
+	return activity
+}

@@ -1,0 +1,236 @@
+package ocpp
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// ReplyTimeout is the least time after which an unanswered call has timed out.
+	ReplyTimeout = 10 * time.Second
+	// InitialReplyTimeout suits the longest lease. It applies until the first grant, because
+	// a charger that is too slow for it would never get one.
+	InitialReplyTimeout = 30 * time.Second
+
+	// OCPP allows one call at a time, but some chargers never answer a call that they do not
+	// implement. A new limit therefore waits only urgentWait for the reply to an earlier call,
+	// and any other call routineWait or twice the charger's round trip.
+	urgentWait  = 500 * time.Millisecond
+	routineWait = 5 * time.Second
+	// ignoredReadingWait replaces them after a reading, if the last one was ignored.
+	ignoredReadingWait = 100 * time.Millisecond
+
+	// idBase is that of the numbers in message ids.
+	idBase = 36
+)
+
+// timeoutReply is what a call's handleReply gets if there is no reply. No real one has an empty id.
+var timeoutReply = NewError("", "no reply", "")
+
+func isTimeout(reply Frame) bool {
+	return reply.ID == ""
+}
+
+type callKind int
+
+const (
+	backgroundCall callKind = iota
+	readingCall
+	// profileCall is never overtaken, so the charger applies profiles in the order in
+	// which they are sent. Its timeout closes the connection (O2).
+	profileCall
+	upstreamCall
+)
+
+// call is a CALL to the charger.
+type call struct {
+	kind    callKind
+	action  string
+	payload jsontext.Value
+	// handleReply is nil if the reply does not matter.
+	handleReply func(now time.Time, reply Frame)
+	// idPrefix starts the message id. It is empty for the connection's own.
+	idPrefix string
+	// isOfSetup is set for a call that resetSetup cancels.
+	isOfSetup bool
+	// reading is set for a reading and for its probe.
+	reading *reading
+
+	id     string
+	sentAt time.Time
+	// overtaken is the call of the CSMS that was unanswered when this one was sent, or nil.
+	overtaken  *call
+	answeredAt time.Time
+}
+
+// callQueue orders the calls to the charger.
+type callQueue struct {
+	// unanswered holds the sent calls whose reply is still accepted. latest is the one
+	// that the next call waits for, or nil.
+	unanswered []*call
+	latest     *call
+	// urgent calls go before grants, and background calls after grants and readings.
+	urgent, background []*call
+	sentCount          uint64
+	// roundTrip is that of the session's latest own call.
+	roundTrip  time.Duration
+	hasReplied bool
+}
+
+// removeCalls forgets the selected calls, so that their replies are ignored.
+func (q *callQueue) removeCalls(isSelected func(*call) bool) {
+	if q.unanswered = slices.DeleteFunc(q.unanswered, isSelected); q.latest != nil && isSelected(q.latest) {
+		q.latest = nil
+	}
+}
+
+// handleReply reports whether reply answers a call.
+func (s *Session) handleReply(now time.Time, reply Frame) bool {
+	answered := s.calls.findUnanswered(reply.ID)
+	if answered == nil {
+		return false
+	}
+	if !s.calls.hasReplied {
+		s.replaceExpiredAnchor(answered.sentAt)
+	}
+	if s.calls.hasReplied = true; answered.kind != upstreamCall && answered.overtaken == nil {
+		s.calls.roundTrip = now.Sub(answered.sentAt)
+	}
+	s.finishCall(now, answered, reply)
+	return true
+}
+
+func (q *callQueue) findUnanswered(id string) *call {
+	if index := slices.IndexFunc(q.unanswered, func(c *call) bool { return c.id == id }); index >= 0 {
+		return q.unanswered[index]
+	}
+	return nil
+}
+
+func (s *Session) finishCall(now time.Time, finished *call, reply Frame) {
+	s.calls.removeCalls(func(c *call) bool { return c == finished })
+	if finished.answeredAt = now; finished.handleReply != nil {
+		finished.handleReply(now, reply)
+	}
+}
+
+// getReplyTimeout follows the lease. Safety does not depend on it: it frees a connection
+// on which a call was lost, early enough for the next one to renew the lease.
+func (s *Session) getReplyTimeout(c *call) time.Duration {
+	switch {
+	case c.kind == upstreamCall:
+		return upstreamCallTimeout
+	case s.grants.encoding == nil && c.kind == readingCall:
+		return firstReadingTimeout
+	case s.grants.encoding == nil || c.overtaken != nil:
+		return InitialReplyTimeout
+	}
+	return max(ReplyTimeout, s.getReadingPeriod())
+}
+
+func (s *Session) expireCalls(now time.Time) {
+	for {
+		index := slices.IndexFunc(s.calls.unanswered, func(c *call) bool { return s.isDue(now, c.sentAt.Add(s.getReplyTimeout(c))) })
+		if index < 0 {
+			break
+		}
+		expired := s.calls.unanswered[index]
+		if expired.kind == profileCall {
+			s.failForTimeout(expired.action, s.getReplyTimeout(expired))
+			return
+		}
+		s.finishCall(now, expired, timeoutReply)
+	}
+	s.repeatDroppedGrant(now)
+}
+
+func (s *Session) failForTimeout(action string, timeout time.Duration) {
+	s.output.Failure = fmt.Errorf("%w to %s within %v", ErrReplyTimeout, action, timeout.Round(time.Second))
+}
+
+func (s *Session) sendNextCall(now time.Time) {
+	next := s.takeNextCall(now)
+	if next == nil {
+		return
+	}
+	q := &s.calls
+	if next.idPrefix == "" {
+		next.idPrefix = strconv.FormatUint(s.config.ConnectionID, idBase)
+	}
+	if index := slices.IndexFunc(q.unanswered, func(c *call) bool { return c.kind == upstreamCall && now.Sub(c.sentAt) < ReplyTimeout }); index >= 0 {
+		next.overtaken = q.unanswered[index]
+	}
+	q.sentCount++
+	next.id, next.sentAt = next.idPrefix+"-"+strconv.FormatUint(q.sentCount, idBase), now
+	q.unanswered, q.latest = append(q.unanswered, next), next
+	s.sendToCharger(Frame{Type: TypeCall, ID: next.id, Action: next.action, Payload: next.payload})
+	s.scheduleStep(now.Add(s.getReplyTimeout(next)))
+	// Nothing can overtake next yet, so this only schedules a Step for the call that will.
+	s.sendNextCall(now)
+}
+
+// takeNextCall returns the most urgent call if it may be sent now, and otherwise nil.
+func (s *Session) takeNextCall(now time.Time) *call {
+	q, latest := &s.calls, s.calls.latest
+	if s.boot.awaitsOwner || latest != nil && latest.kind == profileCall {
+		return nil
+	}
+	hasWaited := func(wait time.Duration) bool { return latest == nil || s.isDue(now, latest.sentAt.Add(wait)) }
+	wait := max(routineWait, 2*q.roundTrip)
+	// A steady flow of grants must not keep the reading for their renewal waiting.
+	isReadingLate := latest == nil && now.Sub(s.clock.readingDueAt) > maxReadingDelay
+	switch {
+	case len(q.urgent) > 0 && hasWaited(urgentWait):
+		return takeFirst(&q.urgent)
+	case s.isGrantDue(now) && !isReadingLate && hasWaited(s.getGrantWait(wait)):
+		return s.takeGrantCall()
+	case latest != nil && latest.kind == readingCall:
+		if hasWaited(s.getProbeWait(wait)) {
+			return s.newProbeCall(latest.reading)
+		}
+	case s.isDue(now, s.clock.readingDueAt) && !s.isFirstReadingPending() && hasWaited(wait):
+		return s.newReadingCall(now)
+	case len(q.background) > 0 && hasWaited(wait):
+		return takeFirst(&q.background)
+	case len(s.proxy.calls) > 0 && hasWaited(ReplyTimeout):
+		return takeFirst(&s.proxy.calls)
+	}
+	return nil
+}
+
+// getProbeWait is short for the first reading, because no cut can be sent before it.
+func (s *Session) getProbeWait(wait time.Duration) time.Duration {
+	switch {
+	case s.clock.ignoresReadings:
+		return ignoredReadingWait
+	case s.clock.readingCount == 0:
+		return urgentWait
+	}
+	return wait
+}
+
+func (s *Session) isFirstReadingPending() bool {
+	return s.clock.readingCount == 0 && s.calls.latest != nil && s.calls.latest.reading != nil
+}
+
+func takeFirst(queue *[]*call) *call {
+	first := (*queue)[0]
+	*queue = slices.Delete(*queue, 0, 1)
+	return first
+}
+
+func (s *Session) queueCall(added *call) {
+	s.calls.background = append(s.calls.background, added)
+}
+
+// queueTrigger asks the charger for a message. target is empty or further fields.
+func (s *Session) queueTrigger(requestedMessage, target string) {
+	payload := formatPayload(`{"requestedMessage":%q%s}`, requestedMessage, target)
+	if !slices.ContainsFunc(s.calls.background, func(c *call) bool { return slices.Equal(c.payload, payload) }) {
+		s.queueCall(&call{action: "TriggerMessage", payload: payload})
+	}
+}

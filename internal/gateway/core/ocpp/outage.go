@@ -1,0 +1,237 @@
+package ocpp
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A gateway stores nothing, so during an outage of the CSMS the billing messages must stay in
+// the charger. It repeats a failed one after its retry interval times the number of failures, and
+// drops it after a few attempts. So the session raises that number beforehand, and then answers
+// with errors. Between two attempts most chargers still report their vehicles.
+
+const (
+	// outageDuration is how long the attempts must last.
+	outageDuration = 24 * time.Hour
+	// errorDelay is how long a call waits for a CSMS that is down. It paces a charger that repeats at once.
+	errorDelay = 3 * time.Second
+	// maxRetrySeconds bounds the retry interval, and with it the delay after an outage.
+	maxRetrySeconds = 120
+	// backlogGap is the silence after which a charger's queue counts as empty.
+	backlogGap = 3 * time.Second
+	// maxRejectionCount is how often the CSMS may reject a message as invalid.
+	maxRejectionCount = 5
+)
+
+// attemptCounts are tried in this order. The first lasts outageDuration by errorDelay alone, and fits 16 bits.
+var attemptCounts = []int{30_000, 1000, 255, 100, 50}
+
+// outageState follows a charger through an outage of the CSMS.
+type outageState struct {
+	isPreparing bool
+	// isPrepared is set if the charger's settings make it repeat a message for outageDuration.
+	isPrepared bool
+	// settingsRisk says why they do not. lastingRisk is a reason that they do not show.
+	settingsRisk, lastingRisk string
+	// allowsOfflineStart is set if the charger accepts every id tag while it is offline.
+	allowsOfflineStart bool
+
+	hasReceivedCall bool
+	// failed is the latest call that has not reached the CSMS, until the charger has moved on.
+	failed *request
+	// isBlocked is set while that call may keep the charger from reporting a new vehicle. That
+	// is assumed from blockedAt on, unless the charger has sent a requested status by then.
+	isBlocked bool
+	blockedAt time.Time
+	// hasSeparateQueue is set once another call has overtaken a failed billing message.
+	hasSeparateQueue bool
+	backlogEndsAt    time.Time
+}
+
+func (o *outageState) getWarning() string {
+	if risk := cmp.Or(o.lastingRisk, o.settingsRisk); risk != "" {
+		return "may drop billing messages in an outage of the CSMS, because " + risk
+	}
+	return ""
+}
+
+// keepsFailedCalls reports whether the charger can be sent errors without losing a message.
+func (o *outageState) keepsFailedCalls() bool {
+	return o.isPrepared && o.lastingRisk == ""
+}
+
+// prepareForOutage reads the charger's settings, and writes only those that fall short.
+func (s *Session) prepareForOutage() {
+	if s.config.Proxy == nil || s.outage.isPreparing {
+		return
+	}
+	s.outage.isPreparing = true
+	s.raiseAttempts(attemptCounts, 0)
+	s.queueCall(s.newSettingRead(offlineStartSetting, func(_ time.Time, value string, _ Frame) {
+		s.outage.allowsOfflineStart = strings.EqualFold(value, "true")
+	}))
+}
+
+// raiseAttempts reads the setting after each write, because some models accept a value and store
+// a lower one. acceptedCount is that of the write before, or 0 if it was not accepted.
+func (s *Session) raiseAttempts(candidates []int, acceptedCount int) {
+	s.queueCall(s.newSettingRead(attemptsSetting, func(_ time.Time, value string, _ Frame) {
+		count, err := strconv.Atoi(value)
+		if err != nil {
+			count = acceptedCount
+		}
+		if retrySeconds := getRetrySeconds(count); retrySeconds <= maxRetrySeconds && (acceptedCount > 0 || len(candidates) == 0 || count >= candidates[0]) {
+			s.setRetryInterval(retrySeconds)
+		} else if len(candidates) == 0 {
+			s.finishPreparation(fmt.Sprintf("its %s of %q cannot be raised", attemptsSetting.getName(s.config.Version), value))
+		} else {
+			s.writeOutageSetting(attemptsSetting, candidates[0], func(storedValue int) { s.raiseAttempts(candidates[1:], storedValue) })
+		}
+	}))
+}
+
+// getRetrySeconds returns the shortest retry interval with which attemptCount lasts outageDuration.
+func getRetrySeconds(attemptCount int) int {
+	attemptCount = min(max(attemptCount, 2), attemptCounts[0])
+	return int(outageDuration/time.Second)/(attemptCount*(attemptCount-1)/2) + 1
+}
+
+// setRetryInterval also shortens the interval. With 60 s, the first message after an outage of a day would be an hour late.
+func (s *Session) setRetryInterval(seconds int) {
+	s.queueCall(s.newSettingRead(retryIntervalSetting, func(_ time.Time, value string, _ Frame) {
+		currentSeconds, _ := strconv.Atoi(value) // An unknown interval counts as 0.
+		if currentSeconds == seconds {
+			s.finishPreparation("")
+			return
+		}
+		s.writeOutageSetting(retryIntervalSetting, seconds, func(storedValue int) {
+			risk := ""
+			if max(storedValue, currentSeconds) < seconds {
+				risk = fmt.Sprintf("its %s of %q cannot be raised", retryIntervalSetting.getName(s.config.Version), value)
+			}
+			s.finishPreparation(risk)
+		})
+	}))
+}
+
+// writeOutageSetting calls next with value if the charger has stored it, and otherwise with 0.
+func (s *Session) writeOutageSetting(target setting, value int, next func(storedValue int)) {
+	s.queueCall(s.newSettingWrite(target, value, func(status string) {
+		switch status {
+		case "RebootRequired":
+			s.outage.lastingRisk = fmt.Sprintf("it must reboot to apply its new %s", target.getName(s.config.Version))
+			next(value)
+		case "Accepted":
+			next(value)
+		default:
+			next(0)
+		}
+	}))
+}
+
+func (s *Session) finishPreparation(risk string) {
+	s.outage.isPreparing, s.outage.isPrepared, s.outage.settingsRisk, s.isStatusDue = false, risk == "", risk, true
+}
+
+// answerWithoutUpstream is for a call that the CSMS has not answered yet.
+func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
+	p, o, frame := &s.proxy, &s.outage, pending.frame
+	hasWaited := func(delay time.Duration) bool { return s.isDue(now, pending.receivedAt.Add(delay)) }
+	isFailing := p.state != upstreamOpen || p.isUnresponsive
+	switch {
+	case pending.canAnswerLocally():
+		if p.state == upstreamDown || p.isUnresponsive || hasWaited(upstreamReplyTimeout) {
+			s.answerRequest(now, pending, getStandaloneReply(s.config.Version, frame))
+		}
+	case !hasWaited(errorDelay):
+	case frame.Action == "Authorize" && isFailing && o.allowsOfflineStart:
+		// The charger would decide the same if it knew that it is offline.
+		s.answerRequest(now, pending, NewResult("", formatPayload(`{%s}`, s.encodeAuthorization("Accepted", now.Add(authorizationLifetime)))))
+	case frame.Action != "Authorize" && isFailing && o.keepsFailedCalls():
+		s.recordFailure(now, pending)
+		s.answerRequest(now, pending, NewError("", "InternalError", "the CSMS is unavailable"))
+	case hasWaited(HoldTimeout):
+		s.output.Failure = fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, frame.Action, HoldTimeout)
+	default:
+		s.recordFailure(now, pending)
+	}
+}
+
+// recordFailure assumes a vehicle until the charger shows that it can report one.
+func (s *Session) recordFailure(now time.Time, pending *request) {
+	o := &s.outage
+	if o.failed == nil || !o.failed.isBilling || pending.isBilling {
+		o.failed, s.isStatusDue = pending, s.isStatusDue || o.failed == nil
+	}
+	if !o.isBlocked && !o.hasSeparateQueue && o.blockedAt.IsZero() {
+		o.blockedAt = now.Add(backlogGap)
+		s.requestStatuses()
+	}
+}
+
+// observeNextCall takes a call that is no repetition, and finds out what has become of the failed one.
+func (s *Session) observeNextCall(added *request) {
+	o := &s.outage
+	if o.hasReceivedCall = true; o.failed == nil {
+		return
+	}
+	o.isBlocked, o.blockedAt, s.isStatusDue = false, time.Time{}, s.isStatusDue || o.isBlocked
+	if o.failed.isBilling && !added.isBilling {
+		o.hasSeparateQueue = true
+		return
+	}
+	if o.failed.isBilling && slices.Contains(s.proxy.requests, o.failed) {
+		o.failed.isAnswered, o.failed.isDropped, s.isStatusDue = true, true, true
+		o.lastingRisk = fmt.Sprintf("it has not repeated a failed %s", o.failed.frame.Action)
+	}
+	o.failed = nil
+}
+
+// relayReply passes the CSMS's reply to a call that the charger still waits for.
+func (s *Session) relayReply(now time.Time, answered *request, reply Frame) {
+	o := &s.outage
+	if answered.isBilling && reply.Type == TypeError && o.isPrepared {
+		if !answered.countError(now, reply.ErrorCode) {
+			s.recordFailure(now, answered)
+			s.answerRequest(now, answered, reply)
+			return
+		}
+		// With its own number of attempts the charger would drop this message now, and send the next.
+		reply = getStandaloneReply(s.config.Version, answered.frame)
+	}
+	if answered.repeats(o.failed) {
+		o.failed, o.backlogEndsAt = nil, now.Add(backlogGap)
+	}
+	s.answerRequest(now, answered, reply)
+}
+
+// countError reports whether a message that the CSMS has answered with errorCode is given up.
+// An internal error may be an outage of its database.
+func (r *request) countError(now time.Time, errorCode string) (isFinal bool) {
+	r.firstErrorAt = cmp.Or(r.firstErrorAt, now)
+	if errorCode != "InternalError" && errorCode != "GenericError" && errorCode != "SecurityError" {
+		r.rejectionCount++
+	}
+	return r.rejectionCount >= maxRejectionCount || now.Sub(r.firstErrorAt) >= outageDuration
+}
+
+// stepBacklog returns to the reported demand once the charger has emptied its queue.
+func (s *Session) stepBacklog(now time.Time) {
+	o := &s.outage
+	if s.isDue(now, o.blockedAt) {
+		o.isBlocked, o.blockedAt, s.isStatusDue = o.failed != nil, time.Time{}, true
+	}
+	if o.failed != nil || !s.isDue(now, o.backlogEndsAt) {
+		return
+	}
+	o.isBlocked, o.backlogEndsAt, s.isStatusDue = false, time.Time{}, true
+	for id := range s.station.outlets {
+		if target := &s.station.outlets[id]; target.queuedDemand != demandUnknown {
+			target.setDemand(target.queuedDemand)
+		}
+	}
+}

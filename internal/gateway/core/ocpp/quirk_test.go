@@ -1,0 +1,247 @@
+package ocpp_test
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+func TestBootIsRepeatedUntilAnOwnerHasItsFirmware(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = true })
+	h.advance(20 * time.Second)
+	require.Empty(t, h.sent)
+	h.lacksOwner = false
+	h.connect()
+	require.Equal(t, "1.0", h.status.Ocpp.FirmwareVersion)
+	require.True(t, h.status.Ocpp.HasRebooted)
+	h.sendGrant(20, 6)
+	require.False(t, h.status.Ocpp.HasRebooted)
+}
+
+func TestChargerWithoutASetupIsLimitedAndWrittenOnce(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for quirk, expectedFailure := range map[ocppcharger.Quirk]string{
+			ocppcharger.SingleStackLevel:    "only a single profile at stack level 0",
+			ocppcharger.LacksMaximumProfile: "only a TxDefaultProfile",
+			ocppcharger.MalformedSettings:   "StackLevel: Format",
+		} {
+			h := newHarness(t, version, withQuirks(quirk))
+			h.repeatsSetup = true
+			h.sendGrant(20, 6)
+			h.requireLimit(20)
+			h.sendGrant(6, 6)
+			h.advance(2 * time.Minute)
+			previousCount := h.countSent("SetChargingProfile")
+			h.advance(2 * time.Minute)
+			require.NoError(t, h.failure)
+			require.LessOrEqual(t, h.countSent("SetChargingProfile")-previousCount, 2)
+			require.Contains(t, h.status.Ocpp.SetupFailure, expectedFailure)
+			require.False(t, h.status.Ocpp.IsSetUp)
+			h.requireLimit(6)
+
+			h.charger.Quirks = nil
+			h.advance(time.Minute)
+			require.True(t, h.status.Ocpp.IsSetUp, quirk)
+			h.requireLimit(6)
+		}
+	})
+}
+
+func TestMissingClockReadingDelaysNoCut(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, quirk := range []ocppcharger.Quirk{ocppcharger.IgnoresScheduleCall, ocppcharger.ShortScheduleError} {
+			h := newHarness(t, version, withQuirks(quirk))
+			h.advance(500 * time.Millisecond)
+			// The cuts fall on every part of the reading period.
+			for index := range int32(120) {
+				h.sendGrant(index%2*20, 0)
+				h.advance(300 * time.Millisecond)
+				h.requireLimit(index % 2 * 20)
+			}
+			require.NoError(t, h.failure)
+			require.True(t, h.status.Ocpp.LacksClock)
+		}
+	})
+}
+
+func TestChargerThatAnswersOnlyProfilesGetsOne(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.isStalled = true
+	h.connect()
+	h.advance(15 * time.Second)
+	require.Less(t, h.status.Ocpp.Anchor, h.now.AddDate(-1, 0, 0).Unix(), "a stalled link must not start a lease")
+	h.toCharger, h.isStalled = nil, false
+	h.sendGrant(20, 6)
+	h.advance(500 * time.Millisecond)
+	h.requireLimit(6)
+	require.InDelta(t, h.now.Unix(), h.status.Ocpp.Anchor, 1)
+}
+
+func TestSamplesOfRealMeters(t *testing.T) {
+	const current, power = `"measurand":"Current.Import"`, `"measurand":"Power.Active.Import"`
+	for _, test := range []struct {
+		sample, layout  string
+		zoneOffset      time.Duration
+		phaseCount      int32
+		expectedAmps    int32
+		expectedWarning string
+	}{
+		{sample: current + `,"value":"32"`, expectedAmps: 32},
+		{sample: current + `,"value":" 32.0 ","phase":"L1-N"`, expectedAmps: 32},
+		{sample: current + `,"value":31.9,"phase":"L2","unit":"Amp"`, expectedAmps: 32},
+		{sample: current + `,"value":"-31,9 A","phase":null`, expectedAmps: 32},
+		{sample: current + `,"value":"32000","unit":"mA"`, expectedAmps: 32},
+		{sample: current + `,"value":320,"unitOfMeasure":{"unit":"A","multiplier":-1}`, expectedAmps: 32},
+		{sample: current + `,"value":"32"},{` + current + `,"value":"99","phase":"N"`, expectedAmps: 32},
+		{sample: current + `,"value":"32","unit":"A","unit":"A"`, expectedAmps: 32},
+		{sample: power + `,"value":"7.36","unit":"kW"`, expectedAmps: 29},
+		{sample: current + `,"value":"32"`, layout: "2006-01-02T15:04:05", expectedAmps: 32},
+		{sample: current + `,"value":"32"`, layout: "2006-01-02 15:04:05.000-0700", expectedAmps: 32},
+		{sample: current + `,"value":"32"`, layout: "2006-01-02T15:04:05", zoneOffset: 2 * time.Hour, expectedAmps: 32},
+		{sample: current + `,"value":"32"`, zoneOffset: -5 * time.Hour, expectedAmps: 32},
+		{sample: current + `,"value":"96"`, phaseCount: 3, expectedAmps: 32, expectedWarning: "no phase"},
+		{sample: current + `,"value":"32"`, zoneOffset: -time.Minute, expectedWarning: "not the present time"},
+		{sample: current + `,"value":"32"`, layout: "0", expectedWarning: `timestamp "0"`},
+		{sample: current + `,"value":""`, expectedWarning: `Current.Import has value ""`},
+		{sample: current + `,"value":"32000"`, expectedWarning: "unit is wrong"},
+		{sample: `"value":"1500"`, expectedWarning: "neither Current.Import"},
+	} {
+		t.Run(test.sample+test.layout, func(t *testing.T) {
+			h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.PhaseCount = max(test.phaseCount, 1) })
+			h.sendGrant(20, 6)
+			for range 3 {
+				h.advance(30 * time.Second)
+				timestamp := h.now.Add(test.zoneOffset).Format(cmp.Or(test.layout, time.RFC3339))
+				h.receive(`[2,"a","MeterValues",{"connectorId":"1","meterValue":[{"timestamp":%q,"sampledValue":[{%s}]}]}]`, timestamp, test.sample)
+			}
+			require.Equal(t, test.expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+			if test.expectedAmps != 0 {
+				require.WithinDuration(t, h.now, time.UnixMicro(h.status.Ocpp.MeasuredAt), time.Second)
+			}
+			warning := strings.Join(h.status.Ocpp.Warnings, "")
+			require.Contains(t, warning, test.expectedWarning)
+			require.Equal(t, test.expectedWarning == "", warning == "", warning)
+		})
+	}
+}
+
+func TestReportThatIsNotJSONKeepsTheConnection(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"sampledValue":[,{"value":"1"}]}]}]`)
+	require.NoError(t, h.failure)
+	require.Equal(t, []string{"has sent a malformed MeterValues"}, h.status.Ocpp.Warnings)
+	h.receive("[2,\"b\",\"BootNotification\",{\"chargePointVendor\":\"M\xfcller\",\"firmwareVersion\":2.1}]")
+	require.Equal(t, "2.1", h.status.Ocpp.FirmwareVersion)
+}
+
+func TestEmptySamplesTakeLittleMemory(t *testing.T) {
+	elements := strings.Repeat("{},", ocpp.MaxMessageBytes/4) + "{}"
+	for _, template := range []string{`{"meterValue":[%s]}`, `{"meterValue":[{"sampledValue":[%s]}]}`} {
+		h := newHarness(t, ocpp.Version16)
+		message := fmt.Appendf(nil, `[2,"a","MeterValues",`+template+`]`, elements)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		h.session.HandleMessage(h.now, message)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4*len(message)))
+	}
+}
+
+func TestTransactionThatEndsAtZeroIsResumed(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
+		h.sendGrant(0, 0)
+		h.plug()
+		for _, reconnects := range []bool{false, true} {
+			h.sendGrant(0, 0)
+			if h.advance(time.Minute); reconnects {
+				h.connect()
+				h.sendGrant(0, 0)
+			}
+			require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand)
+			h.sendGrant(20, 0)
+			h.advance(3 * time.Second)
+			h.requireDraw(20)
+		}
+
+		// The lease ends while the charger is cut off.
+		h.isStalled = true
+		h.advance(time.Minute)
+		h.isStalled = false
+		h.connect()
+		h.sendGrant(20, 0)
+		h.advance(4 * time.Second)
+		h.requireDraw(20)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand)
+
+		h.sendGrant(0, 0)
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+		h.exchange()
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+		require.Empty(t, h.handover.Interrupted)
+	})
+}
+
+func TestTransactionThatADriverEndsIsNotResumed(t *testing.T) {
+	for _, fields := range []string{`"reason":"Local"`, `"reason":"Local","idTag":"sim"`, `"reason":"Remote"`, `"reason":"EmergencyStop"`} {
+		h := newHarness(t, ocpp.Version16)
+		h.plug()
+		h.sendGrant(0, 0)
+		h.advance(time.Minute)
+		h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
+		h.receive(`[2,"b","StopTransaction",{"transactionId":1,%s}]`, fields)
+		h.sendGrant(20, 6)
+		h.advance(20 * time.Second)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand, fields)
+		require.Zero(t, h.countSent("RemoteStartTransaction"), fields)
+	}
+}
+
+func TestSessionsThatDoNotFitAreRefusedOrStopped(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version)
+		h.charger.Fault, h.refusesSessions = ocppcharger.LacksSmartCharging, true
+		h.sendGrant(20, 6)
+		h.receive(`[2,"a","Authorize",{}]`)
+		h.advance(time.Second)
+		require.Regexp(t, "Blocked|NotAtThisTime", joinPayloads(h.sent))
+		h.plug()
+		for _, expectedAmps := range []int32{0, 32, 0, 32} {
+			h.refusesSessions = expectedAmps == 0
+			h.sendGrant(20, 6)
+			h.advance(3 * time.Second)
+			h.requireDraw(expectedAmps)
+			h.connect()
+		}
+	})
+}
+
+func TestCutReachesAChargerThatWasBusyWithACallOfTheCSMS(t *testing.T) {
+	for _, answersWithError := range []bool{false, true} {
+		h := newProxyHarness(t, ocpp.Version16)
+		h.isStalled = true
+		h.session.HandleUpstreamMessage(h.now, []byte(`[2,"csms","UnlockConnector",{"connectorId":1}]`))
+		h.exchange()
+		unlockID := h.sent[len(h.sent)-1].ID
+		h.sendGrant(0, 0)
+		h.advance(500 * time.Millisecond)
+		cut := h.sent[len(h.sent)-1]
+		if require.Equal(t, "SetChargingProfile", cut.Action); answersWithError {
+			h.receive(`[4,%q,"GenericError","busy",{}]`, cut.ID)
+		}
+		h.advance(4 * time.Second)
+		h.toCharger, h.isStalled = nil, false
+		h.receive(`[3,%q,{"status":"Unlocked"}]`, unlockID)
+		h.advance(500 * time.Millisecond)
+		h.requireLimit(0)
+	}
+}

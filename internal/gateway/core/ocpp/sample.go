@@ -1,0 +1,152 @@
+package ocpp
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+// maxSampleSpread is the most by which the timestamps of one measurement's phases differ.
+const maxSampleSpread = 2 * time.Second
+
+// sample is a sampledValue of either version.
+type sample struct {
+	Value         text `json:"value"`
+	Context       text `json:"context"`
+	Format        text `json:"format"`
+	Measurand     text `json:"measurand"`
+	Phase         text `json:"phase"`
+	Unit          text `json:"unit"`
+	UnitOfMeasure struct {
+		Unit       text `json:"unit"`
+		Multiplier text `json:"multiplier"`
+	} `json:"unitOfMeasure"`
+}
+
+var unitFactors = map[string]float64{"": 1, "a": 1, "amp": 1, "ma": 1e-3, "w": 1, "kw": 1e3, "wh": 1, "kwh": 1e3}
+
+// parseValue returns amperes, watts or watt-hours. The unit may follow the digits, and a
+// current transformer that is mounted backwards gives a negative value.
+func (s *sample) parseValue() (value float64, isValid bool) {
+	digits := strings.TrimRight(string(s.Value), "AWhkm ")
+	unit := cmp.Or(strings.TrimSpace(string(s.Value[len(digits):])), string(s.Unit), string(s.UnitOfMeasure.Unit))
+	value, isValid = text(digits).parseNumber()
+	factor, isKnownUnit := unitFactors[strings.ToLower(unit)]
+	exponent, _ := s.UnitOfMeasure.Multiplier.parseNumber()
+	value = math.Abs(value) * factor * math.Pow(10, exponent)
+	return value, isValid && isKnownUnit && value < math.MaxInt64
+}
+
+// getPhaseIndex returns noPhase for a sample without one, and -1 for the neutral conductor.
+func (s *sample) getPhaseIndex() int {
+	line, _, _ := strings.Cut(strings.ToUpper(string(s.Phase)), "-")
+	return slices.Index([]string{"L1", "L2", "L3", ""}, line)
+}
+
+// noPhase is the index in a phaseValues of the value without a phase.
+const noPhase = topology.PhaseCount
+
+// phaseValues holds one measurand.
+type phaseValues struct {
+	values              [topology.PhaseCount + 1]float64
+	hasPhases, hasTotal bool
+}
+
+// addValue keeps the higher value if a charger measures at several locations.
+func (p *phaseValues) addValue(phaseIndex int, value float64) {
+	p.values[phaseIndex] = max(p.values[phaseIndex], value)
+	p.hasPhases, p.hasTotal = p.hasPhases || phaseIndex != noPhase, p.hasTotal || phaseIndex == noPhase
+}
+
+func (p *phaseValues) mergeValues(other *phaseValues) {
+	for index, value := range other.values {
+		p.values[index] = max(p.values[index], value)
+	}
+	p.hasPhases, p.hasTotal = p.hasPhases || other.hasPhases, p.hasTotal || other.hasTotal
+}
+
+// load is one measurement of an outlet's current and power.
+type load struct {
+	amps, watts phaseValues
+	sampledAt   time.Time
+}
+
+// samples is the usable part of a list of sampledValue.
+type samples struct {
+	load load
+	// startWh is the register at the start of the transaction.
+	registerWh, startWh   float64
+	hasRegister, hasStart bool
+	// problem describes a sample of the current or the power that cannot be read.
+	problem string
+}
+
+func (m *samples) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return new(eachElement[sample](m.addSample)).UnmarshalJSONFrom(decoder)
+}
+
+func (m *samples) addSample(s *sample) {
+	isMeasurand := func(name string) bool { return strings.EqualFold(string(s.Measurand), name) }
+	isCurrent, isPower := isMeasurand("Current.Import"), isMeasurand("Power.Active.Import")
+	value, isValid := s.parseValue()
+	switch phaseIndex := s.getPhaseIndex(); {
+	case s.Format == "SignedData" || s.Phase == "N":
+	case !isValid || phaseIndex < 0:
+		if m.problem == "" && (isCurrent || isPower) {
+			m.problem = fmt.Sprintf("%s has value %.20q, unit %.20q and phase %.20q", s.Measurand, s.Value, s.Unit+s.UnitOfMeasure.Unit, s.Phase)
+		}
+	case isCurrent:
+		m.load.amps.addValue(phaseIndex, value)
+	case isPower:
+		m.load.watts.addValue(phaseIndex, value)
+	case phaseIndex == noPhase && (s.Measurand == "" || isMeasurand("Energy.Active.Import.Register")):
+		if m.registerWh, m.hasRegister = value, true; s.Context == "Transaction.Begin" {
+			m.startWh, m.hasStart = value, true
+		}
+	}
+}
+
+// meterValues is the usable part of a list of meterValue: its newest load and register.
+type meterValues struct {
+	samples
+	// timestamp is that of the last element, and loadTimestamp that of load.
+	timestamp, loadTimestamp text
+}
+
+type meterValue struct {
+	Timestamp text    `json:"timestamp"`
+	Samples   samples `json:"sampledValue"`
+}
+
+func (m *meterValues) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return new(eachElement[meterValue](m.addValue)).UnmarshalJSONFrom(decoder)
+}
+
+func (m *meterValues) addValue(value *meterValue) {
+	added := &value.Samples
+	m.timestamp, m.problem = value.Timestamp, cmp.Or(added.problem, m.problem)
+	if added.hasStart {
+		m.startWh, m.hasStart = added.startWh, true
+	}
+	if added.hasRegister {
+		m.registerWh, m.hasRegister = added.registerWh, true
+	}
+	if added.load == (load{}) {
+		return
+	}
+	added.load.sampledAt, _ = parseTimestamp(value.Timestamp)
+	// Some chargers send an element for each phase.
+	if age := m.load.sampledAt.Sub(added.load.sampledAt); m.load == (load{}) || age < -maxSampleSpread {
+		m.load, m.loadTimestamp = added.load, value.Timestamp
+	} else if age <= maxSampleSpread {
+		m.load.amps.mergeValues(&added.load.amps)
+		m.load.watts.mergeValues(&added.load.watts)
+	}
+}

@@ -1,0 +1,260 @@
+package ocpp
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+const (
+	// maxEndDelay is how long after a limit of 0 A the end of a transaction is blamed on it.
+	maxEndDelay = 10 * time.Second
+	// An interrupted transaction has firstResumeDelay to restart by itself once it has current.
+	// The delay doubles after each of maxResumeCount remote starts.
+	firstResumeDelay = 2 * time.Second
+	maxResumeCount   = 5
+	// remoteStartID is far from the ids that a CSMS counts up.
+	remoteStartID = 2_000_000_000
+)
+
+// transaction is that of an outlet's present vehicle.
+type transaction struct {
+	// id and idToken are JSON, or empty if they are unknown.
+	id, idToken string
+	isRunning   bool
+	startedAt   time.Time
+	// stopSentAt is when the session last refused it or asked for its end, or zero.
+	stopSentAt time.Time
+
+	// endReason is empty until it has ended.
+	endReason text
+	// isEndUnseen is set if endReason is a guess.
+	isEndUnseen bool
+	// isInterrupted is set if a limit has ended it, and not the driver or the vehicle.
+	isInterrupted bool
+	// earlierEnergyWh is what the vehicle had before its interruptions. Without it, a paused
+	// vehicle would pass for an arrival and have the next one paused in turn.
+	earlierEnergyWh float64
+	resumeAt        time.Time
+	resumeCount     int
+	// resumeOutcome is the charger's answer to the latest remote start.
+	resumeOutcome string
+}
+
+// copyValue returns a JSON value that is short enough to keep, or "".
+func copyValue(values ...jsontext.Value) string {
+	for _, value := range values {
+		if len(value) > 0 && len(value) <= maxTextBytes && value.Kind() != 'n' && value.IsValid() {
+			return string(value)
+		}
+	}
+	return ""
+}
+
+// getResumeToken returns the id token under which the transaction may be resumed, or "".
+func (t *transaction) getResumeToken() string {
+	if t.isEndUnseen {
+		return ""
+	}
+	return t.idToken
+}
+
+func (t *transaction) markRunning(now time.Time) {
+	if !t.isRunning {
+		*t = transaction{idToken: t.idToken, earlierEnergyWh: t.earlierEnergyWh, isRunning: true, startedAt: now}
+	}
+}
+
+func (s *Session) observeStart(now time.Time, start *report) {
+	s.station.startingOutletID = -1
+	if o := s.station.getOutlet(start.ConnectorID.parseID()); o != nil && !o.isOutdated(start) {
+		registerWh, _ := start.MeterStart.parseNumber()
+		o.meter.startSession(registerWh)
+		o.transaction.isRunning = false
+		o.transaction.markRunning(now)
+		o.transaction.idToken, s.station.startingOutletID = copyValue(start.IDTag), start.ConnectorID.parseID()
+	}
+}
+
+func (s *Session) observeTransactionEvent(now time.Time, event *report) {
+	if event.EventType == "Ended" {
+		s.observeEnd(now, event)
+		return
+	}
+	s.station.startingOutletID = s.findOutletID(event)
+	o := s.station.getOutlet(s.station.startingOutletID)
+	if o == nil || o.isOutdated(event) {
+		s.station.startingOutletID = -1
+		return
+	}
+	t := &o.transaction
+	switch state := event.TransactionInfo.ChargingState; {
+	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
+		// With TxStopPoint=EVConnected, a stopped transaction lasts until the vehicle leaves.
+		*t = transaction{idToken: t.idToken, isInterrupted: true}
+	case !t.isInterrupted || event.EventType == "Started" || state == "Charging":
+		t.markRunning(now)
+	}
+	t.id, t.idToken = copyValue(event.TransactionInfo.TransactionID), cmp.Or(copyValue(event.IDToken), t.idToken)
+	if state := event.TransactionInfo.ChargingState; state != "" {
+		o.recordEventDemand(event, getDemand(state))
+	}
+	o.meter.recordValues(now, &event.MeterValues, &s.clock)
+}
+
+func (o *outlet) recordEventDemand(event *report, demand chargerpb.OcppDemand) {
+	if event.isQueued {
+		o.queuedDemand = demand
+	} else {
+		o.setDemand(demand)
+	}
+}
+
+// findOutletID returns -1 if it is unknown. Only a transaction's first message must name its outlet.
+func (s *Session) findOutletID(message *report) int32 {
+	if id := message.EVSE.ID.parseID(); id != 0 {
+		return id
+	}
+	transactionID := copyValue(message.TransactionID, message.TransactionInfo.TransactionID)
+	id := slices.IndexFunc(s.station.outlets, func(o outlet) bool { return o.transaction.id == transactionID && transactionID != "" })
+	if id < 0 && s.grants.encoding.GetConnectorCount() == 1 {
+		return 1
+	}
+	return int32(id)
+}
+
+func (s *Session) observeEnd(now time.Time, end *report) {
+	s.station.startingOutletID = -1
+	switch o := s.station.getOutlet(s.findOutletID(end)); {
+	case o != nil && !o.isOutdated(end):
+		o.transaction.isEndUnseen = false
+		s.endTransaction(now, o, end)
+	case o == nil && s.grants.encoding == nil && len(s.station.earlyEnds) < topology.MaxConnectorCount:
+		// The other fields of end may be large.
+		transactionID := jsontext.Value(copyValue(end.TransactionID, end.TransactionInfo.TransactionID))
+		s.station.earlyEnds = append(s.station.earlyEnds, &report{TransactionID: transactionID, Reason: end.getStopReason(), occurredAt: end.occurredAt, isQueued: true})
+	}
+}
+
+// recordFinishing ends a transaction of OCPP 1.6 for the most likely reason. StopTransaction
+// corrects that, but may wait in the charger for a whole outage of the CSMS.
+func (s *Session) recordFinishing(now time.Time, o *outlet) {
+	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now}
+	if o.isVacant = false; t.isRunning {
+		if !t.stopSentAt.IsZero() {
+			end.Reason = "Remote"
+		} else if o.demand <= demandNone && t.startedAt.IsZero() {
+			// It has ended before this connection. If its driver did that, they must not be billed for another.
+			end.Reason, t.isEndUnseen = "Other", true
+		}
+		s.endTransaction(now, o, end)
+	}
+	o.setDemand(demandNone)
+}
+
+func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
+	t := &o.transaction
+	t.isRunning, t.endReason, t.idToken = false, cmp.Or(end.getStopReason(), "Other"), cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken))
+	if t.isInterrupted = !o.isVacant && s.isEndedByLimit(now, t, end); t.isInterrupted {
+		t.earlierEnergyWh += o.meter.getEnergyWh()
+		o.meter = meter{}
+	}
+	// After a queued end, an occupied connector may have the next vehicle.
+	if s.config.Version == Version201 && (o.occupiedMask == 0 || !end.isQueued) {
+		o.recordEventDemand(end, demandNone)
+	}
+}
+
+// getStopReason tells a driver's badge from the other causes that chargers call "Local".
+func (r *report) getStopReason() text {
+	switch reason := cmp.Or(r.Reason, r.TransactionInfo.StoppedReason); {
+	case r.TriggerReason == "StopAuthorized" || reason == "Local" && r.IDTag != nil:
+		return "StopAuthorized"
+	case r.TriggerReason == "ChargingStateChanged" && r.TransactionInfo.ChargingState == "SuspendedEVSE":
+		return "Other"
+	default:
+		return reason
+	}
+}
+
+// isEndedByLimit is true for a model that ends its transaction at 0 A, and after the session's own stop.
+func (s *Session) isEndedByLimit(now time.Time, t *transaction, end *report) bool {
+	g := &s.grants
+	wasPaused := g.isPaused(now) || end.occurredAt.Sub(g.pausedUntil) <= maxEndDelay
+	switch end.getStopReason() {
+	case "Remote", "DeAuthorized":
+		return !t.stopSentAt.IsZero()
+	case "", "Other", "StoppedByEV":
+		return wasPaused || !t.stopSentAt.IsZero()
+	case "Local":
+		// Later in a pause, it is the stop button.
+		isNear := func(instant time.Time) bool { return end.occurredAt.Sub(instant).Abs() <= maxEndDelay }
+		return wasPaused && (isNear(g.runningUntil) || isNear(g.pauseStart) || isNear(t.startedAt))
+	}
+	return false
+}
+
+// awaitsResume reports whether the outlet needs current although it has no transaction.
+func (o *outlet) awaitsResume() bool {
+	return o.transaction.isInterrupted && !o.isVacant && o.transaction.resumeCount <= maxResumeCount
+}
+
+// stepTransactions stops the transactions that do not fit, and resumes those that have current again.
+func (s *Session) stepTransactions(now time.Time) {
+	for id := 1; id < len(s.station.outlets); id++ {
+		o := &s.station.outlets[id]
+		switch t := &o.transaction; {
+		case t.isRunning && s.admission.refusesSessions:
+			s.stopTransaction(now, t)
+		case !o.awaitsResume():
+		case s.admission.refusesSessions || s.grants.refusal == nil && s.grants.isPaused(now):
+			t.resumeAt, t.resumeCount = time.Time{}, 0
+		case t.resumeAt.IsZero():
+			t.resumeAt = now.Add(firstResumeDelay)
+			s.scheduleStep(t.resumeAt)
+		case s.isDue(now, t.resumeAt):
+			s.resumeTransaction(now, id)
+		}
+	}
+}
+
+// resumeTransaction starts a transaction for the driver of the interrupted one. The CSMS authorizes it like any other.
+func (s *Session) resumeTransaction(now time.Time, outletID int) {
+	t, version := &s.station.outlets[outletID].transaction, s.config.Version
+	t.resumeCount++
+	t.resumeAt, s.isStatusDue = now.Add(firstResumeDelay<<t.resumeCount), true
+	s.scheduleStep(t.resumeAt)
+	idToken := t.getResumeToken()
+	if s.config.Proxy == nil {
+		idToken = cmp.Or(idToken, version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
+	}
+	if idToken == "" {
+		t.resumeOutcome = "its id tag or the reason for its end is unknown"
+	}
+	if idToken == "" || t.resumeCount > maxResumeCount {
+		return
+	}
+	start := &call{action: "RemoteStartTransaction", payload: formatPayload(`{"connectorId":%d,"idTag":%s}`, outletID, idToken)}
+	if version == Version201 {
+		start = &call{action: "RequestStartTransaction", payload: formatPayload(`{"evseId":%d,"idToken":%s,"remoteStartId":%d}`, outletID, idToken, remoteStartID)}
+	}
+	start.handleReply = func(_ time.Time, reply Frame) {
+		s.station.outlets[outletID].transaction.resumeOutcome = start.action + ": " + reply.GetStatus()
+	}
+	s.queueCall(start)
+}
+
+func (s *station) findResumeFault() string {
+	for id := range s.outlets {
+		if t := &s.outlets[id].transaction; t.resumeCount > maxResumeCount {
+			return fmt.Sprintf("has ended the transaction at connector %d for lack of current and does not restart it (%s), so the vehicle must be plugged in again", id, t.resumeOutcome)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,79 @@
+package ocppserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+)
+
+// negotiationTimeout is how long a CSMS that is down delays a charger that offers several versions.
+const negotiationTimeout = time.Second
+
+// subprotocols is in order of preference.
+var subprotocols = []string{string(ocpp.Version201), string(ocpp.Version16)}
+
+var errVersionRefused = errors.New("the CSMS speaks none")
+
+func getVersion(socket *websocket.Conn) ocpp.Version {
+	return ocpp.Version(strings.ToLower(socket.Subprotocol()))
+}
+
+// listOfferedVersions returns the supported subprotocols of a request, in its order.
+func listOfferedVersions(request *http.Request) (versions []string) {
+	for token := range strings.SplitSeq(strings.Join(request.Header.Values("Sec-WebSocket-Protocol"), ","), ",") {
+		index := slices.Index(subprotocols, strings.ToLower(strings.TrimSpace(token)))
+		if index >= 0 && !slices.Contains(versions, subprotocols[index]) {
+			versions = append(versions, subprotocols[index])
+		}
+	}
+	return versions
+}
+
+// chooseVersions returns the subprotocols to accept, in order of preference. Nothing is translated,
+// so the CSMS chooses among several. upstreamSocket is the connection on which it did, or nil.
+func (c *Connection) chooseVersions(ctx context.Context) (versions []string, upstreamSocket *websocket.Conn) {
+	upstream := c.server.config.Upstream
+	if upstream == nil || len(c.offeredVersions) < 2 {
+		return subprotocols, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
+	defer cancel()
+	upstreamSocket, _ = c.negotiateUpstream(ctx) // runUpstream tries again, and logs the error.
+	if version, exists := upstream.versionsByCharger.Load(c.chargerID); exists {
+		return []string{version.(string)}, upstreamSocket
+	}
+	// Nearly every CSMS speaks 1.6.
+	return []string{string(ocpp.Version16)}, nil
+}
+
+// negotiateUpstream offers the CSMS the charger's versions, and remembers its choice.
+func (c *Connection) negotiateUpstream(ctx context.Context) (*websocket.Conn, error) {
+	upstream := c.server.config.Upstream
+	socket, err := upstream.dial(ctx, c.chargerID, c.offeredVersions)
+	if err == nil && len(c.offeredVersions) > 1 {
+		upstream.versionsByCharger.Store(c.chargerID, string(getVersion(socket)))
+	}
+	return socket, err
+}
+
+// dialUpstream makes the charger reconnect if the CSMS chooses another version than the session's.
+func (c *Connection) dialUpstream(ctx context.Context, version ocpp.Version) (*websocket.Conn, error) {
+	socket, err := c.negotiateUpstream(ctx)
+	if err != nil || getVersion(socket) == version {
+		return socket, err
+	}
+	_ = socket.CloseNow()
+	err = fmt.Errorf("%w in %s, and has chosen %s", ocpp.ErrUpstreamUnavailable, version, getVersion(socket))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failLocked(err)
+	return nil, err
+}
