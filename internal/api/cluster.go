@@ -29,7 +29,7 @@ func (s *server) registerClusterOperations(r *router) {
 	}, s.addMember)
 	register(r, operation{id: "remove-member", route: "DELETE /v1/cluster/members/{id}", summary: "Remove a store node", access: accessAdmin}, s.removeMember)
 	register(r, operation{
-		id: "download-backup", route: "GET /v1/cluster/backup", summary: "Download a backup", access: accessAdmin, returnsFile: true,
+		id: "download-backup", route: "GET /v1/cluster/backup", summary: "Download a backup", access: accessAdmin, fileType: fileContentType,
 	}, s.downloadBackup)
 }
 

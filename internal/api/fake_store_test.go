@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,6 +29,8 @@ type storeFaults struct {
 	lostReplyCount int
 	// afterRead runs after each read, without the mutex.
 	afterRead func()
+	// readResult replaces the result of every read.
+	readResult *wire.ReadResult
 }
 
 // fakeStore is the real state machine without replication, plus faults.
@@ -126,7 +129,7 @@ func (s *fakeStore) Read(_ context.Context, read *wire.Read) (*wire.ReadResult, 
 	if faults.afterRead != nil {
 		faults.afterRead()
 	}
-	return result, nil
+	return cmp.Or(faults.readResult, result), nil
 }
 
 func (s *fakeStore) WatchDirectory(ctx context.Context, handle func(*wire.Directory)) {

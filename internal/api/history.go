@@ -1,32 +1,61 @@
 package api
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
+	"reflect"
+	"slices"
 	"time"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
-const defaultHistoryPeriod = 90 * 24 * time.Hour
+const (
+	defaultHistoryPeriod = 90 * 24 * time.Hour
+	// capRecordExpansion is the memory of decoded cap records for each encoded byte.
+	capRecordExpansion = 6
+)
+
+// newTimelineLimiter bounds the timelines that are built at once. Their memory cannot be
+// reserved ahead, since the one record of a daily rule can make a million intervals.
+func newTimelineLimiter() *fair.Limiter {
+	return fair.NewLimiter(fair.Config{SlotCount: 2, Share: 0.1, Burst: time.Second, MaxDelay: pacingTimeout / 2})
+}
 
 func (s *server) registerHistoryOperations(r *router) {
-	register(r, operation{id: "get-rule-history", route: "GET /v1/rules/{id}/history", summary: "Get when and where a rule was enforced or exceeded"}, s.getRuleHistory)
-	register(r, operation{id: "get-depot-history", route: "GET /v1/depots/{id}/history", summary: "Get the history of all caps of a depot"}, s.getDepotHistory)
-	register(r, operation{id: "get-rule-history-csv", route: "GET /v1/rules/{id}/history.csv", summary: "Get a rule's history as CSV"}, convertToCSV(s.getRuleHistory))
-	register(r, operation{id: "get-depot-history-csv", route: "GET /v1/depots/{id}/history.csv", summary: "Get a depot's history as CSV"}, convertToCSV(s.getDepotHistory))
+	historyType := reflect.TypeFor[client.CapHistory]()
+	register(r, operation{
+		id: "get-rule-history", route: "GET /v1/rules/{id}/history", summary: "Get when and where a rule was enforced or exceeded", streamedType: historyType,
+	}, newHistoryHandler[ruleHistoryInput](s, writeHistoryJSON))
+	register(r, operation{
+		id: "get-depot-history", route: "GET /v1/depots/{id}/history", summary: "Get the history of all caps of a depot", streamedType: historyType,
+	}, newHistoryHandler[HistoryParameters](s, writeHistoryJSON))
+	register(r, operation{
+		id: "get-rule-history-csv", route: "GET /v1/rules/{id}/history.csv", summary: "Get a rule's history as CSV", fileType: csvContentType,
+	}, newHistoryHandler[ruleHistoryInput](s, writeHistoryCSV))
+	register(r, operation{
+		id: "get-depot-history-csv", route: "GET /v1/depots/{id}/history.csv", summary: "Get a depot's history as CSV", fileType: csvContentType,
+	}, newHistoryHandler[HistoryParameters](s, writeHistoryCSV))
 	register(r, operation{id: "list-shortfalls", route: "GET /v1/shortfalls", summary: "List the vehicles that were below their demand for longest in a night"}, s.listShortfalls)
 }
 
-// HistoryParameters select a rule or depot, and a period.
+// HistoryParameters select a rule or depot, a period, and a page of its intervals.
 type HistoryParameters struct {
-	ID    string `path:"id" maxLength:"128"`
-	From  string `query:"from" doc:"RFC 3339. The default is 90 days before until."`
-	Until string `query:"until" doc:"RFC 3339. The default is now."`
+	ID     string              `path:"id" maxLength:"128"`
+	From   string              `query:"from" doc:"RFC 3339. The default is 90 days before until."`
+	Until  string              `query:"until" doc:"RFC 3339. The default is now."`
+	State  client.CapState     `query:"state" enum:"enforced,exceeded,briefly_exceeded,gap" doc:"Only the intervals with this state. The summary covers all."`
+	Order  client.HistoryOrder `query:"order" enum:"oldest,latest,longest" default:"oldest" doc:"Which interval comes first"`
+	Offset int                 `query:"offset" minimum:"0" doc:"The number of intervals to skip. Pass the from and until of the first page with it."`
+	Limit  int                 `query:"limit" minimum:"1" maximum:"1000" doc:"The page size. The default is all intervals."`
 }
 
 type ruleHistoryInput struct {
@@ -34,12 +63,16 @@ type ruleHistoryInput struct {
 	Depot string `query:"depot" maxLength:"128" doc:"Only the intervals of this depot"`
 }
 
-func (s *server) getRuleHistory(ctx context.Context, caller *wire.Token, input *ruleHistoryInput) (*output[client.CapHistory], error) {
-	return s.readHistory(ctx, caller, &input.HistoryParameters, &wire.CapHistoryFilter{RuleId: input.ID, DepotId: input.Depot})
+type historyInput interface {
+	getSelection() (*HistoryParameters, *wire.CapHistoryFilter)
 }
 
-func (s *server) getDepotHistory(ctx context.Context, caller *wire.Token, input *HistoryParameters) (*output[client.CapHistory], error) {
-	return s.readHistory(ctx, caller, input, &wire.CapHistoryFilter{DepotId: input.ID})
+func (i ruleHistoryInput) getSelection() (*HistoryParameters, *wire.CapHistoryFilter) {
+	return &i.HistoryParameters, &wire.CapHistoryFilter{RuleId: i.ID, DepotId: i.Depot}
+}
+
+func (p HistoryParameters) getSelection() (*HistoryParameters, *wire.CapHistoryFilter) {
+	return &p, &wire.CapHistoryFilter{DepotId: p.ID}
 }
 
 func parseTimeParameter(name, text string, defaultValue time.Time) (time.Time, error) {
@@ -53,7 +86,7 @@ func parseTimeParameter(name, text string, defaultValue time.Time) (time.Time, e
 	return instant, nil
 }
 
-func (p *HistoryParameters) parsePeriod(now time.Time) (from, until time.Time, err error) {
+func (p HistoryParameters) parsePeriod(now time.Time) (from, until time.Time, err error) {
 	if until, err = parseTimeParameter("until", p.Until, now); err != nil {
 		return from, until, err
 	}
@@ -69,39 +102,76 @@ func (p *HistoryParameters) parsePeriod(now time.Time) (from, until time.Time, e
 	return from, until, nil
 }
 
-func (s *server) readHistory(ctx context.Context, caller *wire.Token, parameters *HistoryParameters, filter *wire.CapHistoryFilter) (*output[client.CapHistory], error) {
+func newHistoryHandler[Input historyInput](s *server, writePage func(huma.Context, *historyPage) error) func(context.Context, *wire.Token, *Input) (*huma.StreamResponse, error) {
+	return func(ctx context.Context, caller *wire.Token, input *Input) (*huma.StreamResponse, error) {
+		parameters, filter := (*input).getSelection()
+		page, err := s.readHistory(ctx, caller, parameters, filter)
+		if err != nil {
+			return nil, err
+		}
+		// After a failed write the response lacks its last chunk, so the client gets an error too.
+		return &huma.StreamResponse{Body: func(response huma.Context) { _ = writePage(response, page) }}, nil
+	}
+}
+
+func (s *server) readHistory(ctx context.Context, caller *wire.Token, parameters *HistoryParameters, filter *wire.CapHistoryFilter) (*historyPage, error) {
 	now := time.Now()
 	from, until, err := parameters.parsePeriod(now)
 	if err != nil {
 		return nil, err
 	}
 	filter.From, filter.Until = from.UnixMicro(), until.UnixMicro()
+	records, err := s.readCapRecords(ctx, caller, filter)
+	if err != nil {
+		return nil, err
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, pacingTimeout)
+	defer cancel()
+	release, err := s.timelines.Acquire(waitCtx, caller.Id)
+	if err != nil {
+		return nil, newPacingProblem(caller)
+	}
+	defer release()
+	intervals, err := caphistory.BuildTimeline(filter, records, now.UnixMicro())
+	if errors.Is(err, caphistory.ErrTooManyIntervals) {
+		return nil, newFieldProblem(http.StatusUnprocessableEntity, "from", parameters.From, "%v; choose a shorter period or one depot", err)
+	} else if err != nil {
+		return nil, err
+	}
+	page := &historyPage{head: client.CapHistory{
+		From: time.UnixMicro(filter.From).UTC(), Until: time.UnixMicro(filter.Until).UTC(), Summary: summarizeHistory(intervals), Intervals: []client.CapInterval{},
+	}}
+	page.intervals, page.head.IntervalCount = parameters.selectPage(intervals)
+	return page, reserveMemory(ctx, cap(page.intervals)*int(reflect.TypeFor[caphistory.Interval]().Size()))
+}
+
+// readCapRecords reserves less memory than readStore, which assumes that the whole
+// response is held at once. One export would otherwise refuse its token's other reads.
+func (s *server) readCapRecords(ctx context.Context, caller *wire.Token, filter *wire.CapHistoryFilter) ([][]byte, error) {
+	releaseToMark := markMemory(ctx)
 	result, err := s.readStore(ctx, caller, &wire.Read{Query: &wire.Read_CapHistory{CapHistory: filter}})
 	if err != nil {
 		return nil, err
 	}
-	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.GetRecords(), now.UnixMicro())
-	if err != nil {
-		return nil, newFieldProblem(http.StatusUnprocessableEntity, "from", parameters.From, "%v; choose a shorter period or one depot", err)
-	}
-	return &output[client.CapHistory]{client.CapHistory{
-		From: time.UnixMicro(filter.From).UTC(), Until: time.UnixMicro(filter.Until).UTC(), Intervals: convertAll(intervals, convertCapInterval),
-	}}, nil
+	releaseToMark()
+	return result.CapHistory.GetRecords(), reserveMemory(ctx, capRecordExpansion*result.SizeVT())
 }
 
-type csvOutput struct {
-	ContentType string `header:"Content-Type"`
-	Body        []byte
-}
-
-func convertToCSV[Input any](getHistory func(context.Context, *wire.Token, *Input) (*output[client.CapHistory], error)) func(context.Context, *wire.Token, *Input) (*csvOutput, error) {
-	return func(ctx context.Context, caller *wire.Token, input *Input) (*csvOutput, error) {
-		history, err := getHistory(ctx, caller, input)
-		if err != nil {
-			return nil, err
-		}
-		var text bytes.Buffer
-		err = history.Body.WriteCSV(&text)
-		return &csvOutput{"text/csv; charset=utf-8", text.Bytes()}, err
+// selectPage modifies intervals. With a limit, the page does not keep the others in memory.
+func (p HistoryParameters) selectPage(intervals []caphistory.Interval) (page []caphistory.Interval, matchCount int) {
+	if p.State != "" {
+		intervals = slices.DeleteFunc(intervals, func(interval caphistory.Interval) bool { return getCapState(&interval) != p.State })
 	}
+	switch p.Order {
+	case client.OrderOldest:
+	case client.OrderLatest:
+		slices.Reverse(intervals)
+	case client.OrderLongest:
+		slices.SortStableFunc(intervals, func(a, b caphistory.Interval) int { return cmp.Compare(b.End-b.Start, a.End-a.Start) })
+	}
+	page = intervals[min(p.Offset, len(intervals)):]
+	if p.Limit != 0 {
+		page = append([]caphistory.Interval(nil), page[:min(p.Limit, len(page))]...)
+	}
+	return page, len(intervals)
 }

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -34,10 +36,22 @@ var displacedRecords = map[wire.CapRecordClass]string{
 	wire.CapRecordClass_CAP_RECORD_CLASS_SPAN:            "removed depots, and depots with their former labels",
 }
 
+func getCapState(interval *caphistory.Interval) client.CapState {
+	switch {
+	case interval.Gap != nil:
+		return client.CapGap
+	case interval.Excess != nil:
+		return client.CapExceeded
+	case interval.Period.BriefExcessCount > 0:
+		return client.CapBrieflyExceeded
+	}
+	return client.CapEnforced
+}
+
 func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 	converted := client.CapInterval{
 		Start: time.UnixMicro(interval.Start).UTC(), End: time.UnixMicro(interval.End).UTC(), Ongoing: interval.IsOngoing,
-		State: client.CapEnforced, Depot: interval.DepotID, TimeZone: interval.TimeZone, Tier: client.Tier(interval.Gap.GetTier()),
+		State: getCapState(&interval), Depot: interval.DepotID, TimeZone: interval.TimeZone, Tier: client.Tier(interval.Gap.GetTier()),
 	}
 	period := interval.Period
 	if period != nil {
@@ -49,26 +63,27 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 			}
 		}
 	}
-	switch {
-	case interval.Gap != nil:
+	switch converted.State {
+	case client.CapEnforced:
+	case client.CapGap:
 		cause := gapCauses[interval.Gap.Cause]
-		converted.State, converted.GapCause, converted.Detail = client.CapGap, cause.name, cause.detail
+		converted.GapCause, converted.Detail = cause.name, cause.detail
 		if records, isDisplaced := displacedRecords[interval.Gap.DisplacedClass]; isDisplaced {
 			converted.Detail = "The store no longer has this time's records of " + records + "."
 		}
-	case interval.Excess != nil:
-		converted.State, converted.Excess = client.CapExceeded, convertCapExcess(interval.Excess)
+	case client.CapExceeded:
+		converted.Excess = convertCapExcess(interval.Excess, period.Rule)
 		converted.Detail = describeExcess(converted.Excess)
-	case period.BriefExcessCount > 0:
+	case client.CapBrieflyExceeded:
 		brief := client.BriefExcesses{Count: period.BriefExcessCount, TotalMs: float64(period.BriefExcessMicros) / 1000, HighestAmps: period.BriefExcessAmps}
-		converted.State, converted.BriefExcesses = client.CapBrieflyExceeded, &brief
+		converted.BriefExcesses = &brief
 		converted.Detail = fmt.Sprintf("Enforced, apart from excesses of less than a second: %d, of %.0f ms in all.", brief.Count, brief.TotalMs)
 	}
 	return converted
 }
 
-func convertCapExcess(excess *wire.CapExcess) *client.CapExcess {
-	return &client.CapExcess{
+func convertCapExcess(excess *wire.CapExcess, rule *wire.Rule) *client.CapExcess {
+	converted := &client.CapExcess{
 		Circuit: excess.CircuitId, CapAmps: excess.CapAmps, Amps: excess.ExcessAmps, OmittedChargerCount: int(excess.OmittedChargerCount),
 		BaseLoadAmps: excess.BaseLoadAmps, BaseLoadSource: excess.BaseLoadSource, Total: convertTotalExcess(excess.Total),
 		Chargers: convertAll(excess.Chargers, func(charger *wire.ExcessCharger) client.ExcessCharger {
@@ -78,6 +93,13 @@ func convertCapExcess(excess *wire.CapExcess) *client.CapExcess {
 			}
 		}),
 	}
+	// The rule may have a lower cap in amperes too, on the sum or on each charger.
+	isSumCap := excess.CircuitId != "" || rule.Scope.Charger != ""
+	if wattsPerAmp := rules.GetWattsPerAmp(excess.Voltage); wattsPerAmp > 0 && isSumCap && rule.MaxWatts != nil && *rule.MaxWatts/wattsPerAmp == excess.CapAmps {
+		converted.CapWatts = int64(*rule.MaxWatts)
+		converted.Watts = int64(excess.CapAmps+excess.ExcessAmps)*int64(wattsPerAmp) - converted.CapWatts
+	}
+	return converted
 }
 
 func describeCaps(period *wire.CapPeriod) string {
@@ -120,24 +142,43 @@ func convertTotalExcess(total *wire.TotalExcess) *client.TotalExcess {
 }
 
 func describeExcess(excess *client.CapExcess) string {
-	var text string
+	capValue, amount, unit := excess.GetSize()
+	text := fmt.Sprintf("Up to %d %s against %d %s", capValue+amount, unit, capValue, unit)
 	switch total := excess.Total; {
 	case total != nil:
-		text = fmt.Sprintf("Up to %d %s against %d %s in all depots together.", total.Cap+total.Excess, total.Unit, total.Cap, total.Unit)
+		text += " in all depots together."
 		text += formatNames(" Above budget: ", 0, convertAll(total.Depots, func(depot client.ExcessDepot) string {
 			return fmt.Sprintf("%s (%d of %d A)", depot.Depot, depot.HeldAmps, depot.BudgetAmps)
 		}))
-	case excess.Circuit == "":
-		text = fmt.Sprintf("Up to %d A in all above the chargers' cap of %d A.", excess.Amps, excess.CapAmps)
+	case excess.Circuit != "":
+		text += " on circuit " + excess.Circuit + "."
+	case excess.Watts != 0:
+		text += " on the charger."
 	default:
-		text = fmt.Sprintf("Up to %d A against %d A on circuit %s.", excess.CapAmps+excess.Amps, excess.CapAmps, excess.Circuit)
+		text = fmt.Sprintf("Up to %d A in all above the chargers' cap of %d A.", excess.Amps, excess.CapAmps)
 	}
-	return text + formatNames(" Not cut: ", excess.OmittedChargerCount, convertAll(excess.Chargers, func(charger client.ExcessCharger) string {
-		if charger.Unreachable {
-			return fmt.Sprintf("%s (%d A, unreachable)", charger.Charger, charger.ExposureAmps)
-		}
+	return text + describeBaseLoadPart(excess) + formatNames(" Not cut: ", excess.OmittedChargerCount, convertAll(excess.Chargers, describeExcessCharger))
+}
+
+func describeBaseLoadPart(excess *client.CapExcess) string {
+	origin := "assumed"
+	if excess.BaseLoadSource == "reading" {
+		origin = "measured"
+	}
+	switch {
+	case excess.BaseLoadAmps == 0:
+		return ""
+	case excess.BaseLoadAmps > excess.CapAmps:
+		return fmt.Sprintf(" The %s base load of %d A alone is above the cap.", origin, excess.BaseLoadAmps)
+	}
+	return fmt.Sprintf(" That includes the %s base load of %d A.", origin, excess.BaseLoadAmps)
+}
+
+func describeExcessCharger(charger client.ExcessCharger) string {
+	if charger.Reason == "" && !charger.Unreachable {
 		return fmt.Sprintf("%s (%d A)", charger.Charger, charger.ExposureAmps)
-	}))
+	}
+	return fmt.Sprintf("%s (%d A, %s)", charger.Charger, charger.ExposureAmps, cmp.Or(charger.Reason, client.BlockerUnreachable))
 }
 
 // formatNames returns a sentence with the first names, or "" if there are none.
@@ -150,4 +191,53 @@ func formatNames(prefix string, omittedCount int, names []string) string {
 		shown = append(shown, fmt.Sprintf("%d more", omittedCount))
 	}
 	return prefix + strings.Join(shown, ", ") + "."
+}
+
+// describeSummary has a sentence for each finding, the most severe first.
+func describeSummary(summary *client.CapSummary) []string {
+	sentences := []string{"No cap is on record as active in this period."}
+	if summary.RuleCount > 0 {
+		sentences[0] = "Active: " + describeExtent(formatCount(summary.RuleCount, "rule"), summary.Active) + "."
+	}
+	for _, finding := range []struct {
+		extent       client.CapExtent
+		noun, format string
+	}{
+		{summary.LastingExcesses, "time", "Exceeded for a second or more: %s."},
+		{summary.States[client.CapGap], "gap", "Not known: %s."},
+		{summary.Unrecorded, "gap", "Records are missing, so rules or excesses may be missing too: %s."},
+		{summary.BriefExcesses, "time", "Exceeded for less than a second, as most new caps are until the chargers confirm: %s."},
+		{summary.States[client.CapBrieflyExceeded], "interval", "With further excesses of less than a second, which were only counted: %s."},
+	} {
+		if finding.extent.Count > 0 {
+			sentences = append(sentences, fmt.Sprintf(finding.format, describeExtent(formatCount(finding.extent.Count, finding.noun), finding.extent)))
+		}
+	}
+	if summary.RuleCount > 0 && summary.States[client.CapEnforced] == summary.Active && summary.Unrecorded.Count == 0 {
+		sentences = append(sentences, "Enforced for all of that time.")
+	}
+	return sentences
+}
+
+func describeExtent(subject string, extent client.CapExtent) string {
+	if extent.DepotCount > 0 {
+		subject += " in " + formatCount(extent.DepotCount, "depot")
+	}
+	return subject + ", covering " + formatSeconds(extent.Seconds)
+}
+
+func formatCount(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(count, " ", noun)
+}
+
+// formatSeconds never rounds a short time to 0.
+func formatSeconds(seconds float64) string {
+	duration, precision := time.Duration(seconds*float64(time.Second)), time.Millisecond
+	if duration >= time.Minute {
+		precision = time.Second
+	}
+	return max(duration.Round(precision), precision).String()
 }

@@ -54,8 +54,10 @@ type operation struct {
 	canWait bool
 	// isLookup marks a GET whose response is always small, and which is not paced.
 	isLookup bool
-	// returnsFile documents the response as fileContentType.
-	returnsFile bool
+	// streamedType documents a JSON response that the handler encodes itself.
+	streamedType reflect.Type
+	// fileType documents the content type of a response that is not JSON.
+	fileType string
 	// worksWithoutQuorum also accepts the tokens of quorumlessState.
 	worksWithoutQuorum bool
 	// isConditional is set by register if the input embeds VersionParameters.
@@ -142,17 +144,23 @@ func register[Input, Output any](r *router, op operation, handle func(context.Co
 // OpenAPI document shares the request body and the responses with definition.
 func (r *router) completeDocumentation(op operation, definition *huma.Operation) {
 	if op.bodyType != nil {
-		schema := r.api.OpenAPI().Components.Schemas.Schema(op.bodyType, true, "")
-		definition.RequestBody.Content = map[string]*huma.MediaType{"application/json": {Schema: schema}}
+		definition.RequestBody.Content = r.describeJSON(op.bodyType)
 	}
-	if op.returnsFile {
-		definition.Responses["200"].Content = map[string]*huma.MediaType{fileContentType: {}}
+	if op.streamedType != nil {
+		definition.Responses["200"].Content = r.describeJSON(op.streamedType)
+	}
+	if op.fileType != "" {
+		definition.Responses["200"].Content = map[string]*huma.MediaType{op.fileType: {}}
 	}
 	if op.canWait {
 		accepted := *definition.Responses["200"]
 		accepted.Description = "The rule is saved, but was not enforced when the wait ended"
 		definition.Responses["202"] = &accepted
 	}
+}
+
+func (r *router) describeJSON(bodyType reflect.Type) map[string]*huma.MediaType {
+	return map[string]*huma.MediaType{"application/json": {Schema: r.api.OpenAPI().Components.Schemas.Schema(bodyType, true, "")}}
 }
 
 // newMiddleware returns the steps that precede reading the request's body.

@@ -14,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/veltra-depots/ampgrant/internal/api/dashboard"
+	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
@@ -44,6 +45,7 @@ type server struct {
 	admission     *admission
 	memory        *memoryBudget
 	pacer         *pacer
+	timelines     *fair.Limiter
 	backlog       *backlog
 	pauses        *pauseDetector
 	metrics       *metrics
@@ -63,6 +65,7 @@ func newServer(localNode *node.Node, store storeClient, backlog *backlog, draini
 		admission:     admission,
 		memory:        memory,
 		pacer:         newPacer(),
+		timelines:     newTimelineLimiter(),
 		backlog:       backlog,
 		pauses:        newPauseDetector(),
 		metrics:       newMetrics(localNode.Registry, admission, memory),

@@ -17,6 +17,7 @@ type listShortfallsInput struct {
 	Night  string `query:"night" doc:"The local date on which the night began. The default is yesterday in each depot."`
 	Paused bool   `query:"paused" doc:"Ranks by the time paused alone"`
 	Limit  int    `query:"limit" default:"20" minimum:"1" maximum:"10000"`
+	Offset int    `query:"offset" minimum:"0" doc:"The number of vehicles to skip"`
 }
 
 func (s *server) listShortfalls(ctx context.Context, caller *wire.Token, input *listShortfallsInput) (*output[client.ShortfallList], error) {
@@ -46,8 +47,9 @@ func (s *server) listShortfalls(ctx context.Context, caller *wire.Token, input *
 		}
 		return cmp.Or(byTotal, byPaused, cmp.Compare(a.Charger, b.Charger))
 	})
-	list.OmittedCount = max(len(list.Shortfalls)-input.Limit, 0)
-	list.Shortfalls = list.Shortfalls[:len(list.Shortfalls)-list.OmittedCount]
+	remaining := list.Shortfalls[min(input.Offset, len(list.Shortfalls)):]
+	list.OmittedCount = max(len(remaining)-input.Limit, 0)
+	list.Shortfalls = remaining[:len(remaining)-list.OmittedCount]
 	return &output[client.ShortfallList]{list}, nil
 }
 

@@ -111,13 +111,18 @@ func (c *Client) changeMembership(ctx context.Context, method, path string, body
 
 // DownloadBackup writes a backup file to output. After an error it is incomplete.
 func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
-	response, err := c.send(ctx, request{method: http.MethodGet, path: "/v1/cluster/backup", isStream: true})
+	return c.downloadFile(ctx, newGetRequest("/v1/cluster/backup", nil), output)
+}
+
+func (c *Client) downloadFile(ctx context.Context, r request, output io.Writer) error {
+	r.isStream = true
+	response, err := c.send(ctx, r)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if _, err := io.Copy(output, response.Body); err != nil {
-		return fmt.Errorf("download the backup: %w", err)
+		return fmt.Errorf("download %s: %w", r.path, err)
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"net/url"
+	"io"
 	"time"
 )
 
@@ -12,14 +12,60 @@ type HistoryFilter struct {
 	Depot string
 	// A zero Until is now, and a zero From is 90 days before Until.
 	From, Until time.Time
+
+	// The remaining fields select from the intervals, and do not affect the summary.
+	// State is empty for all states, and Order for OrderOldest.
+	State CapState
+	Order HistoryOrder
+	// Offset is the number of intervals to skip. Limit is at most 1,000, or 0 for all.
+	Offset, Limit uint32
 }
+
+// HistoryOrder says which interval comes first.
+type HistoryOrder string
+
+// The orders of a history. The first two are by start.
+const (
+	OrderOldest  HistoryOrder = "oldest"
+	OrderLatest  HistoryOrder = "latest"
+	OrderLongest HistoryOrder = "longest"
+)
 
 // CapHistory says when safety and utility rules were active, and whether they held.
 type CapHistory struct {
-	From  time.Time `json:"from"`
-	Until time.Time `json:"until"`
-	// Intervals is ordered by start. Those of one rule in one depot do not overlap.
+	From    time.Time  `json:"from"`
+	Until   time.Time  `json:"until"`
+	Summary CapSummary `json:"summary"`
+	// IntervalCount is the number of intervals with the filter's State, on all pages.
+	IntervalCount int `json:"interval_count"`
+	// Intervals is in the filter's Order. Those of one rule in one depot do not overlap.
 	Intervals []CapInterval `json:"intervals"`
+}
+
+// CapSummary covers the whole period. It counts adjacent exceeded intervals of a rule
+// in a depot as one excess, and the excess of a total once for all its depots.
+type CapSummary struct {
+	// Text says the same in a few sentences.
+	Text      []string `json:"text"`
+	RuleCount int      `json:"rule_count"`
+	// Active covers all intervals of rules, and States those of each state that occurs.
+	Active CapExtent              `json:"active"`
+	States map[CapState]CapExtent `json:"states"`
+	// Unrecorded covers the gaps without a rule, from which records are missing.
+	Unrecorded CapExtent `json:"unrecorded"`
+	// LastingExcesses took a second or more, and BriefExcesses less.
+	LastingExcesses CapExtent `json:"lasting_excesses"`
+	BriefExcesses   CapExtent `json:"brief_excesses"`
+	// LongestExcesses has up to 10 of LastingExcesses, each with its highest amount.
+	LongestExcesses []CapInterval `json:"longest_excesses"`
+}
+
+// CapExtent is the size of a set of intervals or excesses.
+type CapExtent struct {
+	Count      int `json:"count"`
+	DepotCount int `json:"depot_count"`
+	// Seconds is the time that at least one of them covers.
+	Seconds float64 `json:"seconds"`
 }
 
 // CapState is what is known of a rule in an interval.
@@ -82,13 +128,27 @@ type CapExcess struct {
 	// BaseLoadAmps is the part of CapAmps + Amps that is not chargers. The source is as in BaseLoad.
 	BaseLoadAmps   int32  `json:"base_load_amps,omitempty"`
 	BaseLoadSource string `json:"base_load_source,omitempty"`
-	// Total is set instead of those fields if the sum over the rule's depots was too high.
+	// These two are set as well if the cap that was exceeded is the rule's max_watts.
+	CapWatts int64 `json:"cap_watts,omitempty"`
+	Watts    int64 `json:"watts,omitempty"`
+	// Total is set instead of all those if the sum over the rule's depots was too high.
 	// Every depot of the rule then has the interval, with its own chargers.
 	Total *TotalExcess `json:"total,omitempty"`
 	// Chargers has those that were furthest above their shares. It is empty for an
 	// excess of less than half a second.
 	Chargers            []ExcessCharger `json:"chargers,omitempty"`
 	OmittedChargerCount int             `json:"omitted_charger_count,omitempty"`
+}
+
+// GetSize returns the cap and the amount above it, in the unit of the cap: "A" or "W".
+func (e *CapExcess) GetSize() (capValue, amount int64, unit string) {
+	switch {
+	case e.Total != nil:
+		return e.Total.Cap, e.Total.Excess, e.Total.Unit
+	case e.Watts != 0:
+		return e.CapWatts, e.Watts, "W"
+	}
+	return int64(e.CapAmps), int64(e.Amps), "A"
 }
 
 // TotalExcess is the excess of total_max_amps or total_max_watts.
@@ -128,16 +188,27 @@ type BriefExcesses struct {
 
 // GetCapHistory also finds rules and depots that have been deleted.
 func (c *Client) GetCapHistory(ctx context.Context, filter HistoryFilter) (*CapHistory, error) {
-	path, query := "/v1/depots/"+url.PathEscape(filter.Depot), url.Values{}
+	return fetchJSON[CapHistory](ctx, c, newHistoryRequest(filter, "/history"))
+}
+
+// DownloadCapHistoryCSV writes to output what CapHistory.WriteCSV would, without holding
+// the history in memory. After an error the output is incomplete.
+func (c *Client) DownloadCapHistoryCSV(ctx context.Context, filter HistoryFilter, output io.Writer) error {
+	return c.downloadFile(ctx, newHistoryRequest(filter, "/history.csv"), output)
+}
+
+func newHistoryRequest(filter HistoryFilter, pathSuffix string) request {
+	path, texts := getDepotPath(filter.Depot), map[string]string{"state": string(filter.State), "order": string(filter.Order)}
 	if filter.Rule != "" {
-		path, query = getRulePath(filter.Rule), newQuery(map[string]string{"depot": filter.Depot}, nil)
+		path, texts["depot"] = getRulePath(filter.Rule), filter.Depot
 	}
+	query := newQuery(texts, map[string]uint64{"offset": uint64(filter.Offset), "limit": uint64(filter.Limit)})
 	for name, instant := range map[string]time.Time{"from": filter.From, "until": filter.Until} {
 		if !instant.IsZero() {
 			query.Set(name, instant.Format(time.RFC3339Nano))
 		}
 	}
-	return fetchJSON[CapHistory](ctx, c, newGetRequest(path+"/history", query))
+	return newGetRequest(path+pathSuffix, query)
 }
 
 // ShortfallFilter selects a night's vehicles. A zero field has its default.
@@ -149,6 +220,8 @@ type ShortfallFilter struct {
 	// PausedOnly ranks by the time paused, and not by the time below demand in all.
 	PausedOnly bool
 	Limit      uint32
+	// Offset is the number of vehicles to skip.
+	Offset uint32
 }
 
 // ShortfallList has the vehicles that got less than their demand for longest.
@@ -182,7 +255,7 @@ type DepotNight struct {
 
 // ListShortfalls returns the vehicles that were paused, or held below their demand, for longest.
 func (c *Client) ListShortfalls(ctx context.Context, filter ShortfallFilter) (*ShortfallList, error) {
-	query := newQuery(map[string]string{"depot": filter.Depot, "night": filter.Night}, map[string]uint64{"limit": uint64(filter.Limit)})
+	query := newQuery(map[string]string{"depot": filter.Depot, "night": filter.Night}, map[string]uint64{"offset": uint64(filter.Offset), "limit": uint64(filter.Limit)})
 	if filter.PausedOnly {
 		query.Set("paused", "true")
 	}

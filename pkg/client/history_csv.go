@@ -1,12 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"encoding/csv"
 	"io"
+	"iter"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -27,49 +29,67 @@ var formulaStart = regexp.MustCompile(`(^|[;\t\r\n])([\s"]*[=+\-@])`)
 // WriteCSV writes one row for each interval, as in RFC 4180. Text that a
 // spreadsheet would run as a formula gets a leading apostrophe.
 func (h *CapHistory) WriteCSV(output io.Writer) error {
-	rows := [][]string{csvHeader}
-	locations := map[string]*time.Location{}
-	for index := range h.Intervals {
-		interval := &h.Intervals[index]
-		if locations[interval.TimeZone] == nil {
-			locations[interval.TimeZone] = interval.LoadLocation()
-		}
-		row := interval.formatCSVRow(locations[interval.TimeZone])
-		for column, text := range row {
-			row[column] = formulaStart.ReplaceAllString(text, "$1'$2")
-		}
-		rows = append(rows, row)
-	}
+	return WriteIntervalsCSV(output, slices.Values(h.Intervals))
+}
+
+// WriteIntervalsCSV is CapHistory.WriteCSV for intervals that are not all in memory.
+func WriteIntervalsCSV(output io.Writer, intervals iter.Seq[CapInterval]) error {
 	writer := csv.NewWriter(output)
 	writer.UseCRLF = true
-	return writer.WriteAll(rows)
+	if err := writer.Write(csvHeader); err != nil {
+		return err
+	}
+	for interval := range intervals {
+		if err := writer.Write(interval.formatCSVRow()); err != nil {
+			return err
+		}
+	}
+	writer.Flush()
+	return writer.Error()
 }
+
+func escapeFormula(text string) string {
+	// The expression takes microseconds, and an export has millions of cells.
+	if !strings.ContainsAny(text, "=+-@") {
+		return text
+	}
+	return formulaStart.ReplaceAllString(text, "$1'$2")
+}
+
+// locations has each *time.Location by name, since time.LoadLocation reads a file at every call.
+var locations sync.Map
 
 // LoadLocation returns the depot's time zone, or UTC if this host does not know it.
 func (i *CapInterval) LoadLocation() *time.Location {
+	if location, exists := locations.Load(i.TimeZone); exists {
+		return location.(*time.Location)
+	}
 	location, err := time.LoadLocation(i.TimeZone)
 	if err != nil {
 		return time.UTC
 	}
+	locations.Store(i.TimeZone, location)
 	return location
 }
 
-func (i *CapInterval) formatCSVRow(location *time.Location) []string {
+func (i *CapInterval) formatCSVRow() []string {
+	location := i.LoadLocation()
 	var version, circuit, exceededCap, amount, unit, reason string
 	var chargerIDs []string
 	if i.Definition != nil {
 		version, reason = strconv.FormatUint(i.Version, 10), i.Definition.Reason
 	}
 	if excess := i.Excess; excess != nil {
-		size := cmp.Or(excess.Total, &TotalExcess{Unit: "A", Cap: int64(excess.CapAmps), Excess: int64(excess.Amps)})
-		circuit, exceededCap, amount, unit = excess.Circuit, strconv.FormatInt(size.Cap, 10), strconv.FormatInt(size.Excess, 10), size.Unit
+		capValue, excessValue, capUnit := excess.GetSize()
+		circuit, exceededCap, amount, unit = excess.Circuit, strconv.FormatInt(capValue, 10), strconv.FormatInt(excessValue, 10), capUnit
 		for _, charger := range excess.Chargers {
 			chargerIDs = append(chargerIDs, charger.Charger)
 		}
 	}
 	return []string{
 		i.Start.UTC().Format(csvUTCLayout), i.End.UTC().Format(csvUTCLayout), i.Start.In(location).Format(csvLocalLayout), i.End.In(location).Format(csvLocalLayout),
-		strconv.FormatFloat(i.End.Sub(i.Start).Seconds(), 'f', 3, 64), strconv.FormatBool(i.Ongoing), string(i.State), i.Rule, version, string(i.Tier), i.Depot, i.Cap,
-		circuit, exceededCap, amount, unit, strings.Join(chargerIDs, " "), i.GapCause, i.Detail, reason,
+		strconv.FormatFloat(i.End.Sub(i.Start).Seconds(), 'f', 3, 64), strconv.FormatBool(i.Ongoing), string(i.State),
+		escapeFormula(i.Rule), version, string(i.Tier), escapeFormula(i.Depot), escapeFormula(i.Cap), escapeFormula(circuit), exceededCap, amount, unit,
+		escapeFormula(strings.Join(chargerIDs, " ")), i.GapCause, escapeFormula(i.Detail), escapeFormula(reason),
 	}
 }

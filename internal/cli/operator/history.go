@@ -24,10 +24,11 @@ func newRuleHistoryCommand() *cobra.Command {
 		Use:   "history [RULE]",
 		Short: "Show or export when safety and utility caps were enforced or exceeded",
 		Long: `Show when a safety or utility rule, or every such rule of a depot, was active, and when
-and where it was enforced or exceeded. Deleted rules are included. The table has each
-depot's local time.`,
+and where it was enforced or exceeded. Deleted rules are included. A summary and the longest
+excesses come first. The tables have each depot's local time.`,
 		Example: `  ampgrant rule history curtail-feeder
   ampgrant rule history --depot north --from -24h
+  ampgrant rule history curtail-feeder --state exceeded --order longest --limit 50
   ampgrant rule history curtail-feeder --from 2027-01-01T00:00:00+01:00 --until 2027-02-01T00:00:00+01:00 --csv > january.csv`,
 		Args: cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) error {
 			if strings.Join(arguments, "") == "" && filter.Depot == "" {
@@ -41,16 +42,20 @@ depot's local time.`,
 	flags.StringVar(&filter.Depot, "depot", "", "only the depot with this `id`")
 	flags.Func("from", "start of the period, as an RFC 3339 `time` or such as -24h (default 90 days before its end)", newPastTimeSetter(&filter.From))
 	flags.Func("until", "end of the period, a `time` as for --from (default now)", newPastTimeSetter(&filter.Until))
+	flags.StringVar((*string)(&filter.State), "state", "", "list only the intervals with this `state`, such as exceeded or gap")
+	flags.StringVar((*string)(&filter.Order), "order", string(client.OrderOldest), "the `interval` that comes first: oldest, latest or longest")
+	flags.Uint32Var(&filter.Limit, "limit", 0, "`count` of intervals, at most 1000 (default all)")
+	flags.Uint32Var(&filter.Offset, "offset", 0, "`count` of intervals to skip")
 	flags.BoolVar(&isCSV, "csv", false, "print CSV")
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	s.bindCommand(command, func(ctx context.Context, arguments []string) error {
 		filter.Rule = strings.Join(arguments, "")
+		if isCSV {
+			return s.api.DownloadCapHistoryCSV(ctx, filter, command.OutOrStdout())
+		}
 		history, err := s.api.GetCapHistory(ctx, filter)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case isCSV:
-			return history.WriteCSV(command.OutOrStdout())
 		}
 		return s.printResult(history, func(r *report) { r.addCapHistory(history) })
 	})
@@ -72,17 +77,30 @@ func newPastTimeSetter(target *time.Time) func(string) error {
 }
 
 func (r *report) addCapHistory(history *client.CapHistory) {
-	if len(history.Intervals) == 0 {
-		r.addLine("No cap was active from %s until %s.", history.From.Format(time.RFC3339), history.Until.Format(time.RFC3339))
+	r.addLine("From %s until %s:", history.From.Format(time.RFC3339), history.Until.Format(time.RFC3339))
+	for _, sentence := range history.Summary.Text {
+		r.addLine("%s", sentence)
+	}
+	r.addCapIntervals("The longest excesses", history.Summary.LongestExcesses, history.Summary.LastingExcesses.Count)
+	r.addCapIntervals("Intervals", history.Intervals, history.IntervalCount)
+}
+
+func (r *report) addCapIntervals(title string, intervals []client.CapInterval, totalCount int) {
+	if totalCount == 0 {
 		return
 	}
-	r.startTable("START", "DURATION", "RULE", "DEPOT", "CAP", "STATE", "DETAIL")
-	for _, interval := range history.Intervals {
+	r.endTable()
+	r.addLine("")
+	r.addLine("%s, %d of %d:", title, len(intervals), totalCount)
+	r.startTable("START", "END", "DURATION", "RULE", "DEPOT", "CAP", "STATE", "DETAIL")
+	for _, interval := range intervals {
+		location := interval.LoadLocation()
 		duration := interval.End.Sub(interval.Start).Round(time.Millisecond).String()
 		if interval.Ongoing {
 			duration += " so far"
 		}
-		r.addRow(interval.Start.In(interval.LoadLocation()).Format(historyTimeLayout), duration, interval.Rule, interval.Depot, interval.Cap, interval.State, interval.Detail)
+		r.addRow(interval.Start.In(location).Format(historyTimeLayout), interval.End.In(location).Format(historyTimeLayout), duration,
+			interval.Rule, interval.Depot, interval.Cap, interval.State, interval.Detail)
 	}
 }
 
@@ -102,6 +120,7 @@ A night lasts from 18:00 to 08:00 in the depot's time zone. A vehicle is known b
 	flags.StringVar(&filter.Night, "night", "", "the local `date` on which the night began (default yesterday)")
 	flags.BoolVar(&filter.PausedOnly, "paused", false, "rank by the time paused alone")
 	flags.Uint32Var(&filter.Limit, "limit", 20, "`count` of vehicles, at most 10000")
+	flags.Uint32Var(&filter.Offset, "offset", 0, "`count` of vehicles to skip")
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	return s.bindCommand(command, func(ctx context.Context, _ []string) error {
 		list, err := s.api.ListShortfalls(ctx, filter)
@@ -123,7 +142,7 @@ func (r *report) addShortfalls(list *client.ShortfallList) {
 		r.addRow(shortfall.Charger, shortfall.Depot, shortfall.Night, toDuration(shortfall.PausedSeconds), toDuration(shortfall.LimitedSeconds))
 	}
 	if list.OmittedCount > 0 {
-		r.addLine("%d more; raise --limit.", list.OmittedCount)
+		r.addLine("%d more; raise --limit or --offset.", list.OmittedCount)
 	}
 	// Every night in progress lacks its last seconds.
 	incompleteCount, worst := 0, client.DepotNight{}

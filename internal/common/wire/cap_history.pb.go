@@ -291,8 +291,10 @@ type CapExcess struct {
 	IsEstimate bool `protobuf:"varint,22,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
 	// Whether it began when first_version was saved. Records of format version 2 do not say.
 	StartsWithVersion *bool `protobuf:"varint,23,opt,name=starts_with_version,json=startsWithVersion,proto3,oneof" json:"starts_with_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The depot's voltage, if the rule has max_watts.
+	Voltage       int32 `protobuf:"varint,14,opt,name=voltage,proto3" json:"voltage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CapExcess) Reset() {
@@ -442,6 +444,13 @@ func (x *CapExcess) GetStartsWithVersion() bool {
 		return *x.StartsWithVersion
 	}
 	return false
+}
+
+func (x *CapExcess) GetVoltage() int32 {
+	if x != nil {
+		return x.Voltage
+	}
+	return 0
 }
 
 type TotalExcess struct {
@@ -1509,8 +1518,9 @@ func (x *CapHistoryFilter) GetUntil() int64 {
 
 // CapHistoryResult has the records that overlap the filter's interval, open ones included.
 type CapHistoryResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*CapRecord           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an encoded CapRecord, which takes a fraction of the memory of a decoded one.
+	Records       [][]byte `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,7 +1555,7 @@ func (*CapHistoryResult) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *CapHistoryResult) GetRecords() []*CapRecord {
+func (x *CapHistoryResult) GetRecords() [][]byte {
 	if x != nil {
 		return x.Records
 	}
@@ -1670,7 +1680,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vended_count\x18\x05 \x01(\x04R\n" +
 	"endedCount\x125\n" +
 	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\x12;\n" +
-	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\x90\x05\n" +
+	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\xaa\x05\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -1692,7 +1702,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x10base_load_source\x18\x15 \x01(\tR\x0ebaseLoadSource\x12\x1f\n" +
 	"\vis_estimate\x18\x16 \x01(\bR\n" +
 	"isEstimate\x123\n" +
-	"\x13starts_with_version\x18\x17 \x01(\bH\x00R\x11startsWithVersion\x88\x01\x01B\x16\n" +
+	"\x13starts_with_version\x18\x17 \x01(\bH\x00R\x11startsWithVersion\x88\x01\x01\x12\x18\n" +
+	"\avoltage\x18\x0e \x01(\x05R\avoltageB\x16\n" +
 	"\x14_starts_with_version\"\x8e\x01\n" +
 	"\vTotalExcess\x12\x1e\n" +
 	"\vis_in_watts\x18\x01 \x01(\bR\tisInWatts\x12\x10\n" +
@@ -1797,9 +1808,9 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x19\n" +
 	"\bdepot_id\x18\x02 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"I\n" +
-	"\x10CapHistoryResult\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\arecords\",\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\",\n" +
+	"\x10CapHistoryResult\x12\x18\n" +
+	"\arecords\x18\x01 \x03(\fR\arecords\",\n" +
 	"\x0fShortfallFilter\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\"\x80\x01\n" +
 	"\x0fDepotShortfalls\x12\x19\n" +
@@ -1881,13 +1892,12 @@ var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
 	16, // 21: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
 	10, // 22: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
 	2,  // 23: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	11, // 24: ampgrant.wire.v1.CapHistoryResult.records:type_name -> ampgrant.wire.v1.CapRecord
-	12, // 25: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 24: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }

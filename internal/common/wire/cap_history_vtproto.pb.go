@@ -80,6 +80,7 @@ func (m *CapExcess) CloneVT() *CapExcess {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.BaseLoadSource = m.BaseLoadSource
 	r.IsEstimate = m.IsEstimate
+	r.Voltage = m.Voltage
 	if rhs := m.Chargers; rhs != nil {
 		tmpContainer := make([]*ExcessCharger, len(rhs))
 		for k, v := range rhs {
@@ -446,9 +447,11 @@ func (m *CapHistoryResult) CloneVT() *CapHistoryResult {
 	}
 	r := new(CapHistoryResult)
 	if rhs := m.Records; rhs != nil {
-		tmpContainer := make([]*CapRecord, len(rhs))
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
 		r.Records = tmpContainer
 	}
@@ -641,6 +644,9 @@ func (this *CapExcess) EqualVT(that *CapExcess) bool {
 		return false
 	}
 	if !this.Total.EqualVT(that.Total) {
+		return false
+	}
+	if this.Voltage != that.Voltage {
 		return false
 	}
 	if this.BaseLoadAmps != that.BaseLoadAmps {
@@ -1169,16 +1175,8 @@ func (this *CapHistoryResult) EqualVT(that *CapHistoryResult) bool {
 	}
 	for i, vx := range this.Records {
 		vy := that.Records[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &CapRecord{}
-			}
-			if q == nil {
-				q = &CapRecord{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1407,6 +1405,11 @@ func (m *CapExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Voltage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voltage))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Total != nil {
 		size, err := m.Total.MarshalToSizedBufferVT(dAtA[:i])
@@ -2465,12 +2468,9 @@ func (m *CapHistoryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i -= len(m.Records[iNdEx])
+			copy(dAtA[i:], m.Records[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Records[iNdEx])))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -2667,6 +2667,9 @@ func (m *CapExcess) SizeVT() (n int) {
 	if m.Total != nil {
 		l = m.Total.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Voltage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Voltage))
 	}
 	if m.BaseLoadAmps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
@@ -3074,8 +3077,8 @@ func (m *CapHistoryResult) SizeVT() (n int) {
 	var l int
 	_ = l
 	if len(m.Records) > 0 {
-		for _, e := range m.Records {
-			l = e.SizeVT()
+		for _, b := range m.Records {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3686,6 +3689,25 @@ func (m *CapExcess) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voltage", wireType)
+			}
+			m.Voltage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Voltage |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
@@ -6343,7 +6365,7 @@ func (m *CapHistoryResult) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6353,25 +6375,23 @@ func (m *CapHistoryResult) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Records = append(m.Records, &CapRecord{})
-			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Records = append(m.Records, make([]byte, postIndex-iNdEx))
+			copy(m.Records[len(m.Records)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2,7 +2,7 @@ package caphistory
 
 import (
 	"cmp"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,11 +10,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// MaxIntervalCount bounds a timeline. It holds 90 days of a daily rule in 400 depots.
-const MaxIntervalCount = 200_000
+// MaxIntervalCount bounds a timeline to 80 MB. It holds 1,250 curtailments of 400 depots.
+const MaxIntervalCount = 1_000_000
 
 // ErrTooManyIntervals is the error of a timeline above MaxIntervalCount.
-var ErrTooManyIntervals = errors.New("the history has too many intervals")
+var ErrTooManyIntervals = fmt.Errorf("the history of this period exceeds %d intervals", MaxIntervalCount)
 
 // maxReportDelay is the age of a depot's latest report up to which nothing is wrong.
 const maxReportDelay = 2*HeartbeatPeriod + MaxConfirmationInterval
@@ -51,13 +51,17 @@ type timelineBuilder struct {
 }
 
 // BuildTimeline returns the intervals of the store's answer to filter, ordered by start.
-func BuildTimeline(filter *wire.CapHistoryFilter, records []*wire.CapRecord, now int64) ([]Interval, error) {
+func BuildTimeline(filter *wire.CapHistoryFilter, records [][]byte, now int64) ([]Interval, error) {
 	b := &timelineBuilder{
 		filter: filter, now: now,
 		spans: map[string][]*wire.DepotSpan{}, gaps: map[string][]*wire.CapGap{}, excesses: map[excessKey][]*wire.CapExcess{},
 	}
-	for _, record := range records {
-		b.addRecord(record)
+	for _, data := range records {
+		var record wire.CapRecord
+		if err := record.UnmarshalVT(data); err != nil {
+			return nil, fmt.Errorf("decode a cap record: %w", err)
+		}
+		b.addRecord(&record)
 	}
 	for _, depotID := range slices.Sorted(maps.Keys(b.spans)) {
 		for _, span := range b.spans[depotID] {

@@ -168,6 +168,9 @@ func (r *Reconciler) newExcess(rule *wire.Rule, measured measurement, storeTime 
 	if measured.circuit != layout.NoCircuit {
 		excess.CircuitId = r.layout.Circuits[measured.circuit].ID
 	}
+	if rule.MaxWatts != nil {
+		excess.Voltage = r.layout.Voltage
+	}
 	return excess
 }
 

@@ -25,7 +25,7 @@ type capQuery struct {
 	hasWideRule              bool
 	// hasAnyPeriod includes the periods outside the filter's interval.
 	hasAnyPeriod bool
-	records      []*wire.CapRecord
+	records      [][]byte
 	sizeBytes    int
 }
 
@@ -67,7 +67,7 @@ func (q *capQuery) overlaps(start, end int64) bool {
 
 func (q *capQuery) addRecord(record *wire.CapRecord) {
 	if q.sizeBytes += record.SizeVT(); q.sizeBytes <= maxCapResultBytes {
-		q.records = append(q.records, record)
+		q.records = append(q.records, appendMessage(nil, record))
 	}
 }
 
