@@ -49,3 +49,30 @@ wakes up next morning must not lift a safety rule.
 
 These were decided by reasoning; none was timed. "Waiting will help" is computed from the blockers' fallbacks. It ignores phases,
 so with single-phase chargers it can promise too much until their leases end, when it corrects itself.
+
+## A review that ignored time
+
+The review previewed every rule as if it were active. Moving an active cap to tomorrow therefore read "no change", and lifted it.
+Evaluating schedules in the page would have repeated the store's logic with a phone's clock, so the dry run reports each rule's state
+before and after, and the page only words it. Three gaps remained that no preview of targets can fill:
+
+- In an empty depot, no edit changes a target. The page compares the saved rule with the edited one and names each way in which it may be weaker.
+- A review that stays open goes out of date. Polling would run a fleet's dry run every 2 s, so the page repeats it at the confirmation, after a minute or a boundary.
+- A first layout put each list of targets below its sentence. With 400 depots, *Later* was then below the fold while **Save** was in view.
+
+The browser test of a window that never occurs found that the page dropped the server's error: it named `daily`, a checkbox that has no place for a message.
+
+## Two people stop one charger
+
+| Option | Verdict |
+|---|---|
+| The second Stop replaces the first | It takes over another person's rule, and the first Lift starts the charger. |
+| The tier in the id | Two electricians still collide, and so does last week's ended Stop. |
+| **A random suffix after a collision** | Chosen. The usual id stays short, and a collision between review and confirmation is handled in the same way. |
+
+I expected a collision to be a 412. Across tiers it is a 403, because the store checks access to the existing rule first.
+
+## "Live" meant that the server answers
+
+The badge came from the pollers, and two of them run on every view. It was therefore green above the history, which is read once, and above
+the figures of a stopped controller. Such content now names itself in the badge. The history also clears its result at the first change of the form.

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	desktopWidth, phoneWidth = 1360, 390
-	viewportHeight           = 844
+	desktopWidth, tabletWidth, phoneWidth = 1360, 1024, 390
+	viewportHeight                        = 844
 )
 
 // browser is a headless Chromium tab.
@@ -141,6 +141,14 @@ func (b *browser) setValue(name, value string) {
 	b.t.Helper()
 	b.evaluate(`Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event("input", {bubbles: true}))`,
 		fmt.Sprintf("[name=%q]", name), value)
+}
+
+// listOverflowingElements returns the markup of what extends beyond a viewport of this width, or beyond its container.
+func (b *browser) listOverflowingElements(width int64) string {
+	b.t.Helper()
+	return b.evaluate(`[...document.querySelectorAll("body *")].filter((element) =>
+		element.getBoundingClientRect().right > %d || element.matches("td, dd, dialog, h2") && element.scrollWidth > element.clientWidth
+	).map((element) => element.outerHTML.slice(0, 80))`, width)
 }
 
 func (b *browser) signIn(bearer string) {

@@ -50,7 +50,7 @@ func TestDashboardSavesExactlyTheReviewedRule(t *testing.T) {
 	b.waitForFieldError("scope.charger", "No such charger.")
 	b.typeText("scope.charger", "c")
 	b.typeText("id", "stop c\r")
-	b.waitForFieldError("id", "May contain only")
+	b.waitForFieldError("id", "Rule “stop c” may contain only")
 	b.typeText("id", "stop-c\r")
 	b.waitForText("#review", "at most 0 A Applies to charger c When until lifted")
 	assert.Empty(t, c.listRuleVersions())
@@ -99,6 +99,7 @@ func TestDashboardSchedulesAndEditsRulesInTheDepotsZone(t *testing.T) {
 
 	b.click(getButtonSelector("Cap main"))
 	b.typeText("value", "20")
+	b.setValue("tier", "operator")
 	b.typeText("reason", "<b>tariff</b>")
 	b.click("[name=daily]")
 	b.typeText("daily.start", "22:00")

@@ -108,9 +108,7 @@ func TestDashboardFitsAPhoneAndAcceptsPastedTokens(t *testing.T) {
 	} {
 		b.click(step.control)
 		b.waitForText(step.selector, step.expected)
-		assert.Empty(t, b.evaluate(`[...document.querySelectorAll("body *")].filter((element) =>
-			element.getBoundingClientRect().right > %d || element.matches("td, dd, dialog, h2") && element.scrollWidth > element.clientWidth
-		).map((element) => element.outerHTML.slice(0, 80))`, phoneWidth), step.control)
+		assert.Empty(t, b.listOverflowingElements(phoneWidth), step.control)
 	}
 }
 

@@ -191,12 +191,13 @@ func TestShortfallsFollowEachDepotsNightAndSurviveAFailover(t *testing.T) {
 	assert.Regexp(t, `BELOW DEMAND\npaused +night +\d{4}-\d\d-\d\d +\d+s`, c.runCLI("shortfalls --paused"))
 
 	b := startBrowser(t)
-	b.openDashboard(c, c.APIURL+"/#/history?rule=curtail")
+	b.openDashboard(c, c.APIURL)
+	b.evaluate(`location.hash = "#/history?rule=curtail"`)
 	b.waitForText("#intervals", "curtail day 10 A enforced")
 	b.waitForText(getRowSelector("shortfalls", "paused"), "paused night")
-	b.evaluate(`HTMLAnchorElement.prototype.click = function () { document.title = this.download }, URL.createObjectURL = (blob) => blob.text().then((text) => { window.csv = text }), ""`)
+	b.captureDownloads()
 	b.click("#download-history")
-	b.waitForCondition(`document.title === "curtail-history.csv" && window.csv?.startsWith("start_utc,") && window.csv.includes(",enforced,curtail,")`)
+	b.waitForCondition(`window.download?.startsWith("curtail-history.csv\nstart_utc,") && window.download.includes(",enforced,curtail,")`)
 	b.typeText("rule", "unknown\r")
 	b.waitForText("#intervals", "No such rule")
 }

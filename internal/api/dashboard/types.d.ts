@@ -19,6 +19,9 @@ interface DepotFigures {
   charging_count: number;
   paused_count: number;
   no_fallback_count: number;
+  uncontrolled_count: number;
+  faulty_count: number;
+  stale_high_reading_count: number;
 }
 
 interface DepotSummary extends DepotHeader, DepotFigures {}
@@ -51,8 +54,13 @@ interface CircuitStatus {
   cap_amps: number;
   cap_rule?: string;
   cap_scope?: "each_depot" | "total";
-  base_load?: { amps: number[]; max_amps: number; source: "reading" | "stale" | "maximum"; age_ms: number };
+  base_load?: { amps: number[]; max_amps: number; source: "reading" | "stale" | "maximum"; age_ms: number; above_max?: boolean };
   exposure_amps: number;
+}
+
+interface CircuitRow extends CircuitStatus {
+  /** The ids from the root to the circuit. */
+  path: string[];
 }
 
 interface ChargerStatus {
@@ -62,6 +70,7 @@ interface ChargerStatus {
   limit_amps: number;
   fallback_amps: number;
   exposure_amps: number;
+  reboot_amps?: number;
   rule_version: number;
   demand_min_amps: number;
   demand_max_amps: number;
@@ -71,6 +80,7 @@ interface ChargerStatus {
   pending_increase?: object;
   uncontrolled_reason?: string;
   fault?: string;
+  warning?: string;
   explanation: string;
 }
 
@@ -115,6 +125,7 @@ interface RuleStatus {
   version: number;
   status: "saved" | "blocked" | "enforced" | "scheduled" | "inactive" | "superseded";
   pending_depots?: PendingDepot[];
+  base_load_excesses?: { depot: string; circuit: string; cap_amps: number; base_load_amps: number; source: string }[];
   secured?: boolean;
   unsecured_depots?: { id: string; unconfirmed_chargers?: string[] }[];
 }
@@ -123,13 +134,44 @@ interface PendingDepot {
   id: string;
   status: "saved" | "blocked";
   excess_amps?: number;
-  blockers?: { charger: string; exposure_amps: number; excess_amps: number; lease_remaining_ms: number; fallback_amps: number }[];
+  blockers?: Blocker[];
 }
 
-interface WriteResult {
-  version?: number;
+interface Blocker {
+  charger: string;
+  exposure_amps: number;
+  excess_amps: number;
+  lease_remaining_ms: number;
+  fallback_amps: number;
+  reason: "unreachable" | "uncontrolled" | "settling" | "unacknowledged";
+}
+
+interface TargetChanges {
   target_changes?: TargetChange[];
   paused_count?: number;
+}
+
+/** The changes of a dry run are those with the rule active. */
+interface WriteResult extends TargetChanges {
+  version?: number;
+  /** What saving does now, if the rule starts later in any depot. */
+  immediate?: TargetChanges;
+  schedules?: ScheduleChange[];
+}
+
+/** The state of a rule in one time zone, before and after a write. */
+interface ScheduleChange {
+  time_zone: string;
+  old?: ScheduleState;
+  new?: ScheduleState;
+}
+
+interface ScheduleState {
+  state: "active" | "scheduled" | "ended";
+  /** Only if it is scheduled. */
+  start_time?: string;
+  /** Of the current or the next window. */
+  end_time?: string;
 }
 
 interface TargetChange {
@@ -181,7 +223,7 @@ type Attributes = Record<string, string | number>;
 interface Column<Row> {
   title: string;
   /** Selects the cell's alignment, and its position in the card that a row becomes on a phone. */
-  className?: "name" | "state" | "load" | "number" | "text" | "text explanation" | "detail" | "actions";
+  className?: "name" | "state" | "load" | "number" | "time" | "text" | "text explanation" | "detail" | "actions";
   render(row: Row): Content | Content[];
 }
 
@@ -190,7 +232,15 @@ interface Table<Row> {
   /** Identifies a row across refreshes. */
   getKey(row: Row): string;
   emptyText: string;
-  maxRowCount?: number;
+  pageSize?: number;
+  handlePageChange?(): void;
+}
+
+interface Page<Row> {
+  rows: Row[];
+  /** The number of rows on earlier pages. */
+  offset: number;
+  totalCount: number;
 }
 
 interface Total {
@@ -221,6 +271,7 @@ interface RequestOptions {
   headers?: Record<string, string>;
   body?: object;
   signal?: AbortSignal;
+  timeoutMs?: number;
 }
 
 /** Data that the page polls. */
@@ -252,6 +303,30 @@ interface Write {
   idempotencyKey: string;
 }
 
+/** The history form's content. A text that the user has left out is empty. */
+interface HistoryQuery {
+  rule: string;
+  depot: string;
+  zone: string;
+  /** Empty without a rule and a depot. */
+  path: string;
+  parameters: Record<string, string>;
+}
+
+interface CapHistory {
+  from: string;
+  until: string;
+  summary: {
+    text: string[];
+    states: Record<string, { count: number }>;
+    unrecorded: { count: number };
+    lasting_excesses: { count: number };
+    longest_excesses: CapInterval[];
+  };
+  interval_count: number;
+  intervals: CapInterval[];
+}
+
 interface CapInterval {
   start: string;
   end: string;
@@ -263,6 +338,12 @@ interface CapInterval {
   definition?: RuleBody;
   cap?: string;
   detail?: string;
+}
+
+interface ShortfallList {
+  shortfalls: Shortfall[];
+  omitted_count: number;
+  nights: { missing_seconds: number }[];
 }
 
 interface Shortfall {

@@ -5,14 +5,27 @@ import { formatSentence } from "./format.js";
 const tokenKey = "ampgrant-token";
 /** Longer than the api node's own timeouts, so that its answer arrives if it has one. */
 const requestTimeoutMs = 10_000;
+/** A download may take as long as the api node allows for a response. */
+const downloadTimeoutMs = 150_000;
 
-/** An RFC 9457 problem from an api node. */
+/** The page's names for the fields of requests. @type {Record<string, string>} */
+const fieldNames = {
+  id: "Rule", depot_id: "Depot", scope: "The rule's scope", "scope.fleet": "The fleet scope", start_time: "Start", end_time: "End",
+  daily: "The daily window", "daily.start": "From", "daily.end": "To",
+};
+
+/** An RFC 9457 problem from an api node. Its message is a sentence that names the field and the value. */
 export class Problem extends Error {
-  /** @param {{status: number, detail: string, field?: string}} document Of several errors only the first counts. */
-  constructor({ status, detail, field = "" }) {
-    // The detail starts with the line, the field and its quoted value, which mean nothing beside a form's field.
-    const text = detail.split("\n")[0].replace(/^line \d+: /, "");
-    super(field && text.startsWith(field) ? text.slice(field.length).replace(/^( "(\\.|[^"\\])*")?: /, "") : text);
+  /** @param {{status: number, detail: string, field?: string, value?: string}} document Of several errors only the first counts. */
+  constructor({ status, detail, field = "", value = "" }) {
+    let text = detail.split("\n")[0].replace(/^line \d+: /, "");
+    if (field && text.startsWith(field)) {
+      const subject = (fieldNames[field] ?? field.replace(/^scope\./, "").replaceAll("_", " ")) + (value && ` “${value}”`);
+      const reason = text.slice(field.length).replace(/^( "(\\.|[^"\\])*")?: /, "");
+      const isPredicate = /^(is|are|has|must|may|needs|matches)\b/.test(reason);
+      text = isPredicate ? `${subject} ${reason}` : `${subject}: ${formatSentence(reason)}`;
+    }
+    super(formatSentence(text));
     this.status = status;
     this.field = field;
   }
@@ -57,16 +70,19 @@ export async function callAPI(path, options = {}) {
 
 /** Saves a response under fileName. A plain link could not carry the token. @param {string} path @param {string} fileName @param {RequestOptions} options */
 export async function downloadFile(path, fileName, options) {
-  const response = await sendRequest(path, options);
+  const response = await sendRequest(path, { ...options, timeoutMs: downloadTimeoutMs });
   if (!response.ok) await readResult(response);
-  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(await response.blob()), download: fileName });
+  const content = await response.blob().catch(() => {
+    throw new NoAnswer("The download was interrupted, and no file was saved.");
+  });
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(content), download: fileName });
   link.click();
   URL.revokeObjectURL(link.href);
 }
 
 /** @param {string} path @param {RequestOptions} options @returns {Promise<Response>} */
-function sendRequest(path, { method, query = {}, body, headers, signal }) {
-  const timeout = AbortSignal.timeout(requestTimeoutMs);
+function sendRequest(path, { method, query = {}, body, headers, signal, timeoutMs = requestTimeoutMs }) {
+  const timeout = AbortSignal.timeout(timeoutMs);
   return fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, "Content-Type": "application/json", ...headers },
@@ -97,7 +113,7 @@ const messagesByStatus = {
 
 /** @param {unknown} error @returns {string} One sentence. */
 export function describeError(error) {
-  if (error instanceof Problem) return messagesByStatus[error.status] ?? formatSentence(error.message);
+  if (error instanceof Problem) return messagesByStatus[error.status] ?? error.message;
   if (error instanceof NoAnswer) return error.message;
   reportError(error);
   return "The page has a fault. Reload it.";

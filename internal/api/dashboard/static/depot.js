@@ -1,21 +1,22 @@
 import { callAPI, hasStatus } from "./api.js";
 import { createExposurePlot, createLoadBar } from "./charts.js";
-import { createBadge, createButton, createElement, getElement, renderContent, showView } from "./dom.js";
+import { flattenTree, getChargerState, isControlled } from "./depot_status.js";
+import { createBadge, createButton, createCallout, createElement, createNote, getElement, renderContent, showView } from "./dom.js";
 import { filterRows } from "./filter.js";
-import { formatLabels } from "./format.js";
+import { formatLabels, formatList } from "./format.js";
 import { bindParameter } from "./navigation.js";
 import { startPolling } from "./polling.js";
 import { editRule } from "./rule_dialog.js";
 import { watchRules } from "./rule_list.js";
 import { listWritableTiers } from "./rule_text.js";
-import { conditions, createConditionBadge, renderDepotTotals } from "./summary.js";
+import { conditions, createConditionBadge, hasFigures, renderDepotTotals } from "./summary.js";
 import { renderTable } from "./table.js";
 
 const capScopeNotes = { own: "", each_depot: " (each depot)", total: " (this depot's part of a total)" };
 // A fault's text may differ for every charger. The table has them all.
 const maxCalloutCount = 5;
-
-/** @typedef {CircuitStatus & {path: string[]}} CircuitRow The path has the ids from the root to the circuit. */
+/** Leaves room in an id's 128 characters for the suffix that makes it unique. */
+const maxSuggestedIDLength = 120;
 
 /** Buttons that open the form with these defaults. @type {{text: string, defaults: Partial<Rule>}[]} */
 const chargerActions = [
@@ -31,7 +32,7 @@ function createActions(context, actions, id, scope) {
   const target = scope.circuit ? `${context.id}-${id}` : id;
   return actions
     .filter(({ defaults }) => writableTiers.some((tier) => tier === (defaults.tier ?? tier)))
-    .map(({ text, defaults }) => createButton(text, id, () => editRule(context, { ...defaults, id: `${text.toLowerCase()}-${target}`, scope })));
+    .map(({ text, defaults }) => createButton(text, id, () => editRule(context, { ...defaults, id: `${text.toLowerCase()}-${target}`.slice(0, maxSuggestedIDLength), scope })));
 }
 
 /** @param {DepotContext} context @returns {Column<CircuitRow>[]} */
@@ -48,10 +49,13 @@ function listCircuitColumns(context) {
   ];
 }
 
-/** @param {CircuitStatus} circuit @returns {Content} */
+/** @param {CircuitStatus} circuit @returns {Content | Content[]} */
 function formatBaseLoad({ base_load: load }) {
   if (!load) return "";
-  if (load.source === "stale") return createBadge("warning", `${load.amps.join(" / ")} assumed, stale reading`);
+  if (load.source === "stale") {
+    const note = load.above_max ? `The last reading was above the maximum of ${load.max_amps} A. It counts until a new reading or an admin's reset.` : "";
+    return [`${load.amps.join(" / ")} assumed, `, createBadge(load.above_max ? "critical" : "warning", "stale reading"), createNote(note)];
+  }
   return `${load.amps.join(" / ")} ${load.source === "reading" ? "measured" : "assumed"}`;
 }
 
@@ -62,53 +66,40 @@ function listChargerColumns(context) {
     { title: "State", className: "state", render: (charger) => createBadge(...getChargerState(charger)) },
     { title: "Limit (A)", className: "number", render: formatLimit },
     { title: "Target (A)", className: "number", render: (charger) => charger.target_amps },
-    { title: "Offline (A)", className: "number", render: (charger) => (hasReported(charger) ? charger.fallback_amps : "unknown") },
+    { title: "Offline (A)", className: "number", render: formatFallback },
     { title: "Circuit", className: "detail", render: (charger) => charger.circuit },
     { title: "Why", className: "text explanation", render: (charger) => charger.explanation },
     { title: "Actions", className: "actions", render: (charger) => (charger.draining ? [] : createActions(context, chargerActions, charger.id, { charger: charger.id })) },
   ];
 }
 
-/** @param {ChargerStatus} charger @returns {boolean} False if it has been silent since its controller took over. */
-function hasReported(charger) {
-  return charger.connected || charger.rule_version > 0;
+/** @param {ChargerStatus} charger @returns {Content | Content[]} */
+function formatFallback({ connected, rule_version: ruleVersion, fallback_amps: fallbackAmps, reboot_amps: rebootAmps }) {
+  // The charger has been silent since its controller took over.
+  if (!connected && ruleVersion === 0) return "unknown";
+  return [fallbackAmps, createNote(rebootAmps === undefined ? "" : `${rebootAmps} after a reboot`)];
 }
 
 /** @param {ChargerStatus} charger @returns {Content} Of a charger that does not answer or is uncontrolled, only a bound is known. */
 function formatLimit(charger) {
-  const isKnown = (charger.connected && charger.responsive && !charger.uncontrolled_reason) || charger.exposure_amps === 0;
+  const isKnown = isControlled(charger) || charger.exposure_amps === 0;
   return isKnown ? charger.limit_amps : `up to ${charger.exposure_amps}`;
-}
-
-/** @param {ChargerStatus} charger @returns {[Severity, string]} */
-function getChargerState(charger) {
-  if (charger.draining) return ["warning", "draining"];
-  if (!charger.connected) return ["critical", "disconnected"];
-  if (charger.uncontrolled_reason) return [charger.fault ? "critical" : "warning", "uncontrolled"];
-  if (charger.fault) return ["critical", "faulty"];
-  if (!charger.responsive) return ["critical", "unresponsive"];
-  if (charger.demand_max_amps === 0) return ["muted", "idle"];
-  if (charger.limit_amps >= Math.max(charger.demand_min_amps, 1)) return ["ok", "charging"];
-  return ["warning", charger.pending_increase ? "waiting" : "paused"];
 }
 
 /** @param {ChargerStatus[]} chargers @returns {Content[]} One callout for each kind of problem, the faults first. */
 function createChargerCallouts(chargers) {
   const faulty = Map.groupBy(chargers.filter((charger) => charger.fault), (charger) => `${charger.fault}`);
   const uncontrolled = Map.groupBy(chargers.filter((charger) => charger.uncontrolled_reason && !charger.fault), (charger) => `is uncontrolled, because ${charger.uncontrolled_reason}`);
+  const warned = Map.groupBy(chargers.filter((charger) => charger.warning), (charger) => `${charger.warning}`);
   /** @type {(severity: Severity, groups: Map<string, ChargerStatus[]>) => Content[]} */
-  const createCallouts = (severity, groups) => [...groups].slice(0, maxCalloutCount).map(([problem, [first, ...others]]) =>
-    createElement("p", { class: `callout ${severity}` }, `${first?.id} ${problem}.${others.length > 0 ? ` The same applies to ${others.length} more.` : ""}`));
-  return [...createCallouts("critical", faulty), ...createCallouts("warning", uncontrolled)];
-}
-
-/** @param {CircuitStatus[]} circuits @returns {CircuitRow[]} The circuits in depth-first order. */
-function flattenTree(circuits) {
-  const children = Map.groupBy(circuits, (circuit) => circuit.parent ?? "");
-  /** @type {(path: string[]) => CircuitRow[]} */
-  const listBelow = (path) =>
-    (children.get(path.at(-1) ?? "") ?? []).flatMap((circuit) => [{ ...circuit, path: [...path, circuit.id] }, ...listBelow([...path, circuit.id])]);
-  return listBelow([]);
+  const createCallouts = (severity, groups) => {
+    const sentences = [...groups].slice(0, maxCalloutCount).map(([problem, [first, ...others]]) =>
+      `${first?.id} ${problem}.${others.length > 0 ? ` The same applies to ${others.length} more.` : ""}`);
+    const omittedIDs = [...groups.values()].slice(maxCalloutCount).flat().map((charger) => charger.id);
+    if (omittedIDs.length > 0) sentences.push(`Other problems of this kind affect ${formatList(omittedIDs, maxCalloutCount)}.`);
+    return sentences.map((sentence) => createCallout(severity, sentence));
+  };
+  return [...createCallouts("critical", faulty), ...createCallouts("warning", uncontrolled), ...createCallouts("warning", warned)];
 }
 
 /** @param {DepotContext} context @param {boolean} isStale */
@@ -118,10 +109,11 @@ function renderOverview(context, isStale) {
   const condition = isKnown ? conditions[depot.condition] : undefined;
   renderContent("#title", context.id, isKnown ? createConditionBadge(depot) : createBadge("muted", "unknown"));
   renderContent("#labels", formatLabels(depot?.labels));
-  renderContent("#condition", condition?.explanation ? createElement("p", { class: `callout ${condition.severity}` }, condition.explanation) : "");
+  const freshness = depot?.condition === "stopped" && { "data-freshness": "old figures" };
+  renderContent("#condition", condition?.explanation ? createElement("p", { class: `callout ${condition.severity}`, ...freshness }, condition.explanation) : "");
   renderContent("#charger-problems", ...createChargerCallouts(isKnown ? depot.chargers : []));
   renderDepotTotals(depot && [depot]);
-  renderContent("#plot", depot ? createExposurePlot(depot, getElement("#plot", HTMLElement).clientWidth, isStale) : createElement("p", { class: "muted" }, "Not known yet."));
+  renderContent("#plot", depot ? createExposurePlot(depot, getElement("#plot", HTMLElement).clientWidth, isStale || !hasFigures(depot)) : createElement("p", { class: "muted" }, "Not known yet."));
   renderTable("#circuits", { columns: listCircuitColumns(context), getKey: (circuit) => circuit.id, emptyText: "No circuits." }, depot && flattenTree(depot.circuits));
 }
 

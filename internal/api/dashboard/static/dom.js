@@ -32,6 +32,11 @@ export function createBadge(severity, text) {
   return createElement("span", { class: `badge ${severity}` }, text);
 }
 
+/** @param {Severity | ""} severity @param {Content[]} content @returns {HTMLElement} */
+export function createCallout(severity, ...content) {
+  return createElement("p", { class: `callout ${severity}` }, ...content);
+}
+
 /** @param {string} text @returns {Content} A second line in small print, or nothing if text is empty. */
 export function createNote(text) {
   return text && createElement("small", {}, text);

@@ -1,6 +1,7 @@
 // Errors beside the form field that they concern.
 
 import { createElement } from "./dom.js";
+import { findInstants } from "./time.js";
 
 /** A value that the form cannot accept. */
 export class FieldError extends Error {
@@ -9,6 +10,17 @@ export class FieldError extends Error {
     super(message);
     this.control = control;
   }
+}
+
+/** @param {HTMLInputElement} input Of type datetime-local. @param {string} zone @returns {string | undefined} Undefined if it is empty. Throws a FieldError. */
+export function readInstant(input, zone) {
+  // A half-filled input has an empty value too.
+  if (!input.validity.valid) throw new FieldError(input, "Complete the date and the time, or clear them.");
+  if (input.value === "") return undefined;
+  const instants = findInstants(input.value, zone);
+  if (instants.length === 0) throw new FieldError(input, `The clocks of ${zone} skip this time. Choose another.`);
+  if (instants.length > 1) throw new FieldError(input, `This time occurs twice in ${zone}, when the clocks go back. Enter it in UTC.`);
+  return new Date(instants[0]).toISOString();
 }
 
 const errorID = "field-error";

@@ -2,102 +2,131 @@
 // store's records, so they load when asked and are not polled.
 
 import { callAPI, describeError, downloadFile } from "./api.js";
-import { createBadge, createElement, createNote, getElement, renderContent, showView } from "./dom.js";
-import { formatCount } from "./format.js";
-import { bindParameter, getDepotURL } from "./navigation.js";
-import { renderTable } from "./table.js";
-import { browserZone, formatInstant } from "./time.js";
+import { createElement, getElement, renderContent, showView } from "./dom.js";
+import { clearFieldError, FieldError, readInstant, showFieldError } from "./fields.js";
+import { createHistoryReport, createShortfallReport, historyPageSize, shortfallPageSize } from "./history_report.js";
+import { bindParameter } from "./navigation.js";
+import { scrollToFirstRow } from "./table.js";
+import { browserZone } from "./time.js";
 
-/** @type {Record<CapInterval["state"], Severity>} */
-const severities = { enforced: "ok", briefly_exceeded: "info", exceeded: "critical", gap: "warning" };
+/** A part of the view that shows the answer to one request, and never that to an earlier one. */
+class Section {
+  request = new AbortController();
 
-/** @param {number} seconds @returns {string} */
-function formatDuration(seconds) {
-  if (seconds > 0 && seconds < 1) return `${Math.ceil(seconds * 1000)} ms`;
-  if (seconds < 120) return `${Math.round(seconds)} s`;
-  const minutes = Math.round(seconds / 60);
-  return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
-}
+  /** @param {AbortSignal} viewSignal @param {string} selector */
+  constructor(viewSignal, selector) {
+    this.viewSignal = viewSignal;
+    this.selector = selector;
+  }
 
-/** @type {Column<CapInterval>[]} */
-const intervalColumns = [
-  { title: "Start", className: "text", render: ({ start, time_zone: zone, depot }) => formatInstant(start, zone ?? (depot ? "UTC" : browserZone)) },
-  { title: "Duration", className: "text", render: ({ start, end, ongoing }) => formatDuration((Date.parse(end) - Date.parse(start)) / 1000) + (ongoing ? " so far" : "") },
-  { title: "Rule", className: "name", render: ({ rule = "", definition }) => [rule, createNote(definition?.reason ?? "")] },
-  { title: "Depot", className: "text", render: ({ depot = "" }) => depot },
-  { title: "Cap", className: "text", render: ({ cap = "" }) => cap },
-  { title: "State", className: "text", render: ({ state, detail = "" }) => [createBadge(severities[state], state.replace("_", " ")), createNote(detail)] },
-];
+  /** Also cancels the request in progress. @param {string} text */
+  showText(text) {
+    this.request.abort();
+    renderContent(this.selector, createElement("p", { class: "muted" }, text));
+  }
 
-/** @type {Column<Shortfall>[]} */
-const shortfallColumns = [
-  { title: "Charger", className: "name", render: ({ charger, depot }) => createElement("a", { href: getDepotURL(depot, { filter: charger }) }, charger) },
-  { title: "Depot", className: "text", render: ({ depot }) => depot },
-  { title: "Night of", className: "text", render: ({ night }) => night },
-  { title: "Paused", className: "number", render: (shortfall) => formatDuration(shortfall.paused_seconds) },
-  { title: "Below demand", className: "number", render: (shortfall) => formatDuration(shortfall.limited_seconds) },
-];
+  /** @param {(signal: AbortSignal) => Promise<Content[]>} load */
+  async loadContent(load) {
+    this.request.abort();
+    this.request = new AbortController();
+    const signal = AbortSignal.any([this.viewSignal, this.request.signal]);
+    const content = await load(signal).catch((error) => [createElement("p", { class: "warning", role: "alert" }, describeError(error))]);
+    if (!signal.aborted) renderContent(this.selector, ...content);
+  }
 
-/** @param {AbortSignal} signal @param {string} selector @param {() => Promise<void>} load */
-async function loadSection(signal, selector, load) {
-  try {
-    await load();
-  } catch (error) {
-    if (!signal.aborted) renderContent(selector, createElement("p", { class: "warning", role: "alert" }, describeError(error)));
+  /** @param {(signal: AbortSignal, offset: number, showPage: (offset: number) => void) => Promise<Content[]>} loadPage */
+  loadFirstPage(loadPage) {
+    /** @type {(offset: number) => Promise<void>} */
+    const showPage = async (offset) => {
+      await this.loadContent((signal) => loadPage(signal, offset, showPage));
+      scrollToFirstRow(this.selector);
+    };
+    this.showText("Loading…");
+    return this.loadContent((signal) => loadPage(signal, 0, showPage));
   }
 }
 
-/** @param {AbortSignal} signal @param {string} depot */
-async function loadShortfalls(signal, depot) {
-  /** @type {{shortfalls: Shortfall[], nights: {missing_seconds: number}[]}} */
-  const { shortfalls, nights } = await callAPI("shortfalls", { query: depot ? { depot } : {}, signal });
-  renderTable("#shortfalls", { columns: shortfallColumns, getKey: (row) => row.charger, emptyText: "No vehicle is on record as paused or below its demand." }, shortfalls);
-  const incompleteCount = nights.filter((night) => night.missing_seconds >= 60).length;
-  renderContent("#shortfall-gaps", incompleteCount > 0 ? `The record is incomplete for ${formatCount(incompleteCount, "depot")}.` : "");
+/** @param {HTMLFormElement} form @returns {HistoryQuery | undefined} Undefined after it has shown the error of a field. */
+function readQuery(form) {
+  const values = new FormData(form);
+  const [rule, depot, zone, state] = ["rule", "depot", "zone", "state"].map((name) => String(values.get(name) ?? "").trim());
+  /** @type {Record<string, string>} */
+  const parameters = { ...(state ? { state, order: "longest" } : { order: "latest" }), ...(rule && depot && { depot }) };
+  clearFieldError();
+  try {
+    if (!zone) throw new FieldError(getElement("[name=zone]", HTMLElement, form), "This browser does not know the link's time zone. Choose one.");
+    for (const name of ["from", "until"]) {
+      const instant = readInstant(getElement(`[name=${name}]`, HTMLInputElement, form), zone);
+      if (instant) parameters[name] = instant;
+    }
+  } catch (error) {
+    if (!(error instanceof FieldError)) throw error;
+    return void showFieldError(error.control, error.message);
+  }
+  const id = rule || depot;
+  return { rule, depot, zone, parameters, path: id && `${rule ? "rules" : "depots"}/${encodeURIComponent(id)}/history` };
+}
+
+const missingIDText = "Enter a rule, a depot or both. Deleted rules are included.";
+
+/** @param {Section} section @param {HistoryQuery} query */
+async function loadHistory(section, query) {
+  if (!query.path) return section.showText(missingIDText);
+  const parameters = { ...query.parameters, limit: String(historyPageSize) };
+  await section.loadFirstPage(async (signal, offset, showPage) => {
+    /** @type {CapHistory} */
+    const history = await callAPI(query.path, { query: { ...parameters, offset: String(offset) }, signal });
+    // Later pages cover the same period, so that new intervals do not shift their rows.
+    Object.assign(parameters, { from: history.from, until: history.until });
+    return createHistoryReport(query, history, offset, showPage);
+  });
+}
+
+/** @param {Section} section @param {string} depot Empty for all. */
+function loadShortfalls(section, depot) {
+  return section.loadFirstPage(async (signal, offset, showPage) => {
+    const query = { ...(depot && { depot }), offset: String(offset), limit: String(shortfallPageSize) };
+    return createShortfallReport(await callAPI("shortfalls", { query, signal }), offset, showPage);
+  });
+}
+
+/** @param {Section} section @param {HistoryQuery} query */
+async function downloadHistory(section, { rule, depot, path, parameters }) {
+  if (!path) return section.showText(missingIDText);
+  const fileName = `${[rule, depot, parameters.state].filter(Boolean).join("-")}-history.csv`;
+  section.showText(`Downloading ${fileName}…`);
+  await section.loadContent(async (signal) => {
+    await downloadFile(`${path}.csv`, fileName, { query: { ...parameters, order: "oldest" }, signal });
+    return [];
+  });
 }
 
 /** @param {AbortSignal} signal @returns {Promise<void>} Resolves after the first results. */
 export async function showHistory(signal) {
   showView("history-view", "History");
-  const [rule, depot, from, until] = ["rule", "depot", "from", "until"].map((name) => bindParameter(`#history-form [name=${name}]`, () => {}));
-  let requestLifetime = new AbortController();
-
-  /** @type {() => {id: string, path: string, query: Record<string, string>}} */
-  const buildRequest = () => {
-    const [ruleID, depotID] = [rule.value.trim(), depot.value.trim()];
-    const times = [from, until].filter((input) => input.value).map((input) => [input.name, new Date(input.value).toISOString()]);
-    const query = { ...Object.fromEntries(times), ...(ruleID && depotID ? { depot: depotID } : {}) };
-    return { id: ruleID || depotID, path: `${ruleID ? "rules" : "depots"}/${encodeURIComponent(ruleID || depotID)}/history`, query };
+  const form = getElement("#history-form", HTMLFormElement);
+  const [intervals, shortfalls, download] = ["#intervals", "#shortfalls", "#download-status"].map((selector) => new Section(signal, selector));
+  const clearResults = () => {
+    for (const section of [intervals, shortfalls]) section.showText("Choose Show to load this query.");
   };
-
-  /** @type {(signal: AbortSignal) => Promise<void>} */
-  const loadIntervals = async (signal) => {
-    const { id, path, query } = buildRequest();
-    if (!id) return renderContent("#intervals", createElement("p", { class: "muted" }, "Enter a rule, a depot or both. Deleted rules are included."));
-    /** @type {{intervals: CapInterval[]}} */
-    const { intervals } = await callAPI(path, { query, signal });
-    const table = { columns: intervalColumns, getKey: (/** @type {CapInterval} */ row) => `${row.rule} ${row.depot} ${row.start}`, emptyText: "No cap was active in this period." };
-    renderTable("#intervals", table, intervals.toReversed());
-  };
+  const zones = new Set([browserZone, "UTC", ...Intl.supportedValuesOf("timeZone")]);
+  getElement("[name=zone]", HTMLSelectElement, form).append(...[...zones].map((zone) => createElement("option", {}, zone)));
+  const [zone] = ["zone", "rule", "depot", "state"].map((name) => bindParameter(`#history-form [name=${name}]`, clearResults));
+  // A link with dates names their zone, so that it means the same period in every browser.
+  for (const name of ["from", "until"]) bindParameter(`#history-form [name=${name}]`, () => zone.dispatchEvent(new Event("input")));
 
   const loadAll = async () => {
-    requestLifetime.abort();
-    requestLifetime = new AbortController();
-    const request = AbortSignal.any([signal, requestLifetime.signal]);
-    await Promise.all([
-      loadSection(request, "#intervals", () => loadIntervals(request)),
-      loadSection(request, "#shortfalls", () => loadShortfalls(request, depot.value.trim())),
-    ]);
+    clearResults();
+    const query = readQuery(form);
+    if (query) await Promise.all([loadHistory(intervals, query), loadShortfalls(shortfalls, query.depot)]);
   };
-
-  getElement("#history-form", HTMLFormElement).addEventListener("submit", (event) => {
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
     void loadAll();
   });
   getElement("#download-history", HTMLButtonElement).addEventListener("click", () => {
-    const { id, path, query } = buildRequest();
-    void loadSection(signal, "#intervals", () => (id ? downloadFile(`${path}.csv`, `${id}-history.csv`, { query, signal }) : loadIntervals(signal)));
+    const query = readQuery(form);
+    if (query) void downloadHistory(download, query);
   });
-  renderContent("#history-zone", browserZone);
   await loadAll();
 }

@@ -8,7 +8,7 @@ import { showFieldError } from "./fields.js";
 import { showFleet } from "./fleet.js";
 import { showHistory } from "./history.js";
 import { getRoute, trackPosition } from "./navigation.js";
-import { refreshAll, sessionEvents, startPolling } from "./polling.js";
+import { refreshAll, renderFreshness, sessionEvents, startPolling } from "./polling.js";
 import { closeRuleDialog } from "./rule_dialog.js";
 import { watchWrites } from "./rule_writes.js";
 
@@ -74,6 +74,7 @@ function openView() {
   if (section === "depots" && id) void trackPosition(signal, showDepot(signal, id, identity));
   else if (section === "history") void trackPosition(signal, showHistory(signal));
   else void trackPosition(signal, isCluster ? showCluster(signal) : showFleet(signal));
+  renderFreshness();
 }
 
 function startSession() {

@@ -23,16 +23,16 @@ function formatURL(path, parameters) {
 }
 
 /**
- * Ties an input to the URL parameter with its name.
+ * Ties an input or a select to the URL parameter with its name.
  * @param {string} selector @param {() => void} handleChange
- * @returns {HTMLInputElement}
+ * @returns {HTMLInputElement} Of a select, only the properties that it shares with an input.
  */
 export function bindParameter(selector, handleChange) {
-  const input = getElement(selector, HTMLInputElement);
+  const input = /** @type {HTMLInputElement} */ (getElement(selector, HTMLElement));
   const { path, parameters } = getRoute();
   const isCheckbox = input.type === "checkbox";
   if (isCheckbox) input.checked = parameters.has(input.name);
-  else input.value = parameters.get(input.name) ?? "";
+  else input.value = parameters.get(input.name) ?? input.value;
   input.addEventListener("input", () => {
     const { parameters } = getRoute();
     if (isCheckbox ? input.checked : input.value) parameters.set(input.name, input.value);

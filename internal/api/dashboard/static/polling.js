@@ -81,7 +81,7 @@ export function sleep(durationMs, signal) {
   });
 }
 
-function renderFreshness() {
+export function renderFreshness() {
   for (const poller of pollers) poller.checkAge();
   const stalePollers = [...pollers].filter((poller) => poller.isStale);
   const reasons = new Set(stalePollers.map((poller) => poller.errorText).filter(Boolean));
@@ -92,7 +92,10 @@ function renderFreshness() {
   const isLive = !isStale && pollers.size > 0 && [...pollers].every((poller) => poller.value !== undefined);
   getElement("#error", HTMLElement).hidden = !isStale;
   renderContent("#error", ...(isStale ? [createElement("strong", {}, "Not live. "), [...reasons].join(" ")] : []));
-  renderContent("#freshness", isLive ? createBadge("ok", "live") : "", isStale ? createBadge("critical", "not live") : "");
+  // A server that answers does not make a view live whose content is from an earlier time.
+  const fixedText = document.querySelector("[data-freshness]")?.getAttribute("data-freshness");
+  const liveBadge = fixedText ? createBadge("muted", fixedText) : createBadge("ok", "live");
+  renderContent("#freshness", isLive ? liveBadge : "", isStale ? createBadge("critical", "not live") : "");
 }
 
 /**

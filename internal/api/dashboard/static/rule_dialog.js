@@ -1,11 +1,24 @@
 // The dialog in which a rule is entered, reviewed and then saved or lifted.
 
 import { describeError, hasStatus, Problem } from "./api.js";
-import { cloneTemplate, createElement, getElement } from "./dom.js";
+import { cloneTemplate, createCallout, createElement, getElement } from "./dom.js";
 import { clearFieldError, FieldError, showFieldError } from "./fields.js";
 import { RuleForm } from "./rule_form.js";
-import { createPreview, createReplacementNote, createRuleSummary } from "./rule_review.js";
+import { createControlWarning, createLiftWarnings, createPreview, createReplacementNotes, createRuleSummary } from "./rule_review.js";
+import { getNextBoundary } from "./rule_timing.js";
 import { createWrite, isRefusal, isRetrying, previewWrite, submitWrite } from "./rule_writes.js";
+
+/** After this time other vehicles may be plugged in, so a review is repeated before it is confirmed. */
+const reviewMaxAgeMs = 60_000;
+const expiredMessage = "Nothing has been changed yet. The review was out of date; check this new one, and confirm again.";
+
+/**
+ * @typedef {object} Review
+ * @property {Write} write
+ * @property {number} expiresAt In Unix ms.
+ * @property {RuleForm} [form] Undefined for a lift.
+ * @property {() => Promise<void>} repeatReview
+ */
 
 const dialog = getElement("#rule-dialog", HTMLDialogElement);
 
@@ -34,49 +47,73 @@ function isShown(step) {
   return dialog.open && step.isConnected;
 }
 
+/** @param {Write} write @param {unknown} error @returns {boolean} Whether a new rule has the id of an existing one. */
+function isDuplicateID(write, error) {
+  // The store checks access to the existing rule, which may be of another tier, before the precondition.
+  const isInaccessible = hasStatus(error, 403) && /cannot change existing rule/i.test(error.message);
+  return write.rule.version === undefined && (isInaccessible || hasStatus(error, 412));
+}
+
 /** @param {Write} write @param {unknown} error @returns {string} */
-function describeRefusal({ rule }, error) {
+function describeRefusal(write, error) {
+  const { rule } = write;
+  if (isDuplicateID(write, error)) return `A rule ${rule.id} exists already. Edit that rule, or choose another id.`;
   if (hasStatus(error, 403)) return `Your token does not allow this. ${describeError(error)}`;
   if (!hasStatus(error, 404, 412)) return describeError(error);
-  if (rule.version === undefined) return `A rule ${rule.id} exists already. Edit that rule, or choose another id.`;
   return `Someone has changed or lifted rule ${rule.id} since you opened it. Cancel, and look at the list again.`;
 }
 
 /** @param {RuleForm} form @param {Write} write @param {unknown} error */
 function showRefusal(form, write, error) {
-  const isDuplicate = hasStatus(error, 412) && write.rule.version === undefined;
   const field = error instanceof Problem ? error.field : "";
-  const control = form.findControl(isDuplicate ? "id" : field);
+  const control = form.findControl(isDuplicateID(write, error) ? "id" : field);
   if (control) showFieldError(control, describeRefusal(write, error));
   else showMessage(form.element, "critical", describeRefusal(write, error));
 }
 
 /**
  * A preview needs every controller concerned, but a cap must be savable without them.
- * @param {Write} write @returns {Promise<Content[]>} Rejects if the write would be refused.
+ * @param {Write} write @returns {Promise<{content: Content[], expiresAt: number}>} Rejects if the write would be refused.
  */
 async function loadPreview(write) {
+  const now = Date.now();
   try {
-    return createPreview(write, await previewWrite(write));
+    const preview = await previewWrite(write);
+    // A browser whose clock is ahead must still be able to confirm.
+    const boundaries = (preview.schedules ?? []).map(getNextBoundary).filter((instant) => instant > now);
+    return { content: createPreview(write, preview), expiresAt: Math.min(now + reviewMaxAgeMs, ...boundaries) };
   } catch (error) {
     if (isRefusal(error)) throw error;
     const reason = hasStatus(error, 503) ? "A controller or the store does not answer." : describeError(error);
-    return [createElement("p", { class: "callout warning" }, createElement("strong", {}, "It is not known which vehicles would be paused. "), reason)];
+    return { content: [createCallout("warning", createElement("strong", {}, "It is not known which vehicles would be paused. "), reason)], expiresAt: Infinity };
   }
 }
 
-/** @param {HTMLElement} step @param {Write} write */
-async function confirmWrite(step, write) {
+/** Someone else may have taken the suggested id since the review. @param {Review} review */
+async function submitWithUniqueID(review) {
+  try {
+    await submitWrite(review.write);
+  } catch (error) {
+    const id = isDuplicateID(review.write, error) && review.form?.replaceSuggestedID();
+    if (!id) throw error;
+    review.write = createWrite({ ...review.write.rule, id }, "PUT");
+    await submitWrite(review.write);
+  }
+}
+
+/** @param {HTMLElement} step @param {Review} review */
+async function confirmWrite(step, review) {
   if (isSubmitting) return;
-  if (isRetrying(write.rule.id)) return showMessage(step, "critical", "An earlier change of this rule is still being tried. Wait for it, or stop it.");
+  if (isRetrying(review.write.rule.id)) return showMessage(step, "critical", "An earlier change of this rule is still being tried. Wait for it, or stop it.");
+  if (Date.now() >= review.expiresAt) return review.repeatReview();
   isSubmitting = true;
   step.ariaBusy = "true";
   showMessage(step, "muted", "Sending…");
   try {
-    await submitWrite(write);
+    await submitWithUniqueID(review);
     if (isShown(step)) dialog.close();
   } catch (error) {
-    showMessage(step, "critical", `This attempt changed nothing. ${describeRefusal(write, error)}`);
+    showMessage(step, "critical", `This attempt changed nothing. ${describeRefusal(review.write, error)}`);
     // Back, or a second Escape, closes a dialog whatever its handlers do.
     if (step.isConnected && !dialog.open) dialog.showModal();
   } finally {
@@ -85,25 +122,25 @@ async function confirmWrite(step, write) {
   }
 }
 
-/** @param {Write} write @param {Content[]} content @param {() => void} goBack @returns {HTMLElement} */
-function showReview(write, content, goBack) {
-  const isPut = write.method === "PUT";
+/** @param {Review} review @param {Content[]} content @returns {HTMLElement} */
+function showReview(review, content) {
+  const { write, form } = review;
   const step = getElement("#review", HTMLElement, cloneTemplate("review-template"));
   step.prepend(createElement("div", { id: "review-content" }, ...content));
   const backButton = getElement("#back", HTMLButtonElement, step);
-  backButton.textContent = isPut ? "Back" : "Cancel";
-  backButton.addEventListener("click", () => isSubmitting || goBack());
+  backButton.textContent = form ? "Back" : "Cancel";
+  backButton.addEventListener("click", () => isSubmitting || (form ? showForm(form) : closeRuleDialog()));
   const confirmButton = getElement("#confirm", HTMLButtonElement, step);
-  confirmButton.textContent = isPut ? "Save rule" : "Lift rule";
-  confirmButton.addEventListener("click", () => void confirmWrite(step, write));
-  showStep(`${isPut ? "Save" : "Lift"} rule ${write.rule.id}?`, step);
+  confirmButton.textContent = form ? "Save rule" : "Lift rule";
+  confirmButton.addEventListener("click", () => void confirmWrite(step, review));
+  showStep(`${form ? "Save" : "Lift"} rule ${write.rule.id}?`, step);
   // Not the button, which a held Enter key would press.
   getElement("#dialog-title", HTMLElement).focus();
   return step;
 }
 
-/** @param {DepotContext} context @param {RuleForm} form */
-async function reviewForm(context, form) {
+/** @param {DepotContext} context @param {RuleForm} form @param {string} message Why the review is repeated. */
+async function reviewForm(context, form, message = "") {
   clearFieldError();
   showMessage(form.element, "muted", "");
   /** @type {Write} */
@@ -114,15 +151,25 @@ async function reviewForm(context, form) {
     if (error instanceof FieldError) return showFieldError(error.control, error.message);
     return showMessage(form.element, "critical", describeError(error));
   }
-  const summary = [createRuleSummary(write.rule, context.configuration, form.getSelect("zone").value)];
-  if (form.initial.version !== undefined) summary.push(createReplacementNote(/** @type {Rule} */ (form.initial), context.configuration));
+  const { rule } = write;
+  const summary = [
+    createRuleSummary(rule, context.configuration, form.getSelect("zone").value),
+    ...createReplacementNotes(form.initial, rule, context.configuration),
+    createControlWarning(rule, context.status),
+  ];
+  const repeatReview = () => {
+    showForm(form);
+    return reviewForm(context, form, expiredMessage);
+  };
   form.element.ariaBusy = "true";
   showMessage(form.element, "muted", "Checking…");
   try {
-    const preview = await loadPreview(write).finally(() => showMessage(form.element, "muted", ""));
-    if (isShown(form.element)) showReview(write, [...summary, ...preview], () => showForm(form));
+    const { content, expiresAt } = await loadPreview(write).finally(() => showMessage(form.element, "muted", ""));
+    if (isShown(form.element)) showMessage(showReview({ write, form, expiresAt, repeatReview }, [...summary, ...content]), "warning", message);
   } catch (error) {
-    if (isShown(form.element)) showRefusal(form, write, error);
+    if (!isShown(form.element)) return;
+    if (!isDuplicateID(write, error) || !form.replaceSuggestedID()) return showRefusal(form, write, error);
+    await reviewForm(context, form, `Rule ${rule.id} exists already and stays as it is. This rule is added beside it.`);
   } finally {
     form.element.ariaBusy = null;
   }
@@ -145,17 +192,19 @@ export function editRule(context, rule) {
   showForm(form);
 }
 
-/** @param {DepotContext} context @param {Rule} rule */
-export async function liftRule(context, rule) {
-  const write = createWrite(rule, "DELETE");
-  const warning = rule.tier === "safety" ? createElement("p", { class: "callout warning" }, "This is a safety rule. Lift it only once its cause is gone.") : "";
-  const step = showReview(write, [createRuleSummary(rule, context.configuration, undefined), warning], closeRuleDialog);
+/** @param {DepotContext} context @param {Rule} rule @param {string} message Why the review is repeated. */
+export async function liftRule(context, rule, message = "") {
+  /** @type {Review} */
+  const review = { write: createWrite(rule, "DELETE"), expiresAt: Infinity, repeatReview: () => liftRule(context, rule, expiredMessage) };
+  const step = showReview(review, [createRuleSummary(rule, context.configuration, undefined), ...createLiftWarnings(rule, context.id)]);
   showMessage(step, "muted", "Checking…");
   try {
-    getElement("#review-content", HTMLElement, step).append(createElement("div", {}, ...(await loadPreview(write))));
-    if (!isSubmitting) showMessage(step, "muted", "");
+    const { content, expiresAt } = await loadPreview(review.write);
+    review.expiresAt = expiresAt;
+    getElement("#review-content", HTMLElement, step).append(createElement("div", {}, ...content));
+    if (!isSubmitting) showMessage(step, "warning", message);
   } catch (error) {
-    if (!isSubmitting) showMessage(step, "critical", describeRefusal(write, error));
+    if (!isSubmitting) showMessage(step, "critical", describeRefusal(review.write, error));
   }
 }
 
@@ -165,7 +214,7 @@ for (const type of /** @type {const} */ (["mousedown", "click"])) {
   document.addEventListener(
     type,
     (event) => {
-      if (event.detail < 2 || !(event.target instanceof Element) || !event.target.closest("button")) return;
+      if (event.detail < 2 || !(event.target instanceof Element) || !event.target.closest("button:not(.pager *)")) return;
       event.preventDefault();
       event.stopPropagation();
     },

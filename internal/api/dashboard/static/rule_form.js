@@ -2,10 +2,10 @@
 // form: only the user changes it.
 
 import { cloneTemplate, createElement, getElement } from "./dom.js";
-import { FieldError } from "./fields.js";
+import { FieldError, readInstant } from "./fields.js";
 import { formatLabels, formatNumber } from "./format.js";
 import { effects, getScopeKind, getTimeZone, listEffects, listWritableTiers, spansDepots } from "./rule_text.js";
-import { browserZone, findInstants, formatWallClock } from "./time.js";
+import { browserZone, formatWallClock, hasPassed } from "./time.js";
 
 const weekdays = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 /** @type {("start_time" | "end_time")[]} */
@@ -61,13 +61,29 @@ export class RuleForm {
     this.fillScope();
     this.fillEffects();
     this.fillSchedule();
-    this.getSelect("tier").append(...listWritableTiers(context.identity).toReversed().map((tier) => createOption(tier)));
+    this.getSelect("tier").append(...listWritableTiers(context.identity).map((tier) => createOption(tier)));
     if (initial.tier) this.getSelect("tier").value = initial.tier;
     this.getInput("id").value = initial.id ?? "";
     this.getInput("id").readOnly = initial.version !== undefined;
     this.getInput("reason").value = initial.reason ?? "";
+    this.isTierChosen = initial.tier !== undefined;
+    this.getSelect("tier").addEventListener("input", () => (this.isTierChosen = true));
+    /** The id that the page proposes for a new rule. */
+    this.suggestedID = initial.version === undefined ? initial.id : undefined;
     this.element.addEventListener("input", () => this.showRelevantFields());
     this.showRelevantFields();
+  }
+
+  /**
+   * Proposes another id after a collision. An electrician's Stop must be a rule of its own
+   * beside a dispatcher's, so that lifting one leaves the other.
+   * @returns {string | undefined} Undefined if the user has chosen the id.
+   */
+  replaceSuggestedID() {
+    const input = this.getInput("id");
+    if (input.value !== this.suggestedID) return undefined;
+    input.value = this.suggestedID = `${this.initial.id}-${Math.random().toString(36).slice(2, 6)}`;
+    return input.value;
   }
 
   /** @param {string} name @returns {HTMLInputElement} */
@@ -92,7 +108,7 @@ export class RuleForm {
   findControl(field) {
     const effectInput = this.listEffectRows().find(({ effect }) => effect.field === field)?.input;
     const control = effectInput ?? this.element.querySelector(`[name="${CSS.escape(field)}"]`);
-    return control instanceof HTMLElement && !control.closest("[hidden]") ? control : undefined;
+    return control instanceof HTMLElement && control.closest(".field") && !control.closest("[hidden]") ? control : undefined;
   }
 
   fillScope() {
@@ -165,6 +181,11 @@ export class RuleForm {
       part.toggleAttribute("hidden", !choices.includes(part.getAttribute("data-choice") ?? ""));
     }
     const rows = this.listEffectRows();
+    // A cap gets the highest tier that the token may write, since a lower tier's users could lift it.
+    if (!this.isTierChosen) {
+      const tiers = listWritableTiers(this.context.identity);
+      this.getSelect("tier").value = tiers.find((tier) => rows.every(({ effect }) => effect.tier === tier)) ?? tiers[0];
+    }
     for (const { row, effect, input } of rows) {
       getElement(".unit", HTMLElement, row).textContent = effect.unit && `(${effect.unit})`;
       getElement("button", HTMLButtonElement, row).hidden = rows.length === 1;
@@ -208,25 +229,20 @@ export class RuleForm {
   }
 
   /** @param {"start_time" | "end_time"} field @returns {string | undefined} */
-  readInstant(field) {
+  readDate(field) {
     if (!this.getInput("has-dates").checked) return undefined;
     const input = this.getInput(field);
     const zone = this.getSelect("zone").value;
-    // A half-filled input has an empty value, which would mean "now" or "never".
-    if (!input.validity.valid) throw new FieldError(input, "Complete the date and the time, or clear them.");
-    if (input.value === "") return undefined;
     // The input lacks the seconds of a saved instant.
-    if (zone === this.initialZone && input.value === this.formatInitialInstant(field)) return this.initial[field];
-    const instants = findInstants(input.value, zone);
-    if (instants.length === 0) throw new FieldError(input, `The clocks of ${zone} skip this time. Choose another.`);
-    if (instants.length > 1) throw new FieldError(input, `This time occurs twice in ${zone}, when the clocks go back. Enter it in UTC.`);
-    if (field === "end_time" && instants[0] <= Date.now()) throw new FieldError(input, `This time has already passed in ${zone}.`);
-    return new Date(instants[0]).toISOString();
+    if (input.value !== "" && zone === this.initialZone && input.value === this.formatInitialInstant(field)) return this.initial[field];
+    const instant = readInstant(input, zone);
+    if (field === "end_time" && hasPassed(instant)) throw new FieldError(input, `This time has already passed in ${zone}.`);
+    return instant;
   }
 
   /** @returns {Pick<RuleBody, "start_time" | "end_time">} */
   readDates() {
-    const [start, end] = instantFields.map((field) => this.readInstant(field));
+    const [start, end] = instantFields.map((field) => this.readDate(field));
     if (this.getInput("has-dates").checked && !start && !end) throw new FieldError(this.getInput("start_time"), "Enter a start, an end or both.");
     if (start && end && Date.parse(end) <= Date.parse(start)) throw new FieldError(this.getInput("end_time"), "The end must be after the start.");
     return { start_time: start, end_time: end };

@@ -7,22 +7,24 @@ import { bindParameter } from "./navigation.js";
 import { refreshAll, startPolling } from "./polling.js";
 import { editRule, liftRule } from "./rule_dialog.js";
 import { createRuleStatus, fetchRuleStatuses } from "./rule_status.js";
-import { describeEffects, describeSchedule, describeScope, listEffects, listWritableTiers, spansDepots, tiers } from "./rule_text.js";
-import { renderTable } from "./table.js";
+import { describeEffects, describeSchedule, describeScope, listCaps, listWritableTiers, spansDepots, tiers } from "./rule_text.js";
+import { renderTable, selectPage } from "./table.js";
+import { hasPassed } from "./time.js";
 
 /** Bounds the cost of a refresh, which asks for the status of each row. */
-const maxRowCount = 50;
-const maxPageSize = 10_000;
+const pageSize = 50;
+const maxListedCount = 10_000;
 /** A depot's configuration is large and rarely changes. */
 const configurationMaxAgeMs = 60_000;
 
 /** @typedef {{rules: Rule[], isComplete: boolean, statuses: Map<string, RuleStatus>}} Listing */
 
-/** @param {Rule} a @param {Rule} b @returns {number} The highest tier first, and caps before priorities. */
+/** @param {Rule} a @param {Rule} b @returns {number} The highest tier first, and caps before priorities. Ended rules come last, or they could fill the first page. */
 function compareRules(a, b) {
   /** @type {(rule: Rule) => number} */
-  const countCaps = (rule) => Number(listEffects(rule).some(([effect]) => effect.isCap));
-  return tiers.indexOf(a.tier) - tiers.indexOf(b.tier) || countCaps(b) - countCaps(a) || a.id.localeCompare(b.id, "en", { numeric: true });
+  const countCaps = (rule) => Number(listCaps(rule).length > 0);
+  const byEnd = Number(hasPassed(a.end_time)) - Number(hasPassed(b.end_time));
+  return byEnd || tiers.indexOf(a.tier) - tiers.indexOf(b.tier) || countCaps(b) - countCaps(a) || a.id.localeCompare(b.id, "en", { numeric: true });
 }
 
 /** @param {DepotContext} context @param {(rule: Rule) => RuleStatus | undefined} getStatus @returns {Column<Rule>[]} */
@@ -80,9 +82,9 @@ export function watchRules(signal, context) {
       configurationLoadedAt = Date.now();
     }
     /** @type {{rules: Rule[], next_after?: string}} */
-    const page = await callAPI("rules", { query: { depot: context.id, limit: String(maxPageSize) }, signal });
+    const page = await callAPI("rules", { query: { depot: context.id, limit: String(maxListedCount) }, signal });
     const listing = { rules: page.rules, isComplete: !page.next_after };
-    const ids = (selectRules(listing) ?? []).slice(0, maxRowCount).map((rule) => rule.id);
+    const ids = selectPage("#rules", selectRules(listing) ?? [], pageSize).rows.map((rule) => rule.id);
     return { ...listing, statuses: await fetchRuleStatuses(ids, { query: { depot: context.id }, signal }) };
   };
 
@@ -94,7 +96,7 @@ export function watchRules(signal, context) {
     });
     const noRulesText = listing ? "No rule applies to this depot." : "No rule is active. Scheduled rules are not known.";
     const emptyText = filter.value ? "No rule matches the filter." : noRulesText;
-    renderTable("#rules", { columns, getKey: (rule) => rule.id, emptyText, maxRowCount }, selectRules(listing));
+    renderTable("#rules", { columns, getKey: (rule) => rule.id, emptyText, pageSize, handlePageChange: refreshAll }, selectRules(listing));
     getElement("#rules-incomplete", HTMLElement).hidden = listing?.isComplete ?? !context.status;
     firstRender.resolve();
   };

@@ -1,9 +1,15 @@
 // What a write would do, for the user to confirm.
 
-import { createBadge, createElement, createNote } from "./dom.js";
-import { formatCount } from "./format.js";
-import { describeEffects, describeSchedule, describeScope } from "./rule_text.js";
+import { getChargerState, isControlled, listChargersInScope } from "./depot_status.js";
+import { createBadge, createCallout, createElement, createNote } from "./dom.js";
+import { formatCount, formatList } from "./format.js";
+import { listLoosenings } from "./rule_loosening.js";
+import { describeEffects, describeSchedule, describeScope, listCaps, spansDepots } from "./rule_text.js";
+import { describeFuture, describePresent, liftsActiveRule } from "./rule_timing.js";
 import { createTable } from "./table.js";
+
+const maxListedCount = 500;
+const maxNamedCount = 5;
 
 /** The API lists the most affected first. @type {Table<TargetChange>} */
 const changeTable = {
@@ -30,7 +36,7 @@ export function createRuleSummary(rule, depot, timeZone) {
     Effect: describeEffects(rule),
     "Applies to": describeScope(rule.scope),
     When: describeSchedule(rule, depot, timeZone),
-    Tier: rule.tier,
+    Tier: `${rule.tier}, which ${rule.tier} and admin tokens can lift`,
     Reason: rule.reason,
   };
   return createElement(
@@ -40,30 +46,80 @@ export function createRuleSummary(rule, depot, timeZone) {
   );
 }
 
-/** @param {Rule} saved @param {Depot | undefined} depot @returns {HTMLElement} */
-export function createReplacementNote(saved, depot) {
+/** @param {Partial<Rule>} initial What the form was opened with. @param {Rule} rule @param {Depot | undefined} depot @returns {Content[]} */
+export function createReplacementNotes(initial, rule, depot) {
+  if (initial.version === undefined) return [];
+  const saved = /** @type {Rule} */ (initial);
   const text = `This replaces the ${saved.tier} rule: ${describeEffects(saved)}, on ${describeScope(saved.scope)}, ${describeSchedule(saved, depot)}.`;
-  return createElement("p", { class: saved.tier === "safety" ? "callout warning" : "callout muted" }, text);
+  const loosenings = listLoosenings(saved, rule);
+  if (loosenings.length === 0) return [createCallout(saved.tier === "safety" ? "warning" : "muted", text)];
+  return [createCallout("critical", text, createElement("strong", {}, " The edit may weaken a limit. "), loosenings.join(" "))];
 }
 
-/** @param {Write} write @param {WriteResult} preview @returns {Content[]} */
-export function createPreview({ rule, method }, { target_changes: changes = [], paused_count: pausedCount = 0 }) {
-  const isScheduled = method === "PUT" && Boolean(rule.start_time ?? rule.daily);
+/** @param {Rule} rule @param {string} depotID Of the open page. @returns {Content[]} */
+export function createLiftWarnings(rule, depotID) {
+  return [
+    rule.tier === "safety" ? createCallout("warning", "This is a safety rule. Lift it only once its cause is gone.") : "",
+    spansDepots(rule.scope) ? createCallout("warning", `This lifts the rule in ${describeScope(rule.scope)}, not only in ${depotID}.`) : "",
+  ];
+}
+
+/** @param {Rule} rule @param {DepotStatus | undefined} depot @returns {Content} Names the chargers on which a cap would have no effect for now. */
+export function createControlWarning(rule, depot) {
+  const chargers = depot && listCaps(rule).length > 0 ? listChargersInScope(depot, rule.scope) : [];
+  const names = chargers.filter((charger) => !isControlled(charger) && charger.exposure_amps > 0).map((charger) => `${charger.id} (${getChargerState(charger)[1]})`);
+  return names.length > 0 ? createCallout("warning", `At the moment no rule can cut ${formatList(names, maxNamedCount)}. Check the rule's status after saving.`) : "";
+}
+
+/**
+ * @typedef {object} Phase
+ * @property {"Now" | "Later"} title
+ * @property {string[]} sentences
+ * @property {TargetChanges} [effect]
+ * @property {boolean} [isLift] Whether an edit lifts an active rule.
+ */
+
+/** @param {Phase} phase @returns {HTMLElement} */
+function createPhaseSummary({ title, sentences, effect, isLift }) {
+  const pausedCount = effect?.paused_count ?? 0;
+  const callout = createCallout(pausedCount > 0 || isLift ? "critical" : "", sentences.join(" "));
+  if (effect) {
+    const pauses = createElement("strong", {}, ` ${pausedCount > 0 ? formatCount(pausedCount, "vehicle") : "No vehicle"} would be paused. `);
+    callout.append(pauses, describeOtherChanges(effect.target_changes ?? []));
+  }
+  return createElement("section", { id: `effect-${title.toLowerCase()}` }, createElement("h3", {}, title), callout);
+}
+
+/** @param {Phase} phase @returns {Content[]} */
+function createChangeList({ title, effect }) {
+  const changes = effect?.target_changes ?? [];
+  if (changes.length === 0) return [];
+  const selection = changes.length > maxListedCount ? `These are the ${maxListedCount} most affected:` : "The most affected come first:";
+  return [
+    createNote(`${title}, ${formatCount(changes.length, "target")} would change. ${selection}`),
+    createElement("div", { class: "changes", tabindex: 0, role: "region", "aria-label": `${title}: changed targets` }, createTable(changeTable, changes.slice(0, maxListedCount))),
+  ];
+}
+
+/** @param {TargetChange[]} changes @returns {string} Counts all but the pauses. */
+function describeOtherChanges(changes) {
+  if (changes.length === 0) return "No target would change with the vehicles that are plugged in now.";
   const counts = Object.groupBy(changes, (change) => classifyChange(change)[1]);
-  const others = Object.entries({ slower: "would charge slower", faster: "would charge faster", resumed: "would resume" })
+  const sentences = Object.entries({ slower: "would charge slower", faster: "would charge faster", resumed: "would resume" })
     .flatMap(([kind, text]) => (counts[kind] ? [`${formatCount(counts[kind].length, "vehicle")} ${text}.`] : []));
   const depotCount = new Set(changes.map((change) => change.depot)).size;
-  if (depotCount > 1) others.push(`Targets would change in ${depotCount} depots.`);
-  if (changes.length === 0) others.push("No target would change with the vehicles that are plugged in now.");
-  return [
-    createElement(
-      "p",
-      { class: pausedCount > 0 ? "callout critical" : "callout" },
-      isScheduled ? "If it were active now: " : "",
-      createElement("strong", {}, `${pausedCount > 0 ? formatCount(pausedCount, "vehicle") : "No vehicle"} would be paused. `),
-      others.join(" "),
-    ),
-    createNote(changes.length > 0 ? `${formatCount(changes.length, "target")} would change, the most affected first:` : ""),
-    changes.length > 0 ? createElement("div", { class: "changes", tabindex: 0, role: "region", "aria-label": "Changed targets" }, createTable(changeTable, changes)) : "",
-  ];
+  if (depotCount > 1) sentences.push(`Targets would change in ${depotCount} depots.`);
+  return sentences.join(" ");
+}
+
+/** @param {Write} write @param {WriteResult} preview @returns {Content[]} What the write does now, and what happens later. */
+export function createPreview({ rule, method }, preview) {
+  const { immediate, schedules = [] } = preview;
+  const future = describeFuture(rule, schedules);
+  if (immediate) future.push("Compared with now, if the same vehicles are plugged in then:");
+  /** @type {Phase[]} */
+  const phases = [{ title: "Now", sentences: describePresent(rule, schedules), effect: immediate ?? preview, isLift: method === "PUT" && liftsActiveRule(schedules) }];
+  if (future.length > 0) phases.push({ title: "Later", sentences: future, effect: immediate && preview });
+  // A list between the two summaries would push the second out of view.
+  return [...phases.map(createPhaseSummary), ...phases.flatMap(createChangeList)];
 }

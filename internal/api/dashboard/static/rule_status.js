@@ -24,10 +24,21 @@ export async function fetchRuleStatuses(ids, { query, signal }) {
   return new Map(statuses.map((status) => [status.id, status]));
 }
 
-/** @param {RuleBody} rule @param {PendingDepot} depot @returns {boolean} Whether the blockers' fallbacks fit the rule. */
-function isResolvedByExpiry(rule, { blockers = [], excess_amps: excessAmps = 0 }) {
-  const exceedsChargerCap = blockers.some((blocker) => blocker.fallback_amps > (rule.charger_max_amps ?? Infinity));
-  return !exceedsChargerCap && sumBy(blockers, (blocker) => blocker.exposure_amps - blocker.fallback_amps) >= excessAmps;
+/** @param {Blocker} blocker @returns {boolean} Whether the charger works, and only needs time. */
+function isHealthy({ reason }) {
+  return reason === "settling" || reason === "unacknowledged";
+}
+
+/** @param {RuleBody} rule @param {PendingDepot} depot @returns {Blocker[]} Those that block the rule even after their leases have ended. */
+function listLastingBlockers(rule, { blockers = [], excess_amps: excessAmps = 0 }) {
+  const releasedAmps = sumBy(blockers, (blocker) => blocker.exposure_amps - (isHealthy(blocker) ? 0 : blocker.fallback_amps));
+  const allowedAmps = releasedAmps < excessAmps ? 0 : (rule.charger_max_amps ?? Infinity);
+  return blockers.filter((blocker) => !isHealthy(blocker) && blocker.fallback_amps > allowedAmps);
+}
+
+/** @param {Blocker[]} blockers @returns {string} */
+function formatChargers(blockers) {
+  return formatList(blockers.map((blocker) => blocker.charger), maxNamedCount);
 }
 
 /** @param {RuleBody} rule @param {PendingDepot[]} depots @returns {string[]} */
@@ -37,11 +48,24 @@ function explainBlockers(rule, depots) {
   const names = blockers.map((blocker) => `${blocker.charger} (${blocker.exposure_amps} A)`);
   const excess = `${formatNumber(sumBy(depots, (depot) => depot.excess_amps ?? 0))} A too much`;
   if (blockers.length === 0) return [`${excess}.`];
-  const waitSeconds = Math.ceil(blockers.reduce((latest, blocker) => Math.max(latest, blocker.lease_remaining_ms), 0) / 1000);
-  const advice = depots.every((depot) => isResolvedByExpiry(rule, depot))
-    ? `Waiting will help: their leases end within ${waitSeconds} s.`
-    : "Waiting will not help unless they answer, because their offline current is too high. Reconnect them, or have them isolated.";
-  return [`${excess}. Not yet cut: ${formatList(names, maxNamedCount)}.`, advice];
+  const sentences = [`${excess}. Not yet cut: ${formatList(names, maxNamedCount)}.`];
+  const [healthy, failed] = [blockers.filter(isHealthy), blockers.filter((blocker) => !isHealthy(blocker))];
+  const { unreachable, uncontrolled } = Object.groupBy(depots.flatMap((depot) => listLastingBlockers(rule, depot)), (blocker) => blocker.reason);
+  if (unreachable) sentences.push(`Waiting will not help, because the offline current is too high. Reconnect ${formatChargers(unreachable)}, or have them isolated.`);
+  if (uncontrolled) sentences.push(`Waiting will not help. Connected, but not following limits: ${formatChargers(uncontrolled)}. Have them repaired or isolated.`);
+  if (failed.length > 0 && !unreachable && !uncontrolled) {
+    const waitSeconds = Math.ceil(failed.reduce((latest, blocker) => Math.max(latest, blocker.lease_remaining_ms), 0) / 1000);
+    sentences.push(`Waiting will help: the leases of ${formatChargers(failed)} end within ${waitSeconds} s.`);
+  }
+  if (healthy.length > 0) sentences.push(`No action is needed for ${formatChargers(healthy)}, where the cut is in progress.`);
+  return sentences;
+}
+
+/** @param {RuleStatus} status @returns {string[]} */
+function explainBaseLoad({ base_load_excesses: excesses = [] }) {
+  const circuits = excesses.map(({ depot, circuit, base_load_amps: amps, cap_amps: capAmps, source }) =>
+    `${amps} A ${source === "reading" ? "measured" : "assumed"} against ${capAmps} A on ${circuit} of ${depot}`);
+  return circuits.length > 0 ? [`The base load alone is above the cap, which no cut of chargers can change: ${formatList(circuits, maxNamedCount)}.`] : [];
 }
 
 /** @param {RuleStatus} status @returns {string[]} */
@@ -62,11 +86,12 @@ function explainStatus(rule, status) {
     const depots = formatList(saved.map((depot) => depot.id), maxNamedCount);
     sentences.push(`Saved, but no controller reports on it for ${depots}. If this lasts, check the cluster.`);
   }
-  return [...sentences, ...explainSecured(status)];
+  return [...sentences, ...explainBaseLoad(status), ...explainSecured(status)];
 }
 
 /** @param {RuleBody} rule @param {RuleStatus | undefined} status Undefined if it is not known. @returns {Content[]} */
 export function createRuleStatus(rule, status) {
   if (!status) return [createBadge("muted", "status unknown")];
-  return [createBadge(...badges[status.status]), ...explainStatus(rule, status).map(createNote)];
+  const isExceeded = status.status === "enforced" && status.base_load_excesses;
+  return [isExceeded ? createBadge("critical", "exceeded by base load") : createBadge(...badges[status.status]), ...explainStatus(rule, status).map(createNote)];
 }

@@ -1,7 +1,7 @@
 // The parts of a rule, and how the page words them.
 
 import { formatLabels, formatNumber, formatSentence } from "./format.js";
-import { formatInstant } from "./time.js";
+import { formatInstant, hasPassed } from "./time.js";
 
 /** In order of precedence. */
 export const tiers = ["safety", "utility", "operator"];
@@ -78,6 +78,11 @@ export function listEffects(rule) {
   });
 }
 
+/** @param {RuleBody} rule @returns {[Effect, number][]} */
+export function listCaps(rule) {
+  return listEffects(rule).filter(([effect]) => effect.isCap);
+}
+
 /** @param {RuleBody} rule @returns {string} */
 export function describeEffects(rule) {
   return listEffects(rule).map(([effect, value]) => effect.describe(formatNumber(value), rule.scope)).join(", ");
@@ -118,8 +123,8 @@ export function getTimeZone(depot) {
 export function describeSchedule(rule, depot, timeZone = getTimeZone(depot)) {
   return [
     describeDailyWindow(rule, depot),
-    rule.start_time && `from ${formatInstant(rule.start_time, timeZone)}`,
-    rule.end_time ? `until ${formatInstant(rule.end_time, timeZone)}` : "until lifted",
+    rule.start_time && `${hasPassed(rule.start_time) ? "started" : "from"} ${formatInstant(rule.start_time, timeZone)}`,
+    rule.end_time ? `${hasPassed(rule.end_time) ? "ended" : "until"} ${formatInstant(rule.end_time, timeZone)}` : "until lifted",
   ].filter(Boolean).join("; ");
 }
 

@@ -31,9 +31,9 @@ export function createConditionBadge({ condition }) {
   return createBadge(conditions[condition].severity, conditions[condition].name);
 }
 
-/** @param {DepotHeader} depot @returns {depot is DepotSummary} */
+/** @param {DepotHeader} depot @returns {depot is DepotSummary} False if they are absent, or from the time at which its controller stopped. */
 export function hasFigures(depot) {
-  return "exposure_amps" in depot;
+  return "exposure_amps" in depot && depot.condition !== "stopped";
 }
 
 /** @param {number} value @param {boolean} isLowerBound @param {string} unit @returns {string} */

@@ -1,8 +1,17 @@
-import { createElement, createNote, renderContent } from "./dom.js";
+import { createButton, createElement, createNote, getElement, renderContent } from "./dom.js";
 import { formatNumber } from "./format.js";
 
-/** Longer tables ask for a filter, which keeps a refresh cheap at any fleet size. */
-const defaultMaxRowCount = 500;
+/** Longer tables have pages, which keeps a refresh cheap at any fleet size. */
+const defaultPageSize = 500;
+
+/** @param {string} title @param {string} className @param {Content[]} content @returns {HTMLElement} */
+function createCell(title, className, content) {
+  // On a phone the style sheet prints the key as the cell's label.
+  const cell = createElement("td", { "data-key": title, class: className }, ...content);
+  // An id of 128 characters must wrap, or it pushes the row's buttons off the page. A short one must not.
+  cell.classList.toggle("long-word", [...cell.childNodes].some((node) => /\S{17}/.test(node.textContent ?? "")));
+  return cell;
+}
 
 /**
  * A column in which every cell is empty is left out, so one that applies to few
@@ -11,28 +20,49 @@ const defaultMaxRowCount = 500;
  * @param {Table<Row>} table @param {Row[]} rows
  * @returns {HTMLElement}
  */
-export function createTable({ columns, getKey, emptyText, maxRowCount = defaultMaxRowCount }, rows) {
+export function createTable({ columns, getKey, emptyText }, rows) {
   if (rows.length === 0) return createElement("p", { class: "muted" }, emptyText);
-  const shownRows = rows.slice(0, maxRowCount);
   const shownColumns = columns
-    .map((column) => ({ ...column, cells: shownRows.map(column.render).map((cell) => [cell].flat().filter((content) => content !== "")) }))
+    .map((column) => ({ ...column, cells: rows.map(column.render).map((cell) => [cell].flat().filter((content) => content !== "")) }))
     .filter(({ cells }) => cells.some((cell) => cell.length > 0));
   const header = shownColumns.map(({ title, className = "" }) => createElement("th", { "data-key": title, class: className, scope: "col" }, title));
-  const body = shownRows.map((row, index) =>
-    createElement(
-      "tr",
-      { "data-key": getKey(row) },
-      // On a phone the style sheet prints each cell's key as its label.
-      ...shownColumns.map(({ title, className = "", cells }) => createElement("td", { "data-key": title, class: className }, ...cells[index])),
-    ),
+  const body = rows.map((row, index) =>
+    createElement("tr", { "data-key": getKey(row) }, ...shownColumns.map(({ title, className = "", cells }) => createCell(title, className, cells[index]))),
   );
-  return createElement(
-    "table",
-    {},
-    rows.length > maxRowCount ? createElement("caption", {}, `The first ${maxRowCount} of ${formatNumber(rows.length)}.`) : "",
-    createElement("thead", {}, createElement("tr", {}, ...header)),
-    createElement("tbody", {}, ...body),
-  );
+  return createElement("table", {}, createElement("thead", {}, createElement("tr", {}, ...header)), createElement("tbody", {}, ...body));
+}
+
+/**
+ * Returns the table of a page, between two pagers if it lacks any rows.
+ * @template Row
+ * @param {Table<Row>} table @param {Page<Row>} page @param {(offset: number) => void} showPage
+ * @returns {HTMLElement[]}
+ */
+export function createPagedTable(table, { rows, offset, totalCount }, showPage) {
+  if (rows.length === totalCount) return [createTable(table, rows)];
+  const { pageSize = defaultPageSize } = table;
+  const end = offset + rows.length;
+  /** @type {(text: string, pageOffset: number) => HTMLElement} */
+  const createPageButton = (text, pageOffset) => {
+    const exists = pageOffset >= 0 && pageOffset < totalCount;
+    // A disabled button would lose the focus.
+    return Object.assign(createButton(text, "page", () => exists && showPage(pageOffset)), { ariaDisabled: String(!exists) });
+  };
+  const range = `Rows ${formatNumber(offset + 1)} to ${formatNumber(end)} of ${formatNumber(totalCount)}`;
+  const createPager = () => createElement("p", { class: "pager" }, range, createPageButton("Previous", offset - pageSize), createPageButton("Next", end));
+  return [createPager(), createTable(table, rows), createPager()];
+}
+
+/** @template Row @param {string} selector @param {Row[]} rows @param {number} pageSize @returns {Page<Row>} The page that the user has chosen. */
+export function selectPage(selector, rows, pageSize = defaultPageSize) {
+  const chosenOffset = Number(getElement(selector, HTMLElement).dataset.offset ?? 0);
+  const offset = chosenOffset < rows.length ? chosenOffset : 0;
+  return { rows: rows.slice(offset, offset + pageSize), offset, totalCount: rows.length };
+}
+
+/** Brings the start of a new page into view after a click on the pager below it. @param {string} selector */
+export function scrollToFirstRow(selector) {
+  document.querySelector(`${selector} .pager`)?.scrollIntoView({ block: "nearest" });
 }
 
 /**
@@ -41,7 +71,14 @@ export function createTable({ columns, getKey, emptyText, maxRowCount = defaultM
  * @param {Row[] | undefined} rows Undefined if they are not known, which is not the same as none.
  */
 export function renderTable(selector, table, rows) {
-  renderContent(selector, rows ? createTable(table, rows) : createElement("p", { class: "muted" }, "Not known yet."));
+  if (!rows) return renderContent(selector, createElement("p", { class: "muted" }, "Not known yet."));
+  const content = createPagedTable(table, selectPage(selector, rows, table.pageSize), (offset) => {
+    getElement(selector, HTMLElement).dataset.offset = String(offset);
+    renderTable(selector, table, rows);
+    scrollToFirstRow(selector);
+    table.handlePageChange?.();
+  });
+  renderContent(selector, ...content);
 }
 
 /** @param {Total[]} totals */

@@ -13,6 +13,20 @@ export function formatInstant(instant, timeZone) {
   });
 }
 
+/** @param {string} instant @param {string} timeZone @returns {[string, string]} The time with milliseconds, and the date with the zone. */
+export function formatPreciseInstant(instant, timeZone) {
+  const date = new Date(instant);
+  return [
+    date.toLocaleTimeString("en-GB", { timeZone, hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 }),
+    date.toLocaleDateString("en-GB", { timeZone, day: "numeric", month: "short", year: "numeric", timeZoneName: "short" }),
+  ];
+}
+
+/** @param {string | undefined} instant @returns {boolean} By the browser's clock. */
+export function hasPassed(instant) {
+  return instant !== undefined && Date.parse(instant) <= Date.now();
+}
+
 /** @param {number} unixMs @returns {string} The time of day in the browser's zone, and the zone. */
 export function formatTimeOfDay(unixMs) {
   return new Date(unixMs).toLocaleTimeString("en-GB", { timeZoneName: "short" });

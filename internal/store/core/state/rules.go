@@ -57,7 +57,7 @@ func (s *State) checkRuleOperation(token *wire.Token, operation *wire.RuleOperat
 	}
 	if oldRule != nil {
 		if refusal := s.authorizeRule(token, oldRule); refusal != nil {
-			refusal.Message = "cannot change existing rule " + oldRule.Id + ": " + refusal.Message
+			refusal.Message += ", so it cannot change existing rule " + oldRule.Id
 			return refusal
 		}
 	}
