@@ -62,7 +62,7 @@ var mutations = []mutation{
 		{chargerFile, "c.persistent.BootID, c.inForce.Limit)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros).Limit)"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
-		{grantFile, "]), limitAmps, usable.fallbackAmps)", "]))"},
+		{grantFile, "(index), limitAmps, usable.fallbackAmps)", "(index))"},
 		{chargerFile, " && grant.FallbackAmps <= grant.LimitAmps", ""},
 		removeAssertions,
 	}},
