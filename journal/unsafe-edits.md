@@ -32,6 +32,11 @@ come from an omission. And one phase for another is as likely to be right as the
 
 A depot that returns under a new id, with new ids for all its chargers, cannot be recognized.
 
+## Cost
+
+`BenchmarkEditDepots/400`, which edits 60,000 chargers' depots, alternately before and after, on 4 threads of a machine with a load of 20: 335, 368 and 355 ms
+before, and 345, 403 and 361 ms after. The check depends only on the plan and the removed elements, so it can move out of the applier with the planning.
+
 ## Voltages
 
 A list of line voltages (208, 380, 400, 415, 480, 600, 690) would pass a measured 398. The highest usual voltage to neutral is 347 V, so everything from

@@ -94,7 +94,7 @@ func BenchmarkDepotEditByRuleCount(b *testing.B) {
 		b.Run(fmt.Sprint(ruleCount), func(b *testing.B) {
 			h := newSilentHarness(b)
 			original, edited := newSizedDepot("big", bigChargerCount), newSizedDepot("big", bigChargerCount)
-			edited.Circuits[0].RatingAmps++
+			edited.Circuits[0].RatingAmps--
 			h.putDepots(original)
 			h.requireSaved(newPriorityBatch(ruleCount))
 			benchmarkWrites(b, h, newTopologyWrite(nil, edited), newTopologyWrite(nil, original))

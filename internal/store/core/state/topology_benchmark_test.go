@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
-// BenchmarkEditDepots changes a rating in some depots of a fleet of 600,000 chargers.
+// BenchmarkEditDepots lowers a rating in some depots of a fleet of 600,000 chargers.
 func BenchmarkEditDepots(b *testing.B) {
 	const depotCount, chargersPerDepot = 4000, 150
 	h := newHarness(b)
@@ -23,13 +23,14 @@ func BenchmarkEditDepots(b *testing.B) {
 			chargerIDs[position] = fmt.Sprintf("charger-%d-%d", index, position)
 		}
 		depots[index] = newDepot(fmt.Sprintf("depot-%d", index), chargerIDs...)
+		depots[index].Circuits[0].RatingAmps = topology.MaxCircuitAmps
 		h.putDepots(depots[index])
 	}
 	for _, editedCount := range []int{1, 400, topology.MaxWriteSize / topology.GetDepotSize(chargersPerDepot, len(depots[0].Circuits))} {
 		b.Run(fmt.Sprint(editedCount), func(b *testing.B) {
 			for b.Loop() {
 				for _, depot := range depots[:editedCount] {
-					depot.Circuits[0].RatingAmps++
+					depot.Circuits[0].RatingAmps--
 				}
 				write := &wire.ClientWrite{Write: newTopologyWrite(nil, depots[:editedCount]...)}
 				effects, err := h.state.Apply(&wire.Entry{FormatVersion: state.FormatVersion, Writes: []*wire.ClientWrite{write}})
