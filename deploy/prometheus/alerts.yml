@@ -41,6 +41,13 @@ groups:
           summary: A charger in depot {{ $labels.depot }} was measured above its limit.
           runbook: docs/runbook.md#a-charger-draws-more-than-its-limit
 
+      - alert: AmpgrantStaleHighReading
+        expr: max by (depot) (ampgrant_controller_depot_stale_high_readings) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A meter in depot {{ $labels.depot }} stopped above max_base_load_amps.
+          runbook: docs/runbook.md#a-meter-stopped-at-a-high-reading
+
       - alert: AmpgrantNoQuorum
         expr: (max(ampgrant_store_is_leader) or vector(0)) == 0
         for: 15s

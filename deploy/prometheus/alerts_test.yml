@@ -99,6 +99,7 @@ tests:
       - {series: 'ampgrant_controller_depot_over_cap_seconds{depot="north"}', values: 0+15x40}
       - {series: 'ampgrant_controller_depot_unsecured_rules{depot="north"}', values: 1x40}
       - {series: 'ampgrant_controller_depot_offline{depot="south"}', values: 1x40}
+      - {series: 'ampgrant_controller_depot_stale_high_readings{depot="south"}', values: 1x40}
       - {series: 'ampgrant_controller_depot_overdrawing_chargers{depot="south"}', values: 1x40}
       - {series: 'ampgrant_controller_depot_assertion_failed{depot="west"}', values: 1x40}
       - {series: 'ampgrant_api_requests_total{instance="api-1", code="429"}', values: 0+10x40}
@@ -114,6 +115,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="AmpgrantNodeNotReady", instance="api-2"}', value: 1}
           - {labels: '{alertname="AmpgrantNodeMissing"}', value: 1}
+          - {labels: '{alertname="AmpgrantStaleHighReading", depot="south"}', value: 1}
           - {labels: '{alertname="AmpgrantChargerOverdraws", depot="south"}', value: 1}
           - {labels: '{alertname="AmpgrantRecoveryUnconfirmed"}', value: 1}
           - {labels: '{alertname="AmpgrantStoreDiverged"}', value: 1}

@@ -40,7 +40,7 @@ func TestEveryOperationChecksTokenAndRole(t *testing.T) {
 			assert.NotContains(t, response.body, "wrong-secret")
 		}
 		isWrite := !strings.HasPrefix(route, "GET")
-		needsAdmin := isWrite && !strings.Contains(route, "/rules") && !strings.HasSuffix(route, "/base-load") || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.Contains(route, "/backup")
+		needsAdmin := isWrite && !strings.Contains(route, "/rules") && route != "PUT /v1/depots/x/circuits/{circuit}/base-load" || strings.Contains(route, "/tokens") || strings.Contains(route, "/revoked-keys") || strings.Contains(route, "/backup")
 		assert.Equal(t, isWrite || needsAdmin, f.send("viewer", route, "{}").status == http.StatusForbidden, route)
 		assert.Equal(t, needsAdmin, f.send("safety", route, "{}").status == http.StatusForbidden, route)
 	}

@@ -20,6 +20,15 @@ func explainStatus(status *client.ChargerStatus) (text string) {
 	} else {
 		text += explainUncontrolled(status)
 	}
+	if status.Constraint.Kind == "idle" && status.Constraint.Rule != "" {
+		text += fmt.Sprintf(" Rule %s would let none charge.", status.Constraint.Rule)
+	}
+	if ids := status.Constraint.EqualRules; len(ids) > 0 {
+		text += fmt.Sprintf(" These rules bind equally: %s.", strings.Join(ids, ", "))
+	}
+	if status.RebootAmps != nil {
+		text += fmt.Sprintf(" If it reboots while it is cut off, it holds %d A for a scheduled cap, and not its fallback.", *status.RebootAmps)
+	}
 	if status.Warning != "" {
 		text += fmt.Sprintf(" It %s.", status.Warning)
 	}

@@ -20,6 +20,10 @@ func (s *server) registerMeterOperations(r *router) {
 		id: "put-base-load", route: "PUT /v1/depots/{id}/circuits/{circuit}/base-load",
 		summary: "Report what loads other than chargers draw on a circuit", access: accessMeter, bodyType: reflect.TypeFor[client.Reading](),
 	}, s.putBaseLoad)
+	register(r, operation{
+		id: "reset-base-load", route: "DELETE /v1/depots/{id}/circuits/{circuit}/base-load",
+		summary: "Forget the last reading of a meter that has stopped", access: accessAdmin,
+	}, s.resetBaseLoad)
 }
 
 type putBaseLoadInput struct {
@@ -27,6 +31,12 @@ type putBaseLoadInput struct {
 	Circuit string `path:"circuit" maxLength:"128"`
 	WriteParameters
 	RawBody []byte
+}
+
+type resetBaseLoadInput struct {
+	ID      string `path:"id" maxLength:"128"`
+	Circuit string `path:"circuit" maxLength:"128"`
+	WriteParameters
 }
 
 // readingBody is a client.Reading in whole amperes.
@@ -47,13 +57,21 @@ func (s *server) putBaseLoad(ctx context.Context, caller *wire.Token, input *put
 		}
 		reading.Sequence = new(uint64(*body.Sequence))
 	}
+	return s.writeReading(ctx, caller, input.WriteParameters, reading)
+}
+
+func (s *server) resetBaseLoad(ctx context.Context, caller *wire.Token, input *resetBaseLoadInput) (*output[client.WriteResult], error) {
+	return s.writeReading(ctx, caller, input.WriteParameters, &wire.Reading{DepotId: input.ID, CircuitId: input.Circuit, IsStale: true})
+}
+
+func (s *server) writeReading(ctx context.Context, caller *wire.Token, parameters WriteParameters, reading *wire.Reading) (*output[client.WriteResult], error) {
 	writeCtx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
-	result, err := s.writeStore(writeCtx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
+	result, err := s.writeStore(writeCtx, caller, parameters, &wire.Write{Change: &wire.Write_Reading{Reading: reading}})
 	if err != nil {
 		return nil, err
 	}
-	if !input.DryRun {
+	if !parameters.DryRun {
 		return &output[client.WriteResult]{client.WriteResult{Version: result.Version}}, nil
 	}
 	preview, err := s.describeDryRun(ctx, caller, result)
@@ -64,7 +82,7 @@ func convertBaseLoad(report *wire.BaseLoadReport) *client.BaseLoad {
 	if report == nil {
 		return nil
 	}
-	return &client.BaseLoad{Amps: report.Amps, MaxAmps: report.MaxAmps, Source: report.Source, AgeMS: report.AgeMs}
+	return &client.BaseLoad{Amps: report.Amps, MaxAmps: report.MaxAmps, Source: report.Source, AgeMS: report.AgeMs, AboveMax: report.IsAboveMax}
 }
 
 // describeBaseLoad returns a clause about the constraint's circuit, which may be empty.

@@ -54,7 +54,7 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	// The rule is saved, so from here on no failure may become an error response.
 	status := s.waitForEnforcement(ctx, caller, newEnforcementTracker(input.ID, response.Body.Version), waitTimeout)
 	response.Status = getWaitStatusCode(status)
-	response.Body.Status, response.Body.PendingDepots = status.Status, status.PendingDepots
+	response.Body.Status, response.Body.PendingDepots, response.Body.BaseLoadExcesses = status.Status, status.PendingDepots, status.BaseLoadExcesses
 	response.Body.Secured, response.Body.CapScope = status.Secured, status.CapScope
 	return response, nil
 }

@@ -15,7 +15,7 @@ func listPendingBudgets(total *wire.TotalStatus, isScheduled bool) (pending []*w
 		return nil
 	}
 	for _, budget := range total.GetBudgets() {
-		if budget.IsScheduled == isScheduled && (!budget.IsReported() || budget.HeldAmps > budget.Amps) {
+		if budget.IsScheduled == isScheduled && (!budget.HasCurrentReport() || budget.HeldAmps > budget.Amps) {
 			pending = append(pending, budget)
 		}
 	}
@@ -27,7 +27,7 @@ func applyPendingBudgets(reports map[string]*wire.Enforcement, pending []*wire.B
 	for _, budget := range pending {
 		if report := reports[budget.DepotId]; report != nil {
 			report.Enforced, report.Secured = false, false
-			report.Applied = report.Applied && budget.IsReported()
+			report.Applied = report.Applied && budget.HasCurrentReport()
 			report.ExcessAmps = max(report.ExcessAmps, budget.HeldAmps-budget.Amps)
 		}
 	}

@@ -160,7 +160,7 @@ func (c *Controller) serve(ctx context.Context, listener net.Listener) error {
 // handOverDepots lets the store move the depots in steps. The fences of all chargers
 // at once would delay every change in them, as after a failure.
 func (c *Controller) handOverDepots() {
-	c.session.requestHandOver()
+	c.session.requestMove(&c.session.isHandingOver)
 	startedAt := c.readClock()
 	lowestCount, loweredAt := c.countDepots(), startedAt
 	for lowestCount > 0 && c.readClock() < min(startedAt+handOverTimeout, loweredAt+handOverStepTimeout) {
@@ -174,7 +174,7 @@ func (c *Controller) handOverDepots() {
 // drain waits until the store has moved the depots, which it cannot do for the
 // last controller. Stopping earlier is safe too, only slower.
 func (c *Controller) drain() {
-	c.session.requestDrain()
+	c.session.requestMove(&c.session.isDraining)
 	for deadline := c.readClock() + drainTimeout; c.countDepots() > 0 && c.readClock() < deadline; {
 		time.Sleep(tickPeriod)
 	}

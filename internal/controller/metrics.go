@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -84,9 +85,10 @@ var depotProblems = []struct {
 }{
 	{"depot_over_cap_seconds", "Whole seconds for which one cap has been exceeded.", func(s *wire.DepotSummary) int64 { return s.OverCapMs / 1000 }},
 	{"depot_unsecured_rules", "Scheduled caps that a charger has not confirmed.", func(s *wire.DepotSummary) int64 { return int64(s.UnsecuredRuleCount) }},
+	{"depot_stale_high_readings", "Circuits whose stale reading is above max_base_load_amps.", func(s *wire.DepotSummary) int64 { return int64(s.StaleHighReadingCount) }},
 	{"depot_overdrawing_chargers", "Chargers that were measured above their limit.", func(s *wire.DepotSummary) int64 { return int64(s.OverdrawingCount) }},
-	{"depot_offline", "1 if no charger answers.", func(s *wire.DepotSummary) int64 { return convertBool(isOffline(s)) }},
-	{"depot_assertion_failed", "1 if a failed check has stopped the grants.", func(s *wire.DepotSummary) int64 { return convertBool(s.AssertionFailure != "") }},
+	{"depot_offline", "1 if no charger answers.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](isOffline(s)) }},
+	{"depot_assertion_failed", "1 if a failed check has stopped the grants.", func(s *wire.DepotSummary) int64 { return node.ConvertBool[int64](s.AssertionFailure != "") }},
 }
 
 func collectDepotProblems(summaries []*wire.DepotSummary, output chan<- prometheus.Metric) {
@@ -106,11 +108,4 @@ func isOffline(summary *wire.DepotSummary) bool {
 		return false
 	}
 	return summary.ConnectedCount == 0 || summary.UnresponsiveCount == summary.ChargerCount
-}
-
-func convertBool(value bool) int64 {
-	if value {
-		return 1
-	}
-	return 0
 }

@@ -270,17 +270,10 @@ func (s *session) requestConfirmation() {
 	s.needsConfirmation = true
 }
 
-func (s *session) requestHandOver() {
+// requestMove asks the store to move the depots away. flag is &s.isDraining or &s.isHandingOver.
+func (s *session) requestMove(flag *bool) {
 	s.mutex.Lock()
-	s.isHandingOver = true
-	s.mutex.Unlock()
-	s.requestConfirmation()
-	s.flush()
-}
-
-func (s *session) requestDrain() {
-	s.mutex.Lock()
-	s.isDraining = true
+	*flag = true
 	s.mutex.Unlock()
 	s.requestConfirmation()
 	s.flush()

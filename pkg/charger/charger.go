@@ -146,7 +146,10 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 	// S3: neither expiry nor a reboot raises the limit.
 	isWellFormed := 0 <= grant.FallbackAmps && grant.FallbackAmps <= grant.LimitAmps && areStepsWellFormed(grant.Steps)
 
-	if isLive && isNewer && isWellFormed && len(c.pending) < maxPendingGrants {
+	// P8: the owner withdrew this current before it knew of the vehicle, and decides again once it does.
+	isOutdated := grant.RequiresIdle && c.reporter.demand.MaxAmps > 0
+
+	if isLive && isNewer && isWellFormed && !isOutdated && len(c.pending) < maxPendingGrants {
 		c.pending = append(c.pending, transition{inForceAt, terms{Limit{
 			Epoch:        grant.Epoch,
 			Sequence:     grant.Sequence,
@@ -162,11 +165,14 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 }
 
 // HandleFence discards grants of lower epochs from now on. A Status carries the
-// new epoch only when every accepted grant is in force (S11).
+// new epoch only when every accepted grant is in force (S11). A repetition is
+// answered at once, or a slow charger would pass for a silent one.
 func (c *Charger) HandleFence(now int64, fence *chargerpb.Fence) Actions {
 	newest := c.getNewestTransition()
 	if fence.Epoch > newest.Epoch {
 		newest.Epoch, newest.Sequence = fence.Epoch, 0
+	} else {
+		c.reporter.isDue = true
 	}
 	if len(c.pending) == 0 {
 		c.inForce = newest.terms

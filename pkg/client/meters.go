@@ -39,7 +39,17 @@ type BaseLoad struct {
 func (c *Client) PutBaseLoad(ctx context.Context, depotID, circuitID string, reading Reading, options WriteOptions) (*WriteResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
+	return c.writeBaseLoad(ctx, http.MethodPut, depotID, circuitID, reading, options)
+}
+
+// ResetBaseLoad forgets the last reading of a meter that has stopped, so that max_base_load_amps
+// applies again. Of options, only DryRun and IdempotencyKey apply.
+func (c *Client) ResetBaseLoad(ctx context.Context, depotID, circuitID string, options WriteOptions) (*WriteResult, error) {
+	return c.writeBaseLoad(ctx, http.MethodDelete, depotID, circuitID, nil, options)
+}
+
+func (c *Client) writeBaseLoad(ctx context.Context, method, depotID, circuitID string, body any, options WriteOptions) (*WriteResult, error) {
 	path := getDepotPath(depotID) + "/circuits/" + url.PathEscape(circuitID) + "/base-load"
 	options = WriteOptions{DryRun: options.DryRun, IdempotencyKey: options.IdempotencyKey}
-	return fetchJSON[WriteResult](ctx, c, newWriteRequest(http.MethodPut, path, reading, options))
+	return fetchJSON[WriteResult](ctx, c, newWriteRequest(method, path, body, options))
 }

@@ -31,12 +31,13 @@ type WriteOptions struct {
 type WriteResult struct {
 	// Version is the revision of the write. It is absent after a dry run.
 	Version uint64 `json:"version,omitempty"`
-	// Status, PendingDepots, Secured and CapScope are set after a wait, as in RuleStatus.
-	Status        RuleState      `json:"status,omitempty"`
-	PendingDepots []PendingDepot `json:"pending_depots,omitempty"`
-	Secured       *bool          `json:"secured,omitempty"`
-	CapScope      CapScope       `json:"cap_scope,omitempty" enum:"each_depot"`
-	DryRun        bool           `json:"dry_run,omitempty"`
+	// Status, PendingDepots, Secured, BaseLoadExcesses and CapScope are set after a wait, as in RuleStatus.
+	Status           RuleState        `json:"status,omitempty"`
+	PendingDepots    []PendingDepot   `json:"pending_depots,omitempty"`
+	BaseLoadExcesses []BaseLoadExcess `json:"base_load_excesses,omitempty"`
+	Secured          *bool            `json:"secured,omitempty"`
+	CapScope         CapScope         `json:"cap_scope,omitempty" enum:"each_depot"`
+	DryRun           bool             `json:"dry_run,omitempty"`
 	// TargetChanges and PausedCount are set after a dry run of rules or of a reading. They are
 	// its Effect, as if every saved rule that has not ended were active now.
 	TargetChanges []TargetChange `json:"target_changes,omitzero"`

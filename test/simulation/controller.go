@@ -265,15 +265,18 @@ func formatChange(change *wire.DepotUpdate) string {
 }
 
 func formatWrite(write *wire.DepotWrite) string {
-	return fmt.Sprintf("write %d of %s epoch %d, enforced revision %d:%s", write.Number, write.DepotId, write.Epoch, write.EnforcedRevision, formatRecords(write.Records))
+	return fmt.Sprintf("write %d of %s epoch %d, sums %v:%s", write.Number, write.DepotId, write.Epoch, write.SumCeilings, formatRecords(write.Records))
 }
 
 func formatRecords(records []*wire.ChargerRecord) (text string) {
 	for _, r := range records {
 		text += fmt.Sprintf(" [%d: target %d, ceilings %d/%d, responsive %t, hold %d ms %s",
 			r.Index, r.TargetAmps, r.LimitCeilingAmps, r.FallbackCeilingAmps, r.Responsive, r.HoldMs, r.DeviceId)
+		if r.StepDelayMs > 0 {
+			text += fmt.Sprintf(", steps %d ms late", r.StepDelayMs)
+		}
 		for _, step := range r.StepCeilings {
-			text += fmt.Sprintf(", %d A from %d", step.Amps, step.StartUnixMicros)
+			text += fmt.Sprintf(", %d A from %d%s", step.Amps, step.StartUnixMicros, map[bool]string{true: " after the readings"}[step.IsAfterReadings])
 		}
 		text += "]"
 	}

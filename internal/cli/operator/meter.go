@@ -12,7 +12,7 @@ import (
 )
 
 func newMeterCommand() *cobra.Command {
-	return newGroupCommand("meter", "Report the load on a circuit that is not chargers", newMeterReportCommand())
+	return newGroupCommand("meter", "Report the load on a circuit that is not chargers", newMeterReportCommand(), newMeterResetCommand())
 }
 
 func newMeterReportCommand() *cobra.Command {
@@ -48,6 +48,34 @@ func newMeterReportCommand() *cobra.Command {
 	})
 }
 
+func newMeterResetCommand() *cobra.Command {
+	s := new(session)
+	var options client.WriteOptions
+	command := &cobra.Command{
+		Use:     "reset DEPOT CIRCUIT",
+		Short:   "Forget the last reading of a meter that has stopped above max_base_load_amps",
+		Example: "  ampgrant meter reset north transformer --dry-run",
+		Args:    cobra.ExactArgs(2),
+	}
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "show the targets that would change, and save nothing")
+	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
+		result, err := s.api.ResetBaseLoad(ctx, arguments[0], arguments[1], options)
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, func(r *report) { r.addRuleWriteResult(result) })
+	})
+}
+
+// addBaseLoadExcesses keeps the status enforced from passing for compliance where no cut can meet the cap.
+func (r *report) addBaseLoadExcesses(excesses []client.BaseLoadExcess) {
+	sources := map[string]string{"reading": "measured", "stale": "last measured", "maximum": "assumed"}
+	for _, excess := range excesses {
+		r.addLine("The %s base load of %d A on %s/%s exceeds the cap of %d A even without any charging.",
+			sources[excess.Source], excess.BaseLoadAmps, excess.Depot, excess.Circuit, excess.CapAmps)
+	}
+}
+
 // addBaseLoads adds a table of the circuits that have a base load, if there are any.
 func (r *report) addBaseLoads(circuits []client.CircuitStatus) {
 	hasTable := false
@@ -65,10 +93,12 @@ func (r *report) addBaseLoads(circuits []client.CircuitStatus) {
 }
 
 func formatReading(load *client.BaseLoad) string {
-	switch load.Source {
-	case "reading":
+	switch {
+	case load.Source == "reading":
 		return fmt.Sprintf("%d s old", load.AgeMS/1000)
-	case "stale":
+	case load.AboveMax:
+		return fmt.Sprintf("stale, %d s old, and counts until a new one or ampgrant meter reset", load.AgeMS/1000)
+	case load.Source == "stale":
 		return fmt.Sprintf("stale, %d s old", load.AgeMS/1000)
 	default:
 		return "none"

@@ -112,6 +112,7 @@ func newRuleStatusCommand() *cobra.Command {
 			r.startTable("RULE", "VERSION", "STATUS", "ACTIVE DEPOTS", "PENDING DEPOTS")
 			r.addRow(status.ID, status.Version, status.Status, status.DepotCount, len(status.PendingDepots))
 			r.addCapScope(status)
+			r.addBaseLoadExcesses(status.BaseLoadExcesses)
 			r.addPendingDepots(status.PendingDepots)
 			r.addSecured(status)
 		})

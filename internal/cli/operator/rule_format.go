@@ -133,14 +133,14 @@ func (r *report) addPendingDepots(depots []client.PendingDepot) {
 	if len(depots) == 0 {
 		return
 	}
-	r.startTable("DEPOT", "STATUS", "EXCESS", "BLOCKING CHARGER", "EXPOSURE", "LEASE LEFT", "FALLBACK")
+	r.startTable("DEPOT", "STATUS", "EXCESS", "BLOCKING CHARGER", "EXPOSURE", "LEASE LEFT", "FALLBACK", "REASON")
 	for _, depot := range depots {
 		if len(depot.Blockers) == 0 {
-			r.addRow(depot.ID, depot.Status, formatAmps(depot.ExcessAmps), "", "", "", "")
+			r.addRow(depot.ID, depot.Status, formatAmps(depot.ExcessAmps), "", "", "", "", "")
 		}
 		for _, blocker := range depot.Blockers {
 			r.addRow(depot.ID, depot.Status, formatAmps(depot.ExcessAmps), blocker.Charger, formatAmps(blocker.ExposureAmps),
-				time.Duration(blocker.LeaseRemainingMS)*time.Millisecond, formatAmps(blocker.FallbackAmps))
+				time.Duration(blocker.LeaseRemainingMS)*time.Millisecond, formatAmps(blocker.FallbackAmps), blocker.Reason)
 		}
 	}
 }
@@ -151,6 +151,7 @@ func (r *report) addRuleWriteResult(result *client.WriteResult) {
 		r.addDryRun(result)
 	case result.Status != "":
 		r.addLine("Saved as version %d: %s.", result.Version, result.Status)
+		r.addBaseLoadExcesses(result.BaseLoadExcesses)
 		r.addPendingDepots(result.PendingDepots)
 	default:
 		r.addLine("Saved as version %d.", result.Version)

@@ -98,11 +98,13 @@ func (s *session) setRule(ctx context.Context, id string, rule client.Rule, opti
 	if err != nil {
 		return err
 	}
-	status := &client.RuleStatus{ID: id, Version: result.Version, Status: result.Status, PendingDepots: result.PendingDepots, Secured: result.Secured}
+	status := &client.RuleStatus{
+		ID: id, Version: result.Version, Status: result.Status, PendingDepots: result.PendingDepots, Secured: result.Secured, BaseLoadExcesses: result.BaseLoadExcesses,
+	}
 	if status, err = s.continueWait(ctx, status, startTime); err != nil {
 		return err
 	}
-	result.Status, result.PendingDepots, result.Secured = status.Status, status.PendingDepots, status.Secured
+	result.Status, result.PendingDepots, result.Secured, result.BaseLoadExcesses = status.Status, status.PendingDepots, status.Secured, status.BaseLoadExcesses
 	err = s.printResult(setResult{result, stored}, func(r *report) {
 		if stored != nil && result.DryRun {
 			r.addLine("Would replace version %d: %s.", stored.Version, formatRule(&stored.Rule))

@@ -139,7 +139,7 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 	r.startTable("CHARGER", "CIRCUIT", "STATE", "DEMAND", "TARGET", "LIMIT", "FALLBACK", "BOUND BY")
 	for _, charger := range status.Chargers {
 		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatAmps(charger.DemandMaxAmps), formatAmps(charger.TargetAmps),
-			formatLimit(&charger), formatAmps(charger.FallbackAmps), formatConstraint(charger.Constraint))
+			formatLimit(&charger), formatFallback(&charger), formatConstraint(charger.Constraint))
 	}
 	for _, charger := range status.Chargers {
 		if charger.Fault != "" {
@@ -239,7 +239,7 @@ func (r *report) addExplanation(charger *client.ChargerStatus) {
 	r.addRow("Target", formatAmps(charger.TargetAmps))
 	r.addRow("Bound by", formatConstraint(charger.Constraint))
 	r.addRow("Active limit", formatLimit(charger))
-	r.addRow("Fallback", formatAmps(charger.FallbackAmps))
+	r.addRow("Fallback", formatFallback(charger))
 	pending := charger.PendingIncrease
 	if pending == nil {
 		return
@@ -249,9 +249,16 @@ func (r *report) addExplanation(charger *client.ChargerStatus) {
 		return
 	}
 	now := time.Now()
-	r.startTable("PENDING CUT", "EXPOSURE", "EXCESS", "LEASE ENDS BY", "FALLBACK")
+	r.startTable("PENDING CUT", "EXPOSURE", "EXCESS", "LEASE ENDS BY", "FALLBACK", "REASON")
 	for _, blocker := range pending.Blockers {
 		leaseEnd := now.Add(time.Duration(blocker.LeaseRemainingMS)*time.Millisecond + time.Second)
-		r.addRow(blocker.Charger, formatAmps(blocker.ExposureAmps), formatAmps(blocker.ExcessAmps), leaseEnd.Format(time.TimeOnly), formatAmps(blocker.FallbackAmps))
+		r.addRow(blocker.Charger, formatAmps(blocker.ExposureAmps), formatAmps(blocker.ExcessAmps), leaseEnd.Format(time.TimeOnly), formatAmps(blocker.FallbackAmps), blocker.Reason)
 	}
+}
+
+func formatFallback(charger *client.ChargerStatus) string {
+	if charger.RebootAmps == nil {
+		return formatAmps(charger.FallbackAmps)
+	}
+	return fmt.Sprintf("%s (%s after a reboot)", formatAmps(charger.FallbackAmps), formatAmps(*charger.RebootAmps))
 }

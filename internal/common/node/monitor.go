@@ -105,3 +105,11 @@ func newCheckHandler(check func() error) http.HandlerFunc {
 		fmt.Fprintln(w, "ok")
 	}
 }
+
+// ConvertBool returns the value of a gauge for a condition.
+func ConvertBool[T int64 | float64](value bool) T {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -663,8 +663,8 @@ type ChargerReport struct {
 	Circuit    string                 `protobuf:"bytes,2,opt,name=circuit,proto3" json:"circuit,omitempty"`
 	MaxAmps    int32                  `protobuf:"varint,3,opt,name=max_amps,json=maxAmps,proto3" json:"max_amps,omitempty"`
 	TargetAmps int32                  `protobuf:"varint,4,opt,name=target_amps,json=targetAmps,proto3" json:"target_amps,omitempty"`
-	// The next three are as last reported by the charger, except that limit_amps
-	// is the fallback once the lease is known to have expired.
+	// The next three are as last reported by the charger, less the leases and steps that are known
+	// to have ended. The currents are the stored ceilings until it has answered this owner.
 	LimitAmps       int32       `protobuf:"varint,5,opt,name=limit_amps,json=limitAmps,proto3" json:"limit_amps,omitempty"`
 	FallbackAmps    int32       `protobuf:"varint,6,opt,name=fallback_amps,json=fallbackAmps,proto3" json:"fallback_amps,omitempty"`
 	RuleVersion     uint64      `protobuf:"varint,7,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"`

@@ -28,7 +28,7 @@ type Reading struct {
 	// Set in a Write only.
 	DepotId   string `protobuf:"bytes,1,opt,name=depot_id,json=depotId,proto3" json:"depot_id,omitempty"`
 	CircuitId string `protobuf:"bytes,2,opt,name=circuit_id,json=circuitId,proto3" json:"circuit_id,omitempty"`
-	// On L1, L2 and L3.
+	// On L1, L2 and L3. An admin's reset has none.
 	Amps []int32 `protobuf:"varint,3,rep,packed,name=amps,proto3" json:"amps,omitempty"`
 	// Chosen by the meter.
 	Sequence *uint64 `protobuf:"varint,4,opt,name=sequence,proto3,oneof" json:"sequence,omitempty"`
@@ -37,8 +37,10 @@ type Reading struct {
 	UnixMicros int64  `protobuf:"varint,6,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
 	// As in the Write, so it is by the sender's clock.
 	CallUnixMicros int64 `protobuf:"varint,7,opt,name=call_unix_micros,json=callUnixMicros,proto3" json:"call_unix_micros,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It counts only where it is above max_base_load_amps. In a Write, it marks a reset.
+	IsStale       bool `protobuf:"varint,8,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -118,6 +120,13 @@ func (x *Reading) GetCallUnixMicros() int64 {
 		return x.CallUnixMicros
 	}
 	return 0
+}
+
+func (x *Reading) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 // BaseLoadReport is the base load of one circuit.
@@ -259,7 +268,7 @@ var File_ampgrant_wire_v1_meter_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\xec\x01\n" +
+	"\x1campgrant/wire/v1/meter.proto\x12\x10ampgrant.wire.v1\"\x87\x02\n" +
 	"\aReading\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
@@ -269,7 +278,8 @@ const file_ampgrant_wire_v1_meter_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vunix_micros\x18\x06 \x01(\x03R\n" +
 	"unixMicros\x12(\n" +
-	"\x10call_unix_micros\x18\a \x01(\x03R\x0ecallUnixMicrosB\v\n" +
+	"\x10call_unix_micros\x18\a \x01(\x03R\x0ecallUnixMicros\x12\x19\n" +
+	"\bis_stale\x18\b \x01(\bR\aisStaleB\v\n" +
 	"\t_sequence\"\x90\x01\n" +
 	"\x0eBaseLoadReport\x12\x12\n" +
 	"\x04amps\x18\x01 \x03(\x05R\x04amps\x12\x19\n" +

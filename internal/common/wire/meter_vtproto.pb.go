@@ -29,6 +29,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Revision = m.Revision
 	r.UnixMicros = m.UnixMicros
 	r.CallUnixMicros = m.CallUnixMicros
+	r.IsStale = m.IsStale
 	if rhs := m.Amps; rhs != nil {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -123,6 +124,9 @@ func (this *Reading) EqualVT(that *Reading) bool {
 		return false
 	}
 	if this.CallUnixMicros != that.CallUnixMicros {
+		return false
+	}
+	if this.IsStale != that.IsStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -223,6 +227,16 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStale {
+		i--
+		if m.IsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.CallUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallUnixMicros))
@@ -438,6 +452,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.CallUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallUnixMicros))
+	}
+	if m.IsStale {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -735,6 +752,26 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,6 +143,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.Scope = m.Scope.CloneVT()
 	r.Daily = m.Daily.CloneVT()
 	r.Reason = m.Reason
+	r.FitsMinimums = m.FitsMinimums
 	if rhs := m.MaxAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MaxAmps = &tmpVal
@@ -528,6 +529,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		return false
 	}
 	if p, q := this.TotalMaxWatts, that.TotalMaxWatts; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.FitsMinimums != that.FitsMinimums {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1054,6 +1058,18 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FitsMinimums {
+		i--
+		if m.FitsMinimums {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.TotalMaxWatts != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TotalMaxWatts))
@@ -1600,6 +1616,9 @@ func (m *Rule) SizeVT() (n int) {
 	}
 	if m.TotalMaxWatts != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TotalMaxWatts))
+	}
+	if m.FitsMinimums {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3209,6 +3228,26 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TotalMaxWatts = &v
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FitsMinimums", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FitsMinimums = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

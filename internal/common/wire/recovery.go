@@ -11,6 +11,6 @@ func (r *Recovery) Restricts(tokenID string) bool {
 
 // ExplainRestriction returns the message for a request that Restricts forbids.
 func (r *Recovery) ExplainRestriction() string {
-	return "is from before a restore that is not confirmed yet, and can only read and add or lower safety caps; use token " +
+	return "is from before a restore that is not confirmed yet, and can only read, add or lower safety caps and report a rise of the base load; use token " +
 		r.TokenId + ", which the restore printed"
 }

@@ -3,10 +3,20 @@ package wire
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // maxSessionMessageBytes is far below gRPC's limit, and takes 30 ms at 300 Mbit/s.
 const maxSessionMessageBytes = 1 << 20
+
+// MaxStepCeilingCount allows for an owner's horizons with and without readings, and one step that has passed.
+const MaxStepCeilingCount = 12
+
+// SortRules sorts list by id, and returns it.
+func SortRules(list []*Rule) []*Rule {
+	slices.SortFunc(list, func(a, b *Rule) int { return strings.Compare(a.Id, b.Id) })
+	return list
+}
 
 // AppendMessages appends the update itself, or its fragments if it is large. A complete
 // update grows with the fleet and its rules, so no single message could hold every one.

@@ -464,12 +464,13 @@ type Assignment struct {
 	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// The revision of the depot's latest edit, which may be from an earlier epoch.
 	EditRevision uint64 `protobuf:"varint,10,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
-	// As last written by an owner.
-	EnforcedRevision uint64 `protobuf:"varint,11,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
-	// No scheduled rule has become active in the depot after this revision.
-	ActivationRevision uint64 `protobuf:"varint,19,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in a DepotWrite. An edit that may have added to a sum sets its ceiling to the
+	// highest int32. It is empty until an owner of format version 3 has written it.
+	SumCeilings []int32 `protobuf:"varint,12,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
+	// They are from before a restore, and so bound nothing.
+	AreSumCeilingsOutdated bool `protobuf:"varint,13,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -537,18 +538,18 @@ func (x *Assignment) GetEditRevision() uint64 {
 	return 0
 }
 
-func (x *Assignment) GetEnforcedRevision() uint64 {
+func (x *Assignment) GetSumCeilings() []int32 {
 	if x != nil {
-		return x.EnforcedRevision
+		return x.SumCeilings
 	}
-	return 0
+	return nil
 }
 
-func (x *Assignment) GetActivationRevision() uint64 {
+func (x *Assignment) GetAreSumCeilingsOutdated() bool {
 	if x != nil {
-		return x.ActivationRevision
+		return x.AreSumCeilingsOutdated
 	}
-	return 0
+	return false
 }
 
 // DrainingCharger was removed, moved, rephased or retired, and counts where it
@@ -662,9 +663,13 @@ type ChargerRecord struct {
 	// If not 0, the bound of a vehicle that keeps drawing far less than its limit.
 	UsageAmps int32 `protobuf:"varint,15,opt,name=usage_amps,json=usageAmps,proto3" json:"usage_amps,omitempty"`
 	// How much later than their starts step_ceilings may hold, because the store's clock has jumped.
-	StepDelayMs   uint32 `protobuf:"varint,16,opt,name=step_delay_ms,json=stepDelayMs,proto3" json:"step_delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StepDelayMs uint32 `protobuf:"varint,16,opt,name=step_delay_ms,json=stepDelayMs,proto3" json:"step_delay_ms,omitempty"`
+	// The ceilings come from a restore or a takeover, and the charger has not answered since.
+	IsEstimate bool `protobuf:"varint,17,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	// When the limit may rise again after min_increase_interval_seconds, by the store leader's clock.
+	PacedUntilUnixMicros int64 `protobuf:"varint,18,opt,name=paced_until_unix_micros,json=pacedUntilUnixMicros,proto3" json:"paced_until_unix_micros,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChargerRecord) Reset() {
@@ -823,11 +828,27 @@ func (x *ChargerRecord) GetStepDelayMs() uint32 {
 	return 0
 }
 
+func (x *ChargerRecord) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
+func (x *ChargerRecord) GetPacedUntilUnixMicros() int64 {
+	if x != nil {
+		return x.PacedUntilUnixMicros
+	}
+	return 0
+}
+
 type StepCeiling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By the store leader's clock.
+	// By the store leader's clock, or 0 for the worst-case share.
 	StartUnixMicros int64 `protobuf:"varint,1,opt,name=start_unix_micros,json=startUnixMicros,proto3" json:"start_unix_micros,omitempty"`
 	Amps            int32 `protobuf:"varint,2,opt,name=amps,proto3" json:"amps,omitempty"`
+	// It holds only once the meters' readings have ended too (S17).
+	IsAfterReadings bool `protobuf:"varint,3,opt,name=is_after_readings,json=isAfterReadings,proto3" json:"is_after_readings,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -876,6 +897,13 @@ func (x *StepCeiling) GetAmps() int32 {
 	return 0
 }
 
+func (x *StepCeiling) GetIsAfterReadings() bool {
+	if x != nil {
+		return x.IsAfterReadings
+	}
+	return false
+}
+
 // DepotWrite replaces some records. The store ignores it unless epoch and
 // layout_revision are current and number exceeds that of every write committed in the epoch.
 type DepotWrite struct {
@@ -887,10 +915,13 @@ type DepotWrite struct {
 	// The greater of epoch and Assignment.edit_revision. The records' indexes
 	// belong to that layout.
 	LayoutRevision uint64 `protobuf:"varint,5,opt,name=layout_revision,json=layoutRevision,proto3" json:"layout_revision,omitempty"`
-	// Every cap that the depot had at this revision has been enforced.
-	EnforcedRevision uint64 `protobuf:"varint,6,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
-	// No grant depends on the readings up to this revision, and the store deletes them.
+	// Upper bounds of what the chargers on each circuit draw together, in the order of
+	// Depot.circuits, with one value or one for each phase. Empty leaves them unchanged.
+	SumCeilings []int32 `protobuf:"varint,7,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
+	// No grant depends on the readings up to this revision, and the store deletes them,
+	// except for the sorted kept_reading_revisions.
 	ExpiredReadingRevision uint64     `protobuf:"varint,60,opt,name=expired_reading_revision,json=expiredReadingRevision,proto3" json:"expired_reading_revision,omitempty"`
+	KeptReadingRevisions   []uint64   `protobuf:"varint,61,rep,packed,name=kept_reading_revisions,json=keptReadingRevisions,proto3" json:"kept_reading_revisions,omitempty"`
 	CapReport              *CapReport `protobuf:"bytes,15,opt,name=cap_report,json=capReport,proto3" json:"cap_report,omitempty"`
 	// Set if the depot has budgets.
 	BudgetReport  *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
@@ -963,11 +994,11 @@ func (x *DepotWrite) GetLayoutRevision() uint64 {
 	return 0
 }
 
-func (x *DepotWrite) GetEnforcedRevision() uint64 {
+func (x *DepotWrite) GetSumCeilings() []int32 {
 	if x != nil {
-		return x.EnforcedRevision
+		return x.SumCeilings
 	}
-	return 0
+	return nil
 }
 
 func (x *DepotWrite) GetExpiredReadingRevision() uint64 {
@@ -975,6 +1006,13 @@ func (x *DepotWrite) GetExpiredReadingRevision() uint64 {
 		return x.ExpiredReadingRevision
 	}
 	return 0
+}
+
+func (x *DepotWrite) GetKeptReadingRevisions() []uint64 {
+	if x != nil {
+		return x.KeptReadingRevisions
+	}
+	return nil
 }
 
 func (x *DepotWrite) GetCapReport() *CapReport {
@@ -1105,16 +1143,16 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12%\n" +
 	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\x12#\n" +
 	"\redit_revision\x18\n" +
-	" \x01(\x04R\feditRevision\x12+\n" +
-	"\x11enforced_revision\x18\v \x01(\x04R\x10enforcedRevision\x12/\n" +
-	"\x13activation_revision\x18\x13 \x01(\x04R\x12activationRevision\"\xca\x01\n" +
+	" \x01(\x04R\feditRevision\x12!\n" +
+	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
+	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\"\xca\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xea\x05\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xc2\x06\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1139,23 +1177,28 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x18paused_until_unix_micros\x18\x0e \x01(\x03R\x15pausedUntilUnixMicros\x12\x1d\n" +
 	"\n" +
 	"usage_amps\x18\x0f \x01(\x05R\tusageAmps\x12\"\n" +
-	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMsB\x0e\n" +
-	"\f_ocpp_memory\"M\n" +
+	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMs\x12\x1f\n" +
+	"\vis_estimate\x18\x11 \x01(\bR\n" +
+	"isEstimate\x125\n" +
+	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicrosB\x0e\n" +
+	"\f_ocpp_memory\"y\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
-	"\x04amps\x18\x02 \x01(\x05R\x04amps\"\xa1\x03\n" +
+	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +
+	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xd3\x03\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x129\n" +
 	"\arecords\x18\x04 \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x12'\n" +
-	"\x0flayout_revision\x18\x05 \x01(\x04R\x0elayoutRevision\x12+\n" +
-	"\x11enforced_revision\x18\x06 \x01(\x04R\x10enforcedRevision\x128\n" +
-	"\x18expired_reading_revision\x18< \x01(\x04R\x16expiredReadingRevision\x12:\n" +
+	"\x0flayout_revision\x18\x05 \x01(\x04R\x0elayoutRevision\x12!\n" +
+	"\fsum_ceilings\x18\a \x03(\x05R\vsumCeilings\x128\n" +
+	"\x18expired_reading_revision\x18< \x01(\x04R\x16expiredReadingRevision\x124\n" +
+	"\x16kept_reading_revisions\x18= \x03(\x04R\x14keptReadingRevisions\x12:\n" +
 	"\n" +
 	"cap_report\x18\x0f \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\tcapReport\x12C\n" +
-	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\"k\n" +
+	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReportJ\x04\b\x06\x10\a\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +

@@ -171,8 +171,7 @@ func (m *Assignment) CloneVT() *Assignment {
 	r.Depot = m.Depot.CloneVT()
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.EditRevision = m.EditRevision
-	r.EnforcedRevision = m.EnforcedRevision
-	r.ActivationRevision = m.ActivationRevision
+	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	if rhs := m.Draining; rhs != nil {
 		tmpContainer := make([]*DrainingCharger, len(rhs))
 		for k, v := range rhs {
@@ -186,6 +185,11 @@ func (m *Assignment) CloneVT() *Assignment {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.SumCeilings; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SumCeilings = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -241,6 +245,8 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.PausedUntilUnixMicros = m.PausedUntilUnixMicros
 	r.UsageAmps = m.UsageAmps
 	r.StepDelayMs = m.StepDelayMs
+	r.IsEstimate = m.IsEstimate
+	r.PacedUntilUnixMicros = m.PacedUntilUnixMicros
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -285,6 +291,7 @@ func (m *StepCeiling) CloneVT() *StepCeiling {
 	r := new(StepCeiling)
 	r.StartUnixMicros = m.StartUnixMicros
 	r.Amps = m.Amps
+	r.IsAfterReadings = m.IsAfterReadings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -305,7 +312,6 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.Epoch = m.Epoch
 	r.Number = m.Number
 	r.LayoutRevision = m.LayoutRevision
-	r.EnforcedRevision = m.EnforcedRevision
 	r.ExpiredReadingRevision = m.ExpiredReadingRevision
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
@@ -315,6 +321,16 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.SumCeilings; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SumCeilings = tmpContainer
+	}
+	if rhs := m.KeptReadingRevisions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KeptReadingRevisions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -661,10 +677,16 @@ func (this *Assignment) EqualVT(that *Assignment) bool {
 	if this.EditRevision != that.EditRevision {
 		return false
 	}
-	if this.EnforcedRevision != that.EnforcedRevision {
+	if len(this.SumCeilings) != len(that.SumCeilings) {
 		return false
 	}
-	if this.ActivationRevision != that.ActivationRevision {
+	for i, vx := range this.SumCeilings {
+		vy := that.SumCeilings[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.AreSumCeilingsOutdated != that.AreSumCeilingsOutdated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -785,6 +807,12 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 	if this.StepDelayMs != that.StepDelayMs {
 		return false
 	}
+	if this.IsEstimate != that.IsEstimate {
+		return false
+	}
+	if this.PacedUntilUnixMicros != that.PacedUntilUnixMicros {
+		return false
+	}
 	if this.IsConfigured != that.IsConfigured {
 		return false
 	}
@@ -811,6 +839,9 @@ func (this *StepCeiling) EqualVT(that *StepCeiling) bool {
 		return false
 	}
 	if this.Amps != that.Amps {
+		return false
+	}
+	if this.IsAfterReadings != that.IsAfterReadings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -858,8 +889,14 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 	if this.LayoutRevision != that.LayoutRevision {
 		return false
 	}
-	if this.EnforcedRevision != that.EnforcedRevision {
+	if len(this.SumCeilings) != len(that.SumCeilings) {
 		return false
+	}
+	for i, vx := range this.SumCeilings {
+		vy := that.SumCeilings[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.CapReport.EqualVT(that.CapReport) {
 		return false
@@ -869,6 +906,15 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 	}
 	if this.ExpiredReadingRevision != that.ExpiredReadingRevision {
 		return false
+	}
+	if len(this.KeptReadingRevisions) != len(that.KeptReadingRevisions) {
+		return false
+	}
+	for i, vx := range this.KeptReadingRevisions {
+		vy := that.KeptReadingRevisions[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1331,17 +1377,36 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ActivationRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivationRevision))
+	if m.AreSumCeilingsOutdated {
 		i--
-		dAtA[i] = 0x1
+		if m.AreSumCeilingsOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
-		dAtA[i] = 0x98
+		dAtA[i] = 0x68
 	}
-	if m.EnforcedRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
+	if len(m.SumCeilings) > 0 {
+		var pksize2 int
+		for _, num := range m.SumCeilings {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.SumCeilings {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x58
+		dAtA[i] = 0x62
 	}
 	if m.EditRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditRevision))
@@ -1518,6 +1583,25 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.PacedUntilUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacedUntilUnixMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsEstimate {
+		i--
+		if m.IsEstimate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.StepDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StepDelayMs))
 		i--
@@ -1656,6 +1740,16 @@ func (m *StepCeiling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAfterReadings {
+		i--
+		if m.IsAfterReadings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Amps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Amps))
 		i--
@@ -1699,6 +1793,28 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KeptReadingRevisions) > 0 {
+		var pksize2 int
+		for _, num := range m.KeptReadingRevisions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.KeptReadingRevisions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.ExpiredReadingRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredReadingRevision))
 		i--
@@ -1728,10 +1844,26 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.EnforcedRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
+	if len(m.SumCeilings) > 0 {
+		var pksize4 int
+		for _, num := range m.SumCeilings {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.SumCeilings {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x3a
 	}
 	if m.LayoutRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutRevision))
@@ -2014,11 +2146,15 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.EditRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditRevision))
 	}
-	if m.EnforcedRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	if len(m.SumCeilings) > 0 {
+		l = 0
+		for _, e := range m.SumCeilings {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.ActivationRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActivationRevision))
+	if m.AreSumCeilingsOutdated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2112,6 +2248,12 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	if m.StepDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepDelayMs))
 	}
+	if m.IsEstimate {
+		n += 3
+	}
+	if m.PacedUntilUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacedUntilUnixMicros))
+	}
 	if m.IsConfigured {
 		n += 3
 	}
@@ -2134,6 +2276,9 @@ func (m *StepCeiling) SizeVT() (n int) {
 	}
 	if m.Amps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amps))
+	}
+	if m.IsAfterReadings {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2164,8 +2309,12 @@ func (m *DepotWrite) SizeVT() (n int) {
 	if m.LayoutRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LayoutRevision))
 	}
-	if m.EnforcedRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	if len(m.SumCeilings) > 0 {
+		l = 0
+		for _, e := range m.SumCeilings {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.CapReport != nil {
 		l = m.CapReport.SizeVT()
@@ -2177,6 +2326,13 @@ func (m *DepotWrite) SizeVT() (n int) {
 	}
 	if m.ExpiredReadingRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredReadingRevision))
+	}
+	if len(m.KeptReadingRevisions) > 0 {
+		l = 0
+		for _, e := range m.KeptReadingRevisions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3364,11 +3520,87 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedRevision", wireType)
+		case 12:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SumCeilings = append(m.SumCeilings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SumCeilings) == 0 {
+					m.SumCeilings = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SumCeilings = append(m.SumCeilings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumCeilings", wireType)
 			}
-			m.EnforcedRevision = 0
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsOutdated", wireType)
+			}
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3378,30 +3610,12 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ActivationRevision", wireType)
-			}
-			m.ActivationRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ActivationRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.AreSumCeilingsOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3977,6 +4191,45 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEstimate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEstimate = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacedUntilUnixMicros", wireType)
+			}
+			m.PacedUntilUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacedUntilUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsConfigured", wireType)
@@ -4120,6 +4373,26 @@ func (m *StepCeiling) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAfterReadings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAfterReadings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4294,24 +4567,81 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedRevision", wireType)
-			}
-			m.EnforcedRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+		case 7:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.SumCeilings = append(m.SumCeilings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EnforcedRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.SumCeilings) == 0 {
+					m.SumCeilings = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SumCeilings = append(m.SumCeilings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumCeilings", wireType)
 			}
 		case 15:
 			if wireType != 2 {
@@ -4403,6 +4733,82 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 61:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.KeptReadingRevisions = append(m.KeptReadingRevisions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.KeptReadingRevisions) == 0 {
+					m.KeptReadingRevisions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.KeptReadingRevisions = append(m.KeptReadingRevisions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptReadingRevisions", wireType)
 			}
 		default:
 			iNdEx = preIndex

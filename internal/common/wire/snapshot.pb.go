@@ -334,11 +334,11 @@ type StoredDepot struct {
 	// The id may denote another site than the one in which the draining chargers are wired.
 	MayHaveChangedSite bool `protobuf:"varint,31,opt,name=may_have_changed_site,json=mayHaveChangedSite,proto3" json:"may_have_changed_site,omitempty"`
 	// These three are as in an Assignment.
-	EditRevision     uint64 `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
-	EnforcedRevision uint64 `protobuf:"varint,12,opt,name=enforced_revision,json=enforcedRevision,proto3" json:"enforced_revision,omitempty"`
+	EditRevision           uint64  `protobuf:"varint,11,opt,name=edit_revision,json=editRevision,proto3" json:"edit_revision,omitempty"`
+	SumCeilings            []int32 `protobuf:"varint,13,rep,packed,name=sum_ceilings,json=sumCeilings,proto3" json:"sum_ceilings,omitempty"`
+	AreSumCeilingsOutdated bool    `protobuf:"varint,14,opt,name=are_sum_ceilings_outdated,json=areSumCeilingsOutdated,proto3" json:"are_sum_ceilings_outdated,omitempty"`
 	// In revision order.
-	Readings           []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
-	ActivationRevision uint64     `protobuf:"varint,19,opt,name=activation_revision,json=activationRevision,proto3" json:"activation_revision,omitempty"`
+	Readings []*Reading `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	// As last reported. Only a depot with budgets has it.
 	Demand        *DepotDemand `protobuf:"bytes,50,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -466,11 +466,18 @@ func (x *StoredDepot) GetEditRevision() uint64 {
 	return 0
 }
 
-func (x *StoredDepot) GetEnforcedRevision() uint64 {
+func (x *StoredDepot) GetSumCeilings() []int32 {
 	if x != nil {
-		return x.EnforcedRevision
+		return x.SumCeilings
 	}
-	return 0
+	return nil
+}
+
+func (x *StoredDepot) GetAreSumCeilingsOutdated() bool {
+	if x != nil {
+		return x.AreSumCeilingsOutdated
+	}
+	return false
 }
 
 func (x *StoredDepot) GetReadings() []*Reading {
@@ -478,13 +485,6 @@ func (x *StoredDepot) GetReadings() []*Reading {
 		return x.Readings
 	}
 	return nil
-}
-
-func (x *StoredDepot) GetActivationRevision() uint64 {
-	if x != nil {
-		return x.ActivationRevision
-	}
-	return 0
 }
 
 func (x *StoredDepot) GetDemand() *DepotDemand {
@@ -648,7 +648,7 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
 	"\vcap_records\x18H \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\n" +
 	"capRecords\x126\n" +
-	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xe2\x05\n" +
+	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xee\x05\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
@@ -663,11 +663,11 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x1f.ampgrant.wire.v1.ChargerRecordR\arecords\x120\n" +
 	"\x14departed_charger_ids\x18\x1e \x03(\tR\x12departedChargerIds\x121\n" +
 	"\x15may_have_changed_site\x18\x1f \x01(\bR\x12mayHaveChangedSite\x12#\n" +
-	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12+\n" +
-	"\x11enforced_revision\x18\f \x01(\x04R\x10enforcedRevision\x125\n" +
-	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x12/\n" +
-	"\x13activation_revision\x18\x13 \x01(\x04R\x12activationRevision\x125\n" +
-	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\"\x90\x01\n" +
+	"\redit_revision\x18\v \x01(\x04R\feditRevision\x12!\n" +
+	"\fsum_ceilings\x18\r \x03(\x05R\vsumCeilings\x129\n" +
+	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x125\n" +
+	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x125\n" +
+	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x128\n" +

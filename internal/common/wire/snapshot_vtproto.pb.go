@@ -198,8 +198,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r.WriteNumber = m.WriteNumber
 	r.MayHaveChangedSite = m.MayHaveChangedSite
 	r.EditRevision = m.EditRevision
-	r.EnforcedRevision = m.EnforcedRevision
-	r.ActivationRevision = m.ActivationRevision
+	r.AreSumCeilingsOutdated = m.AreSumCeilingsOutdated
 	r.Demand = m.Demand.CloneVT()
 	if rhs := m.ActiveIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -229,6 +228,11 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DepartedChargerIds = tmpContainer
+	}
+	if rhs := m.SumCeilings; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SumCeilings = tmpContainer
 	}
 	if rhs := m.Readings; rhs != nil {
 		tmpContainer := make([]*Reading, len(rhs))
@@ -706,10 +710,16 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 	if this.EditRevision != that.EditRevision {
 		return false
 	}
-	if this.EnforcedRevision != that.EnforcedRevision {
+	if len(this.SumCeilings) != len(that.SumCeilings) {
 		return false
 	}
-	if this.ActivationRevision != that.ActivationRevision {
+	for i, vx := range this.SumCeilings {
+		vy := that.SumCeilings[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.AreSumCeilingsOutdated != that.AreSumCeilingsOutdated {
 		return false
 	}
 	if len(this.DepartedChargerIds) != len(that.DepartedChargerIds) {
@@ -1251,17 +1261,36 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
-	if m.ActivationRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActivationRevision))
+	if m.AreSumCeilingsOutdated {
 		i--
-		dAtA[i] = 0x1
+		if m.AreSumCeilingsOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
-		dAtA[i] = 0x98
+		dAtA[i] = 0x70
 	}
-	if m.EnforcedRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedRevision))
+	if len(m.SumCeilings) > 0 {
+		var pksize2 int
+		for _, num := range m.SumCeilings {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.SumCeilings {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x60
+		dAtA[i] = 0x6a
 	}
 	if m.EditRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditRevision))
@@ -1302,22 +1331,22 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.ActiveIndexes) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.ActiveIndexes {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.ActiveIndexes {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1680,11 +1709,15 @@ func (m *StoredDepot) SizeVT() (n int) {
 	if m.EditRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EditRevision))
 	}
-	if m.EnforcedRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnforcedRevision))
+	if len(m.SumCeilings) > 0 {
+		l = 0
+		for _, e := range m.SumCeilings {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.ActivationRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActivationRevision))
+	if m.AreSumCeilingsOutdated {
+		n += 2
 	}
 	if len(m.DepartedChargerIds) > 0 {
 		for _, s := range m.DepartedChargerIds {
@@ -3131,11 +3164,87 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedRevision", wireType)
+		case 13:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SumCeilings = append(m.SumCeilings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SumCeilings) == 0 {
+					m.SumCeilings = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SumCeilings = append(m.SumCeilings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SumCeilings", wireType)
 			}
-			m.EnforcedRevision = 0
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreSumCeilingsOutdated", wireType)
+			}
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3145,30 +3254,12 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EnforcedRevision |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ActivationRevision", wireType)
-			}
-			m.ActivationRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ActivationRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
+			m.AreSumCeilingsOutdated = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DepartedChargerIds", wireType)

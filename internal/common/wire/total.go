@@ -35,7 +35,7 @@ func (b *Budget) BuildRule(total *Rule) *Rule {
 	}
 	return &Rule{
 		Id: GetBudgetID(total.Id), Version: b.Version, Tier: tier, Scope: &Scope{Depot: b.DepotId}, MaxAmps: new(b.Amps),
-		StartUnixMicros: total.StartUnixMicros, EndUnixMicros: total.EndUnixMicros, Daily: total.Daily,
+		StartUnixMicros: total.StartUnixMicros, EndUnixMicros: total.EndUnixMicros, Daily: total.Daily, FitsMinimums: b.FitsMinimums,
 	}
 }
 
@@ -43,6 +43,12 @@ func (b *Budget) BuildRule(total *Rule) *Rule {
 // Of a start that is too far ahead for the chargers to be told, it can say nothing.
 func (b *Budget) IsReported() bool {
 	return b.ReportedVersion != 0 && b.HeldFromUnixMicros != rules.Never
+}
+
+// HasCurrentReport is IsReported, except from a budget's start until its owner has reported on that. A jump
+// of the clock may have started it before the chargers' steps, which only the owner can tell.
+func (b *Budget) HasCurrentReport() bool {
+	return b.IsReported() && (b.IsScheduled || b.HeldFromUnixMicros == 0)
 }
 
 // AddVehicle accounts for a vehicle that charges from startAmps on, in all but the sums.

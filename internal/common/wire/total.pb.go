@@ -193,8 +193,12 @@ type BudgetUsage struct {
 	BaseLoadAmps int32 `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	// The base load without readings.
 	MaxBaseLoadAmps int32 `protobuf:"varint,7,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// held_amps counts no charger at an unconfirmed ceiling.
+	IsConfirmed bool `protobuf:"varint,8,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// If not 0, held_amps rose after this time, by a base load or a charger that is no longer trusted.
+	RaisedUnixMicros int64 `protobuf:"varint,9,opt,name=raised_unix_micros,json=raisedUnixMicros,proto3" json:"raised_unix_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BudgetUsage) Reset() {
@@ -276,6 +280,20 @@ func (x *BudgetUsage) GetMaxBaseLoadAmps() int32 {
 	return 0
 }
 
+func (x *BudgetUsage) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *BudgetUsage) GetRaisedUnixMicros() int64 {
+	if x != nil {
+		return x.RaisedUnixMicros
+	}
+	return 0
+}
+
 // Budget is a depot's part of one total.
 type Budget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -296,9 +314,16 @@ type Budget struct {
 	MaxBaseLoadAmps    int32 `protobuf:"varint,12,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
 	IsScheduled        bool  `protobuf:"varint,9,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
 	// It was lowered while the total was exceeded, and not only to serve another depot.
-	IsEnforcing   bool `protobuf:"varint,10,opt,name=is_enforcing,json=isEnforcing,proto3" json:"is_enforcing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsEnforcing bool `protobuf:"varint,10,opt,name=is_enforcing,json=isEnforcing,proto3" json:"is_enforcing,omitempty"`
+	// held_amps is above amps, and counts chargers at ceilings that they have not confirmed.
+	IsEstimate bool `protobuf:"varint,13,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	// The total has room for all of the depot's minimums, as last reported.
+	FitsMinimums bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
+	// The earliest rise that was reported since the latest division, and the highest held_amps after it.
+	RaisedUnixMicros int64 `protobuf:"varint,15,opt,name=raised_unix_micros,json=raisedUnixMicros,proto3" json:"raised_unix_micros,omitempty"`
+	PeakHeldAmps     int32 `protobuf:"varint,16,opt,name=peak_held_amps,json=peakHeldAmps,proto3" json:"peak_held_amps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
@@ -413,6 +438,34 @@ func (x *Budget) GetIsEnforcing() bool {
 		return x.IsEnforcing
 	}
 	return false
+}
+
+func (x *Budget) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
+func (x *Budget) GetFitsMinimums() bool {
+	if x != nil {
+		return x.FitsMinimums
+	}
+	return false
+}
+
+func (x *Budget) GetRaisedUnixMicros() int64 {
+	if x != nil {
+		return x.RaisedUnixMicros
+	}
+	return 0
+}
+
+func (x *Budget) GetPeakHeldAmps() int32 {
+	if x != nil {
+		return x.PeakHeldAmps
+	}
+	return 0
 }
 
 type StoredTotals struct {
@@ -608,7 +661,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfallback_amps\x18\x04 \x01(\x05R\ffallbackAmps\x12*\n" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
-	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\x82\x02\n" +
+	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xd3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -617,7 +670,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\n" +
 	"fixed_amps\x18\x05 \x01(\x05R\tfixedAmps\x12$\n" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
-	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\"\xab\x03\n" +
+	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12!\n" +
+	"\fis_confirmed\x18\b \x01(\bR\visConfirmed\x12,\n" +
+	"\x12raised_unix_micros\x18\t \x01(\x03R\x10raisedUnixMicros\"\xc5\x04\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -632,7 +687,12 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x12max_base_load_amps\x18\f \x01(\x05R\x0fmaxBaseLoadAmps\x12!\n" +
 	"\fis_scheduled\x18\t \x01(\bR\visScheduled\x12!\n" +
 	"\fis_enforcing\x18\n" +
-	" \x01(\bR\visEnforcing\"\x9d\x01\n" +
+	" \x01(\bR\visEnforcing\x12\x1f\n" +
+	"\vis_estimate\x18\r \x01(\bR\n" +
+	"isEstimate\x12#\n" +
+	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12,\n" +
+	"\x12raised_unix_micros\x18\x0f \x01(\x03R\x10raisedUnixMicros\x12$\n" +
+	"\x0epeak_held_amps\x18\x10 \x01(\x05R\fpeakHeldAmps\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +

@@ -78,6 +78,8 @@ func (m *BudgetUsage) CloneVT() *BudgetUsage {
 	r.FixedAmps = m.FixedAmps
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
+	r.IsConfirmed = m.IsConfirmed
+	r.RaisedUnixMicros = m.RaisedUnixMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -106,6 +108,10 @@ func (m *Budget) CloneVT() *Budget {
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	r.IsScheduled = m.IsScheduled
 	r.IsEnforcing = m.IsEnforcing
+	r.IsEstimate = m.IsEstimate
+	r.FitsMinimums = m.FitsMinimums
+	r.RaisedUnixMicros = m.RaisedUnixMicros
+	r.PeakHeldAmps = m.PeakHeldAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +297,12 @@ func (this *BudgetUsage) EqualVT(that *BudgetUsage) bool {
 	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
 		return false
 	}
+	if this.IsConfirmed != that.IsConfirmed {
+		return false
+	}
+	if this.RaisedUnixMicros != that.RaisedUnixMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -341,6 +353,18 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
+		return false
+	}
+	if this.IsEstimate != that.IsEstimate {
+		return false
+	}
+	if this.FitsMinimums != that.FitsMinimums {
+		return false
+	}
+	if this.RaisedUnixMicros != that.RaisedUnixMicros {
+		return false
+	}
+	if this.PeakHeldAmps != that.PeakHeldAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -620,6 +644,21 @@ func (m *BudgetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RaisedUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedUnixMicros))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsConfirmed {
+		i--
+		if m.IsConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MaxBaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
 		i--
@@ -689,6 +728,38 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakHeldAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakHeldAmps))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.RaisedUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedUnixMicros))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.FitsMinimums {
+		i--
+		if m.FitsMinimums {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.IsEstimate {
+		i--
+		if m.IsEstimate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.MaxBaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
@@ -1016,6 +1087,12 @@ func (m *BudgetUsage) SizeVT() (n int) {
 	if m.MaxBaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
 	}
+	if m.IsConfirmed {
+		n += 2
+	}
+	if m.RaisedUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaisedUnixMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1062,6 +1139,18 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.MaxBaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
+	}
+	if m.IsEstimate {
+		n += 2
+	}
+	if m.FitsMinimums {
+		n += 2
+	}
+	if m.RaisedUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaisedUnixMicros))
+	}
+	if m.PeakHeldAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakHeldAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1611,6 +1700,45 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisedUnixMicros", wireType)
+			}
+			m.RaisedUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaisedUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1901,6 +2029,84 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxBaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEstimate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEstimate = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FitsMinimums", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FitsMinimums = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisedUnixMicros", wireType)
+			}
+			m.RaisedUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaisedUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakHeldAmps", wireType)
+			}
+			m.PeakHeldAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakHeldAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 )
 
 // latencyMachine records, on the leader, how long after its scheduled time each
@@ -100,7 +102,7 @@ func BenchmarkFailover(b *testing.B) {
 		b.Run(fault, func(b *testing.B) {
 			var leaderCount atomic.Int64
 			c := startCluster(b, 3, func(config *Config) {
-				config.OnLeadership = func(l Leadership) { leaderCount.Add(int64(convertBool(l.IsLeader))) }
+				config.OnLeadership = func(l Leadership) { leaderCount.Add(int64(node.ConvertBool[float64](l.IsLeader))) }
 			})
 			var latencies []time.Duration
 			for b.Loop() {

@@ -3,6 +3,8 @@ package replica
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 )
 
 const metricPrefix = "ampgrant_store_"
@@ -27,7 +29,7 @@ func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *m
 	addStatusGauge("raft_commit_index", "The highest committed log index.", func(s Status) float64 { return float64(s.CommitIndex) })
 	addStatusGauge("raft_applied_index", "The highest applied log index.", func(s Status) float64 { return float64(s.AppliedIndex) })
 	addStatusGauge("is_recovering", "1 while this node counts toward no quorum because its disk may be old.",
-		func(s Status) float64 { return convertBool(s.IsRecovering()) })
+		func(s Status) float64 { return node.ConvertBool[float64](s.IsRecovering()) })
 	addStatusGauge("members", "Members of the store.", func(s Status) float64 { return float64(len(s.Members)) })
 	addStatusGauge("healthy_members", "Members that are reachable from this node and that vote.", countHealthyMembers)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "checksum_mismatches_total", Help: "State checksums from which another member's differed."},
@@ -49,21 +51,14 @@ func registerMetrics(registry prometheus.Registerer, getStatus func() Status) *m
 }
 
 func (m *metrics) observeLeadership(leadership Leadership) {
-	m.isLeader.Set(convertBool(leadership.IsLeader))
-	m.hasLeader.Set(convertBool(leadership.Name != ""))
+	m.isLeader.Set(node.ConvertBool[float64](leadership.IsLeader))
+	m.hasLeader.Set(node.ConvertBool[float64](leadership.Name != ""))
 }
 
 func countHealthyMembers(status Status) float64 {
 	count := 0.0
 	for _, member := range status.Members {
-		count += convertBool(member.Healthy)
+		count += node.ConvertBool[float64](member.Healthy)
 	}
 	return count
-}
-
-func convertBool(value bool) float64 {
-	if value {
-		return 1
-	}
-	return 0
 }

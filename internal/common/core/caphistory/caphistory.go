@@ -31,7 +31,7 @@ const (
 // a size which follows a meter does not fill the log.
 func IsSplitDue(excess *wire.CapExcess, now int64) bool {
 	minDuration := MinLastingExcess
-	if excess.IsContinuation {
+	if excess.IsContinuation && !excess.GetStartsWithVersion() {
 		minDuration = 20 * time.Second
 	}
 	return now-excess.Start >= minDuration.Microseconds()

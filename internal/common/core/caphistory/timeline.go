@@ -19,6 +19,8 @@ var ErrTooManyIntervals = fmt.Errorf("the history of this period exceeds %d inte
 // maxReportDelay is the age of a depot's latest report up to which nothing is wrong.
 const maxReportDelay = 2*HeartbeatPeriod + MaxConfirmationInterval
 
+var unconfirmedLimitsGap = &wire.CapGap{Cause: wire.CapGap_CAUSE_UNCONFIRMED_LIMITS}
+
 // Interval is a time in which a rule was active in a depot, in one state. It was
 // enforced unless Excess or Gap is set.
 type Interval struct {
@@ -62,6 +64,12 @@ func BuildTimeline(filter *wire.CapHistoryFilter, records [][]byte, now int64) (
 			return nil, fmt.Errorf("decode a cap record: %w", err)
 		}
 		b.addRecord(&record)
+	}
+	// Starts are rounded down and ends up, so records may overlap. The higher one then counts.
+	for _, excesses := range b.excesses {
+		slices.SortStableFunc(excesses, func(a, b *wire.CapExcess) int {
+			return cmp.Or(cmp.Compare(a.ExcessAmps, b.ExcessAmps), cmp.Compare(a.Total.GetExcess(), b.Total.GetExcess()))
+		})
 	}
 	for _, depotID := range slices.Sorted(maps.Keys(b.spans)) {
 		for _, span := range b.spans[depotID] {
@@ -143,12 +151,10 @@ func (b *timelineBuilder) addWindow(window Interval) {
 		if excess.Version < window.Period.FirstVersion || excess.FirstVersion > window.Period.LastVersion {
 			continue
 		}
-		// The chargers held as much before the owner learned of the rule.
-		start := excess.Start
-		if !excess.IsContinuation && start-window.Start <= MaxConfirmationInterval.Microseconds() && parts[0].Excess == nil {
-			start = min(start, window.Start)
-		}
-		if end := b.getEnd(excess.End); end > window.Start {
+		start, end := getExcessStart(excess, &window), b.getEnd(excess.End)
+		if excess.IsEstimate {
+			parts = overwrite(parts, start, end, nil, unconfirmedLimitsGap)
+		} else {
 			parts = overwrite(parts, start, end, excess, nil)
 		}
 	}
@@ -165,6 +171,20 @@ func (b *timelineBuilder) addWindow(window Interval) {
 			b.intervals = append(b.intervals, part)
 		}
 	}
+}
+
+// getExcessStart allows for the time that the store takes to commit a rule after it has dated it.
+func getExcessStart(excess *wire.CapExcess, window *Interval) int64 {
+	startsWithWindow := excess.GetStartsWithVersion() && excess.FirstVersion == window.Period.FirstVersion
+	if excess.StartsWithVersion == nil {
+		// Totals and records of format version 2 start when the excess was noticed.
+		isFirst := !excess.IsContinuation || excess.FirstVersion == window.Period.FirstVersion
+		startsWithWindow = isFirst && excess.Start-window.Start < MaxConfirmationInterval.Microseconds()
+	}
+	if startsWithWindow {
+		return min(excess.Start, window.Start)
+	}
+	return excess.Start
 }
 
 // listExcesses gives those of the rule's total the depot's chargers that were above its budget.

@@ -98,7 +98,7 @@ func New(depot *layout.Layout) *Allocator {
 // Allocate sets targets. All slices are indexed by charger. fixedAmps may be
 // nil; a charger whose entry is not NotFixed is a fixed load of that size, and
 // that is also its target. A draining charger's target is otherwise 0.
-func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps, targets []unit.Amps) {
+func (a *Allocator) Allocate(limits *policy.Limits, demands []Demand, fixedAmps, targets []unit.Amps) {
 	copy(a.headroom, limits.Caps)
 	clear(targets)
 	a.idle = a.idle[:0]
@@ -121,11 +121,16 @@ func (a *Allocator) Allocate(limits *policy.Policy, demands []Demand, fixedAmps,
 	}
 }
 
+// IsOverloaded reports whether the fixed loads of the latest allocation exceed a cap above the charger.
+func (a *Allocator) IsOverloaded(index int) bool {
+	return a.getHeadroom(a.getCounters(index)) < 0
+}
+
 func isFixed(fixedAmps []unit.Amps, index int) bool {
 	return fixedAmps != nil && fixedAmps[index] != NotFixed
 }
 
-func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, targets []unit.Amps) {
+func (a *Allocator) admit(limits *policy.Limits, demands []Demand, fixedAmps, targets []unit.Amps) {
 	admitted := a.admitted[:0]
 	for _, key := range a.order {
 		index := key.getIndex()
@@ -149,7 +154,7 @@ func (a *Allocator) admit(limits *policy.Policy, demands []Demand, fixedAmps, ta
 	a.admitted = admitted
 }
 
-func (a *Allocator) allocateStandby(limits *policy.Policy, targets []unit.Amps) {
+func (a *Allocator) allocateStandby(limits *policy.Limits, targets []unit.Amps) {
 	for _, index := range a.idle {
 		counters, amps := a.getCounters(int(index)), a.chargers[index].fallbackAmps
 		if amps <= min(limits.Chargers[index].CapAmps, a.getHeadroom(counters)) {

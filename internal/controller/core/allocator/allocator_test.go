@@ -48,7 +48,7 @@ func TestWorkedCases(t *testing.T) {
 				demands = append(demands, allocator.Demand(testCase.Demands[charger.ID]))
 			}
 			targets := make([]unit.Amps, len(demands))
-			allocator.New(depot).Allocate(limits, demands, nil, targets)
+			allocator.New(depot).Allocate(&limits.Limits, demands, nil, targets)
 			actual := map[string]unit.Amps{}
 			for index, charger := range depot.Chargers {
 				actual[charger.ID] = targets[index]
@@ -75,7 +75,7 @@ func TestAllocateEqualsTheStepsAmpereByAmpere(t *testing.T) {
 			}
 			demands, fixedAmps := drawInputs(t, len(depot.Chargers))
 			actual := make([]unit.Amps, len(demands))
-			subject.Allocate(limits, demands, fixedAmps, actual)
+			subject.Allocate(&limits.Limits, demands, fixedAmps, actual)
 			require.Equal(t, allocateByTheSteps(depot, policy.New(depot, limits.ListRules()), demands, fixedAmps), actual)
 		}
 	})
@@ -102,7 +102,7 @@ func TestAllocateEqualsTheStepsAfterEachSmallChange(t *testing.T) {
 				demands[index].EnergyWh = rapid.Int64Range(0, 7000).Draw(t, "energy")
 			}
 			actual := make([]unit.Amps, len(demands))
-			subject.Allocate(limits, demands, nil, actual)
+			subject.Allocate(&limits.Limits, demands, nil, actual)
 			require.Equal(t, allocateByTheSteps(depot, limits, demands, noneFixed), actual)
 		}
 	})
@@ -116,13 +116,13 @@ func TestFixedLoadsAtTheirTargetsChangeNothing(t *testing.T) {
 		limits := policy.New(depot, []*wire.Rule{drawRule(t, "a", depot), drawRule(t, "b", depot)})
 		demands, fixedAmps := drawInputs(t, len(depot.Chargers))
 		expected, actual := make([]unit.Amps, len(demands)), make([]unit.Amps, len(demands))
-		allocator.New(depot).Allocate(limits, demands, nil, expected)
+		allocator.New(depot).Allocate(&limits.Limits, demands, nil, expected)
 		for index := range fixedAmps {
 			if fixedAmps[index] != allocator.NotFixed {
 				fixedAmps[index] = expected[index]
 			}
 		}
-		allocator.New(depot).Allocate(limits, demands, fixedAmps, actual)
+		allocator.New(depot).Allocate(&limits.Limits, demands, fixedAmps, actual)
 		require.Equal(t, expected, actual)
 	})
 }

@@ -80,7 +80,7 @@ type replayDepot struct {
 }
 
 func (d *replayDepot) allocate() {
-	d.allocator.Allocate(d.limits, d.demands, nil, d.targets)
+	d.allocator.Allocate(&d.limits.Limits, d.demands, nil, d.targets)
 }
 
 type replayFleet struct {

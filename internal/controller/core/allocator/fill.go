@@ -16,7 +16,7 @@ type candidate struct {
 }
 
 // fill divides the headroom among the admitted chargers, one priority at a time.
-func (a *Allocator) fill(limits *policy.Policy, demands []Demand, targets []unit.Amps) {
+func (a *Allocator) fill(limits *policy.Limits, demands []Demand, targets []unit.Amps) {
 	for remaining := a.admitted; len(remaining) > 0 && a.hasRootHeadroom(); {
 		count := 1
 		for count < len(remaining) && remaining[count].hasSamePriority(remaining[0]) {
@@ -32,7 +32,7 @@ func (a *Allocator) hasRootHeadroom() bool {
 }
 
 // listCandidates returns the chargers in id order. A bitset sorts them in linear time.
-func (a *Allocator) listCandidates(keys []admissionKey, limits *policy.Policy, demands []Demand) []candidate {
+func (a *Allocator) listCandidates(keys []admissionKey, limits *policy.Limits, demands []Demand) []candidate {
 	clear(a.bitset)
 	for _, key := range keys {
 		a.bitset[key.getIndex()/64] |= 1 << (key.getIndex() % 64)

@@ -8,13 +8,13 @@
 package authority
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -41,47 +41,25 @@ type Authority struct {
 
 	layout   *layout.Layout
 	policy   *policy.Policy
+	clock    *storeclock.Clock
 	ledger   *ledger.Ledger
-	chargers []chargerState
-	clock    Clock
-	caps     capTracker
+	chargers []Charger
+	caps     capState
 	horizons []horizon
-	metering metering
+	readings readingState
 	writer   writer
-}
-
-type chargerState struct {
-	// epoch is above the depot's for a charger that an edit brought in, because
-	// the owner of its former depot may have had a higher one.
-	epoch unit.Epoch
-	// sequence is that of the latest grant.
-	sequence unit.Sequence
-	// isFenced is set once the charger has reported under epoch. Until then it
-	// counts at its stored ceiling (S8).
-	isFenced bool
-	// isConfigured is set while an OCPP charger is known to hold the guard profile (O6).
-	isConfigured bool
-	// setupWriteNumber is that of the first write with isConfigured, until the store has it, and otherwise 0.
-	setupWriteNumber uint64
-	ocppState
-	// hold is the longest time for which one lease keeps current reserved.
-	hold    time.Duration
-	binding binding
-	// isOverdrawing is set once a meter has shown the charger above its exposure.
-	isOverdrawing bool
-	goal          Goal
 }
 
 // Epoch describes the start of an epoch or an edit within one.
 type Epoch struct {
 	// Update has an assignment.
 	Update *wire.DepotUpdate
-	// Revision is at least that of Update, which a wide rule does not raise.
-	Revision unit.Revision
-	Layout   *layout.Layout
-	// Policy has the update's active rules. The caller keeps it current, and
-	// calls HandleRuleChange after each change.
+	Layout *layout.Layout
+	// The caller keeps Policy and Clock current.
 	Policy *policy.Policy
+	Clock  *storeclock.Clock
+	// BaseLoad is as for SetBaseLoad.
+	BaseLoad layout.Counters
 	// GetHold returns the longest time for which a lease of the charger keeps current reserved.
 	GetHold func(config *layout.Charger) time.Duration
 }
@@ -90,8 +68,8 @@ type Epoch struct {
 // charger counts at its stored ceiling until it is fenced or its hold has passed (S8).
 func New(config Config, now unit.Instant, start Epoch) *Authority {
 	a := newAuthority(config, now, start)
-	a.clock, a.writer.lastNumber = Clock{ConfirmedAt: unit.DistantPast}, start.Update.CommittedWriteNumber
-	a.inheritEnforcement(now, start)
+	a.writer.lastNumber = start.Update.CommittedWriteNumber
+	a.inheritBounds(start.Update)
 	return a
 }
 
@@ -105,48 +83,18 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 		isUnconfirmed:  assignment.IsUnconfirmed,
 		layout:         start.Layout,
 		policy:         start.Policy,
-		ledger:         ledger.New(start.Layout),
-		chargers:       make([]chargerState, count),
-		metering:       newMetering(len(start.Update.Readings) > 0),
-		writer:         newWriter(count, unit.Revision(assignment.EnforcedRevision)),
+		clock:          start.Clock,
+		ledger:         ledger.New(start.Layout, start.Clock, start.BaseLoad, start.Policy.WorstBaseLoad),
+		chargers:       make([]Charger, count),
+		readings:       readingState{end: unit.DistantPast},
+		writer:         newWriter(count),
 	}
 	for index := range a.chargers {
-		config := &a.layout.Chargers[index]
-		a.inheritRecord(now, index, assignment.Records[config.RecordIndex], start.GetHold(config))
+		c, config := &a.chargers[index], &a.layout.Chargers[index]
+		*c = Charger{authority: a, index: index, config: config, account: a.ledger.GetAccount(index), epoch: unit.Epoch(a.layoutRevision), hold: start.GetHold(config)}
+		c.inheritRecord(now, assignment.Records[config.RecordIndex], len(start.Update.Readings) > 0)
 	}
 	return a
-}
-
-func (a *Authority) inheritRecord(now unit.Instant, index int, stored *wire.ChargerRecord, hold time.Duration) {
-	inherited := decodeRecord(now, stored)
-	a.chargers[index] = chargerState{
-		epoch:        unit.Epoch(a.layoutRevision),
-		hold:         hold,
-		isConfigured: stored.IsConfigured,
-		ocppState:    ocppState{memory: stored.OcppMemory},
-		binding:      binding{stored.DeviceId, stored.RetiredDeviceIds, inherited.isBound},
-		goal: Goal{
-			TargetAmps: inherited.targetAmps, Demand: inherited.demand, IsResponsive: inherited.isResponsive, VehicleState: inherited.vehicle,
-		},
-	}
-	a.writer.records[index] = recordState{written: inherited, usable: inherited.ceiling, highest: inherited.ceiling}
-
-	reservation := ledger.Reservation{
-		LimitAmps: inherited.limitAmps, FallbackAmps: inherited.fallbackAmps, HeldUntil: min(inherited.heldUntil, now.Add(hold)),
-	}
-	reservation.MayBeMetered, reservation.JumpSum = a.metering.hasInheritedReadings, -inherited.stepDelay
-	if inherited.stepDelay == maxStepDelay {
-		reservation.JumpSum = time.Duration(unit.DistantPast)
-	}
-	for _, step := range inherited.steps {
-		// The predecessor's clock is unknown, so these steps never release current.
-		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: unit.DistantFuture})
-	}
-	a.ledger.Reserve(index, reservation)
-	if stored.IsOverdrawing {
-		a.countOverdraw(index)
-	}
-	a.inheritSetup(index)
 }
 
 // GetLayoutRevision returns the revision of the epoch's start or of its latest edit.
@@ -159,43 +107,27 @@ func (a *Authority) IsUnconfirmed() bool {
 	return a.isUnconfirmed
 }
 
-// GetEpoch returns the epoch of the charger's fence and grants.
-func (a *Authority) GetEpoch(index int) unit.Epoch {
-	return a.chargers[index].epoch
+// GetCharger returns the authority over one charger.
+func (a *Authority) GetCharger(index int) *Charger {
+	return &a.chargers[index]
 }
 
-// IsFenced reports whether the charger accepts no grant of an earlier owner any more.
-func (a *Authority) IsFenced(index int) bool {
-	return a.chargers[index].isFenced
+// GetLedger returns the read-only view of the ledger.
+func (a *Authority) GetLedger() *ledger.View {
+	return &a.ledger.View
 }
 
-// GetExposure returns the highest current that the charger may draw.
-func (a *Authority) GetExposure(index int) unit.Amps {
-	return a.ledger.GetExposure(index)
+// IsAdvanceDue reports whether the clock lets Advance release anything.
+func (a *Authority) IsAdvanceDue() bool {
+	return a.ledger.IsAdvanceDue()
 }
 
-// GetFallbackExposure returns the charger's exposure after all its leases end.
-func (a *Authority) GetFallbackExposure(index int) unit.Amps {
-	return a.ledger.GetFallbackExposure(index)
-}
-
-// GetStandingLimit returns the highest limit that the charger may have in force now.
-func (a *Authority) GetStandingLimit(index int) unit.Amps {
-	return a.ledger.GetStandingLimit(index, a.clock.passedTime)
-}
-
-// GetHoldEnd returns when the charger's exposure is its fallback exposure at the
-// latest, or unit.DistantPast if it is already.
-func (a *Authority) GetHoldEnd(index int) unit.Instant {
-	return a.ledger.GetHoldEnd(index, a.ledger.GetFallbackExposure(index))
-}
-
-// GetSums returns the exposure on each circuit and phase. Callers only read it.
-func (a *Authority) GetSums() layout.Counters {
-	return a.ledger.Sums
-}
-
-// fail reports a broken safety rule.
-func (a *Authority) fail(index int, format string, arguments ...any) {
-	panic(fmt.Sprintf("charger %s: %s", a.layout.Chargers[index].ID, fmt.Sprintf(format, arguments...)))
+// Advance follows the changes of the policy and the clock. It returns the chargers whose exposure
+// fell, and how many of them lost a lease. Issue fails while it is due, because a grant below an
+// expired limit would pass for a cut (S5).
+func (a *Authority) Advance(now unit.Instant) (lowered []int, expiryCount int) {
+	lowered, expiryCount = a.ledger.Advance(now)
+	a.caps.advancedAt = a.clock.GetConfirmedAt()
+	a.updatePendingCaps(now)
+	return lowered, expiryCount
 }

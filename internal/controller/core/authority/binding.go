@@ -32,8 +32,8 @@ func (b *binding) check(deviceID []byte) error {
 }
 
 // Bind admits a device under the charger's id. The first device is bound to it.
-func (a *Authority) Bind(index int, deviceID []byte) error {
-	b := &a.chargers[index].binding
+func (c *Charger) Bind(deviceID []byte) error {
+	b := &c.binding
 	if err := b.check(deviceID); err != nil {
 		return err
 	}
@@ -44,6 +44,6 @@ func (a *Authority) Bind(index int, deviceID []byte) error {
 }
 
 // IsBound reports whether the store has the charger's binding. Nothing is sent to it before.
-func (a *Authority) IsBound(index int) bool {
-	return a.chargers[index].binding.isStored
+func (c *Charger) IsBound() bool {
+	return c.binding.isStored
 }

@@ -4,227 +4,156 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// capTracker knows which caps are enforced. That is more than the ledger shows: after
-// a takeover the ceilings may exceed a cap that the predecessor's grants fitted, and
-// after a scheduled start the ledger still holds current that the steps have removed.
-//
-// A cap's position is its counter, or the number of counters plus its charger.
-type capTracker struct {
-	// bounds has what the chargers really draw at most, or the cap if that is higher.
-	// No grant raises a sum above its cap, so a bound stays true.
-	bounds []unit.Amps
-	// pending lists the caps that are below their bounds.
+// capState has the caps that are not enforced yet.
+type capState struct {
+	// pending lists the counters on which the chargers exceed the cap, oldest first.
 	pending   []pendingCap
 	isPending []bool
-	// presumedSums is nil unless the predecessor stored no enforced revision. It then has
-	// the sums of its stored targets, and Unlimited for a counter whose cap has since held.
+	// raised lists the counters whose load has risen other than by a grant. Those before
+	// raised[checkedCount] have been compared with their caps.
+	raised       []int32
+	checkedCount int
+	// presumedSums is nil except for one lease after a restore or an upgrade, when no stored sum ceiling
+	// is valid. It then has what the chargers on each circuit most likely draw.
 	presumedSums layout.Counters
-	// revision is that of the rules which bounds reflects.
-	revision unit.Revision
-	// hasNewEnforcement is set if a pending cap was enforced since the latest write.
-	hasNewEnforcement bool
+	// advancedAt is the confirmation of the latest Advance.
+	advancedAt unit.Instant
 }
 
 type pendingCap struct {
-	position int
-	since    unit.Instant
-	// heldRevision is the latest revision whose cap at position is enforced.
-	heldRevision unit.Revision
+	counter int32
+	since   unit.Instant
 }
 
-func (a *Authority) newCapTracker(revision unit.Revision) capTracker {
-	count := len(a.ledger.Sums) + len(a.chargers)
-	return capTracker{bounds: slices.Repeat([]unit.Amps{unit.Unlimited}, count), isPending: make([]bool, count), revision: revision}
-}
-
-func getCap(limits *policy.Policy, position int) unit.Amps {
-	if position < len(limits.Caps) {
-		return limits.Caps[position]
-	}
-	return limits.Chargers[position-len(limits.Caps)].CapAmps
-}
-
-func (a *Authority) getSum(position int) unit.Amps {
-	if position < len(a.ledger.Sums) {
-		return a.ledger.Sums[position]
-	}
-	return a.ledger.GetExposure(position - len(a.ledger.Sums))
-}
-
-// inheritEnforcement takes the caps that a predecessor has recorded as enforced for bounds.
-func (a *Authority) inheritEnforcement(now unit.Instant, start Epoch) {
-	assignment := start.Update.Assignment
-	a.caps = a.newCapTracker(unit.Revision(assignment.EnforcedRevision))
-	if assignment.EnforcedRevision >= max(assignment.EditRevision, 1) && !a.isUnconfirmed {
-		var laterRuleIDs []string
-		for _, rule := range a.policy.ListRules() {
-			// Any of the scheduled rules may be the one that started last.
-			hasStartedLater := assignment.ActivationRevision > assignment.EnforcedRevision && (rule.Daily != nil || rule.StartUnixMicros != nil)
-			if rule.Version > assignment.EnforcedRevision || hasStartedLater {
-				laterRuleIDs = append(laterRuleIDs, rule.Id)
+// inheritBounds takes the stored ceiling of each circuit's sum, which has one value or one for each phase.
+func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
+	stored := update.Assignment.SumCeilings
+	a.caps.isPending = make([]bool, a.layout.GetCounterCount())
+	ceilings := slices.Repeat(layout.Counters{unit.Unlimited}, len(a.policy.Caps))
+	for circuit := range min(len(a.layout.Circuits), len(stored)) {
+		count, phases := len(stored)/len(a.layout.Circuits), a.layout.GetPhases(ceilings, circuit)
+		values := stored[circuit*count:][:count]
+		for phase := range phases {
+			if phases[phase] = unit.Amps(slices.Max(values)); count == len(phases) {
+				phases[phase] = unit.Amps(values[phase])
 			}
 		}
-		enforced := a.policy.CloneUnshared()
-		enforced.Apply(nil, laterRuleIDs)
-		if a.metering.hasInheritedReadings {
-			// The revision does not say under which reading the caps held.
-			enforced.SetBaseLoad(a.layout.NewCounters())
-		}
-		for position := range a.caps.bounds {
-			a.caps.bounds[position] = getCap(enforced, position)
-		}
 	}
-	a.HandleRuleChange(now, start.Revision, true)
-	if assignment.EnforcedRevision == 0 && !a.isUnconfirmed {
-		a.presumeEnforcement()
+	if len(stored) == 0 || update.Assignment.AreSumCeilingsOutdated {
+		a.presumeSums(ceilings, update)
+		ceilings = slices.Repeat(layout.Counters{unit.Unlimited}, len(ceilings))
 	}
-}
-
-// presumeEnforcement covers the upgrade from version 1, whose owners stored no enforced
-// revision, and ceilings that may add up to more than a rating. A cap that their targets
-// fit most likely holds, so no vehicle is paused for it while the chargers reconnect (P8).
-// It is still reported as pending, and still withholds increases.
-func (a *Authority) presumeEnforcement() {
-	a.caps.presumedSums = a.layout.NewCounters()
+	a.writer.writtenSums, a.writer.usableSums = ceilings, slices.Clone(ceilings)
+	for counter, amps := range ceilings {
+		a.ledger.SetBound(int32(counter), amps)
+	}
 	for index := range a.chargers {
-		config, goal := &a.layout.Chargers[index], &a.chargers[index].goal
-		amps := goal.TargetAmps
-		switch {
-		case a.IsOverdrawing(index) || config.OCPP != nil:
-			// Such a charger also resets the enforced revision, and may ignore its target.
-			amps = a.GetExposure(index)
-		case !goal.IsResponsive:
-			// In a second takeover, the others' stored targets leave it only its fallback.
-			amps = min(amps, a.GetFallbackExposure(index))
-		}
-		a.caps.presumedSums.Add(config, amps)
-	}
-	for counter := range a.caps.presumedSums {
-		if !a.caps.isPending[counter] {
-			a.caps.endPresumption(counter)
+		a.ledger.SetBound(a.layout.GetChargerCounter(index), unit.Unlimited)
+		if c := &a.chargers[index]; c.account.GetExposure() > c.usable.LimitAmps || c.isOverdrawing != c.isOverdrawStored {
+			c.voidBounds()
 		}
 	}
 }
 
-func (t *capTracker) endPresumption(position int) {
-	if position < len(t.presumedSums) {
-		t.presumedSums[position] = unit.Unlimited
-	}
-}
-
-// needsCuts reports whether the counter's cap is pending, and not presumed to hold.
-func (a *Authority) needsCuts(counter int32) bool {
-	t := &a.caps
-	return t.isPending[counter] && (t.presumedSums == nil || t.presumedSums[counter] > a.policy.Caps[counter])
-}
-
-// HandleRuleChange records that the policy has the rules of revision.
-func (a *Authority) HandleRuleChange(now unit.Instant, revision unit.Revision, haveCapsChanged bool) {
-	if haveCapsChanged {
-		for position := range a.caps.bounds {
-			a.updateBound(now, position, a.getSum(position))
-		}
-		a.ApplyPassedSteps()
-	}
-	a.caps.revision = revision
-}
-
-func (a *Authority) updateBound(now unit.Instant, position int, sumAmps unit.Amps) {
-	t, capAmps := &a.caps, getCap(a.policy, position)
-	t.bounds[position] = max(capAmps, min(t.bounds[position], sumAmps))
-	if t.bounds[position] > capAmps && !t.isPending[position] {
-		t.isPending[position] = true
-		t.pending = append(t.pending, pendingCap{position, now, t.revision})
-	}
-}
-
-// ApplyPassedSteps lowers the bounds of the pending caps by the steps whose time has come.
-func (a *Authority) ApplyPassedSteps() {
-	if len(a.caps.pending) == 0 || !a.HasSteps() {
-		return
-	}
+// presumeSums takes the sum ceilings of a backup. Where there is none, as in format version 2, the stored targets serve instead.
+func (a *Authority) presumeSums(ceilings layout.Counters, update *wire.DepotUpdate) {
 	sums := a.layout.NewCounters()
-	for index := range a.chargers {
-		amps := a.GetExposureAfterSteps(index)
-		sums.Add(&a.layout.Chargers[index], amps)
-		sums = append(sums, amps)
-	}
-	for _, p := range a.caps.pending {
-		a.updateBound(p.since, p.position, sums[p.position])
-	}
-}
-
-// withdrawEnforcement forgets the bounds above a charger that holds more than the ledger knew.
-func (a *Authority) withdrawEnforcement(now unit.Instant, index int) {
-	positions := []int{len(a.ledger.Sums) + index}
-	for _, counter := range a.layout.Chargers[index].Counters {
-		positions = append(positions, int(counter))
-	}
-	for _, position := range positions {
-		a.caps.bounds[position] = unit.Unlimited
-		a.caps.endPresumption(position)
-		a.updateBound(now, position, a.getSum(position))
-	}
-	for index := range a.caps.pending {
-		a.caps.pending[index].heldRevision = 0
-	}
-}
-
-// UpdateEnforcement removes the pending caps that the ledger now fits.
-func (a *Authority) UpdateEnforcement() {
-	t := &a.caps
-	t.pending = slices.DeleteFunc(t.pending, func(p pendingCap) bool {
-		a.updateBound(p.since, p.position, a.getSum(p.position))
-		t.isPending[p.position] = t.bounds[p.position] > getCap(a.policy, p.position)
-		if !t.isPending[p.position] {
-			t.hasNewEnforcement = true
-			t.endPresumption(p.position)
+	for _, c := range a.chargers {
+		if c.account.IsEstimate() {
+			sums.Add(c.config, c.goal.TargetAmps)
+		} else {
+			sums.Add(c.config, c.account.GetExposure())
 		}
-		return !t.isPending[p.position]
-	})
+	}
+	for counter, amps := range ceilings {
+		if amps != unit.Unlimited {
+			sums[counter] = amps
+		}
+	}
+	a.caps.presumedSums = sums
+	// Limits that fitted a cap beside a reading fall to their worst-case shares by themselves.
+	for counter, amps := range sums {
+		if capAmps, _ := a.policy.GetCaps(int32(counter)); amps <= capAmps && len(update.Readings) > 0 {
+			sums[counter] = min(amps, a.policy.WorstCaseCaps[counter])
+		}
+	}
 }
 
-// getEnforcedRevision returns the latest revision whose caps are all enforced.
-func (a *Authority) getEnforcedRevision() unit.Revision {
-	revision := a.caps.revision
-	for _, p := range a.caps.pending {
-		revision = min(revision, p.heldRevision)
+func (s *capState) raisePresumedSum(counter int32, amps unit.Amps) {
+	if int(counter) < len(s.presumedSums) {
+		s.presumedSums[counter] = max(s.presumedSums[counter], amps)
 	}
-	return revision
+}
+
+// voidBounds follows the discovery that the charger may draw more than it was granted.
+func (c *Charger) voidBounds() {
+	a := c.authority
+	for _, counter := range c.config.AllCounters {
+		a.ledger.SetBound(counter, unit.Unlimited)
+		a.caps.raisePresumedSum(counter, unit.Unlimited)
+	}
+	a.caps.raised = append(a.caps.raised, c.config.AllCounters...)
+}
+
+// SetBaseLoad replaces the base load that the ledger counts. It keeps a reading for longer
+// than the policy does, because the chargers follow its end only later.
+func (a *Authority) SetBaseLoad(now unit.Instant, baseLoad layout.Counters) {
+	a.caps.raised = append(a.caps.raised, a.ledger.SetBaseLoad(now, baseLoad, a.policy.WorstBaseLoad)...)
+}
+
+// HasRaisedCounters reports whether TakeRaisedCounters will return any after the next Advance.
+func (a *Authority) HasRaisedCounters() bool {
+	return len(a.caps.raised) > 0
+}
+
+// TakeRaisedCounters returns the counters whose load had risen other than by a grant at the latest Advance.
+func (a *Authority) TakeRaisedCounters() (counters []int32) {
+	s := &a.caps
+	counters, s.raised, s.checkedCount = s.raised[:s.checkedCount], s.raised[s.checkedCount:], 0
+	return counters
+}
+
+func (a *Authority) updatePendingCaps(now unit.Instant) {
+	s := &a.caps
+	isExceeded := func(counter int32) bool {
+		capAmps, _ := a.policy.GetCaps(counter)
+		return a.exceedsCap(counter, capAmps)
+	}
+	s.pending = slices.DeleteFunc(s.pending, func(p pendingCap) bool {
+		s.isPending[p.counter] = isExceeded(p.counter)
+		a.writer.hasNewEnforcement = a.writer.hasNewEnforcement || !s.isPending[p.counter]
+		return !s.isPending[p.counter]
+	})
+	for _, counters := range [...][]int32{a.policy.TakeChangedCounters(), s.raised[s.checkedCount:]} {
+		for _, counter := range counters {
+			if !s.isPending[counter] && isExceeded(counter) {
+				s.isPending[counter], s.pending = true, append(s.pending, pendingCap{counter, now})
+			}
+			a.reviewSumCeiling(now, counter)
+		}
+	}
+	s.checkedCount = len(s.raised)
+	mayFall := func(c Charger) bool {
+		return (c.account.IsEstimate() || c.share == shareUnknown) && c.account.GetExposure() > c.account.GetFallbackExposure()
+	}
+	if s.presumedSums != nil && !slices.ContainsFunc(a.chargers, mayFall) {
+		s.presumedSums, a.writer.hasNewSums = nil, true
+	}
+}
+
+func (a *Authority) exceedsCap(counter int32, capAmps unit.Amps) bool {
+	return a.ledger.ComputeExcess(ledger.Constraint{Counter: counter, Amps: capAmps}).ChargerAmps > 0
 }
 
 // HasPendingCap reports whether any cap is not yet enforced.
 func (a *Authority) HasPendingCap() bool {
 	return len(a.caps.pending) > 0
-}
-
-// IsUnderPendingCap reports whether a circuit above the charger has a cap that is neither
-// enforced nor presumed to hold.
-func (a *Authority) IsUnderPendingCap(index int) bool {
-	return a.HasPendingCap() && slices.ContainsFunc(a.layout.Chargers[index].Counters, a.needsCuts)
-}
-
-// IsUnderPendingSafetyCap is IsUnderPendingCap for ratings and the safety tier.
-func (a *Authority) IsUnderPendingSafetyCap(index int) bool {
-	return a.HasPendingCap() && slices.ContainsFunc(a.layout.Chargers[index].Counters, func(counter int32) bool {
-		return a.needsCuts(counter) && a.caps.bounds[counter] > a.policy.SafetyCaps[counter]
-	})
-}
-
-// ExceedsSafetyCap reports whether a cut of the charger is a safety cut.
-func (a *Authority) ExceedsSafetyCap(index int) bool {
-	return a.ledger.GetExposure(index) > a.policy.Chargers[index].SafetyCapAmps || a.IsUnderPendingSafetyCap(index)
-}
-
-// GetBounds returns the most that each counter and each charger really draws, or
-// its cap if that is higher. Callers only read them.
-func (a *Authority) GetBounds() (counters layout.Counters, chargers []unit.Amps) {
-	return a.caps.bounds[:len(a.ledger.Sums)], a.caps.bounds[len(a.ledger.Sums):]
 }
 
 // GetLongestExcess returns for how long the oldest pending cap has been exceeded.
@@ -233,4 +162,35 @@ func (a *Authority) GetLongestExcess(now unit.Instant) time.Duration {
 		return 0
 	}
 	return now.Sub(a.caps.pending[0].since)
+}
+
+// NeedsCuts reports whether the chargers on a circuit's counter draw more than the policy leaves them.
+// After a restore or an upgrade only their ceilings are known, which may add up to more than a rating. A
+// cap that held before most likely still does, so no vehicle is paused for it (P8).
+func (a *Authority) NeedsCuts(counter int32) bool {
+	capAmps, presumedSums := a.policy.Caps[counter], a.caps.presumedSums
+	return a.ledger.GetBound(counter) > capAmps && (presumedSums == nil || presumedSums[counter] > capAmps)
+}
+
+// IsUnderPendingCap reports whether a circuit above the charger waits for cuts.
+func (c *Charger) IsUnderPendingCap() bool {
+	a := c.authority
+	return a.HasPendingCap() && slices.ContainsFunc(c.config.Counters, func(counter int32) bool { return a.caps.isPending[counter] && a.NeedsCuts(counter) })
+}
+
+// IsUnderPendingSafetyCap is IsUnderPendingCap for ratings and the safety tier.
+func (c *Charger) IsUnderPendingSafetyCap() bool {
+	a := c.authority
+	return a.HasPendingCap() && slices.ContainsFunc(c.config.Counters, func(counter int32) bool {
+		if !a.caps.isPending[counter] {
+			return false
+		}
+		_, safetyCapAmps := a.policy.GetCaps(counter)
+		return a.NeedsCuts(counter) && a.exceedsCap(counter, safetyCapAmps)
+	})
+}
+
+// ExceedsSafetyCap reports whether a cut of the charger is a safety cut.
+func (c *Charger) ExceedsSafetyCap() bool {
+	return c.account.GetExposure() > c.authority.policy.Chargers[c.index].SafetyCapAmps || c.IsUnderPendingSafetyCap()
 }

@@ -3,176 +3,182 @@ package authority
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
-	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
-// Terms is what a grant allows.
-type Terms struct {
-	LimitAmps    unit.Amps
-	FallbackAmps unit.Amps
-	// Steps has increasing times and decreasing currents, and each one lowers the grant.
-	Steps []ledger.Step
-	// IsMetered is set if the limit must drop to WorstCaseAmps by GetMeteredEnd.
-	IsMetered     bool
-	WorstCaseAmps unit.Amps
-}
-
-// IsEqual reports whether both terms allow the same while the readings last.
-func (t Terms) IsEqual(other Terms) bool {
-	return t.LimitAmps == other.LimitAmps && t.FallbackAmps == other.FallbackAmps && slices.Equal(t.Steps, other.Steps)
-}
-
-// ApplySteps returns the terms after their steps up to storeTime.
-func (t Terms) ApplySteps(storeTime unit.StoreTime) Terms {
-	for ; len(t.Steps) > 0 && t.Steps[0].StartsAt <= storeTime; t.Steps = t.Steps[1:] {
-		t.LimitAmps, t.FallbackAmps = min(t.LimitAmps, t.Steps[0].Amps), min(t.FallbackAmps, t.Steps[0].Amps)
-	}
-	return t
-}
-
 // RoundToMinimum returns 0 for a current at which the charger or its vehicle cannot charge.
-func (a *Authority) RoundToMinimum(index int, amps unit.Amps) unit.Amps {
-	if amps < a.chargers[index].goal.Demand.GetLowerAmps(a.layout.Chargers[index].MinAmps) {
+func (c *Charger) RoundToMinimum(amps unit.Amps) unit.Amps {
+	if amps < c.goal.Demand.GetLowerAmps(c.config.MinAmps) {
 		return 0
 	}
 	return amps
 }
 
 // GetCeiling returns the highest limit that the store's ceilings allow (S7).
-func (a *Authority) GetCeiling(index int) unit.Amps {
-	usable := &a.writer.records[index].usable
-	if a.KeepsLimit(index) {
-		return usable.fallbackAmps
+func (c *Charger) GetCeiling() unit.Amps {
+	if c.KeepsLimit() {
+		return c.usable.FallbackAmps
 	}
-	return usable.limitAmps
+	return c.usable.LimitAmps
+}
+
+// RequestHeadroom returns how much the sum on a circuit's counter may rise now. If that is less
+// than neededAmps only because of the stored ceiling of the sum (S7), it makes a write due.
+func (a *Authority) RequestHeadroom(counter int32, neededAmps unit.Amps) unit.Amps {
+	w, capAmps, reservedAmps := &a.writer, a.policy.Caps[counter], a.ledger.GetReserved(counter)
+	if w.writtenSums[counter] < min(reservedAmps+neededAmps, capAmps) {
+		w.isRequested = true
+	}
+	return min(capAmps, w.usableSums[counter]) - reservedAmps
 }
 
 // ClampLimit returns the highest limit up to amps that may be granted now.
-func (a *Authority) ClampLimit(index int, amps unit.Amps) unit.Amps {
-	amps = min(amps, a.GetCeiling(index))
-	standingAmps := a.GetStandingLimit(index)
-	if amps <= standingAmps {
-		return amps
+func (c *Charger) ClampLimit(amps unit.Amps) unit.Amps {
+	a, standingAmps := c.authority, c.account.GetStandingLimit()
+	// The latest grant may be in force although it is not acknowledged, and a higher one would undo that cut.
+	keptAmps := min(c.account.GetLatestLimit(), c.grantedAmps)
+	isExceeded := func(counter int32) bool { return a.ledger.GetReserved(counter) > a.policy.Caps[counter] }
+	isDiscarded := c.discardedSequence == c.sequence && !c.ExceedsSafetyCap()
+	if amps > keptAmps && (isDiscarded || !slices.ContainsFunc(c.config.Counters, isExceeded)) {
+		keptAmps = standingAmps
 	}
-	headroomAmps := unit.Unlimited / 2
-	for _, counter := range a.layout.Chargers[index].Counters {
-		headroomAmps = min(headroomAmps, a.policy.Caps[counter]-a.ledger.Sums[counter])
-	}
-	// Above a cap, not even current that is reserved for this charger may come back into force.
-	if headroomAmps < 0 || a.isUnconfirmed {
-		return standingAmps
-	}
-	return max(standingAmps, min(amps, a.ledger.GetExposure(index)+headroomAmps, a.policy.Chargers[index].CapAmps)) // S5
+	return c.ClampIncrease(min(amps, c.GetCeiling()), keptAmps)
 }
 
-// Offer returns the terms of a grant of limitAmps, which ClampLimit has allowed,
-// with a lease that is held until heldUntil.
-func (a *Authority) Offer(index int, limitAmps unit.Amps, heldUntil unit.Instant) Terms {
-	usable := &a.writer.records[index].usable
+// ClampIncrease returns the highest limit up to amps for a charger that may have as little as
+// keptAmps in force. Above a cap, not even current that is reserved for it may come back into force:
+// after a takeover or at the hardware maximum, that may be current which others really have (S5, O5).
+func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
+	a, exposureAmps := c.authority, c.account.GetExposure()
+	if amps <= keptAmps || a.isUnconfirmed {
+		return min(amps, keptAmps)
+	}
+	amps = min(amps, a.policy.Chargers[c.index].CapAmps)
+	for _, counter := range c.config.Counters {
+		amps = min(amps, exposureAmps+a.RequestHeadroom(counter, amps-exposureAmps))
+	}
+	return max(amps, keptAmps)
+}
+
+// Offer returns the terms of a grant of limitAmps, which ClampLimit has allowed, with a lease that
+// is held until heldUntil. Unless isMetered, they are the terms for after the readings' end.
+func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered bool) ledger.Profile {
 	// Neither an expiry nor a reboot may raise the limit (S3).
-	fallbackAmps := min(a.getHighestFallback(index), limitAmps, usable.fallbackAmps)
+	shareAmps := c.GetWorstCaseShare()
+	fallbackAmps := min(c.getHighestFallback(), limitAmps, c.usable.FallbackAmps, shareAmps)
 	// A charger that keeps its limit has no lower fallback, even if it had one before its trust was edited.
-	if a.isUnconfirmed && !a.KeepsLimit(index) {
-		fallbackAmps = min(fallbackAmps, a.ledger.GetStandingFallback(index))
+	if c.authority.isUnconfirmed && !c.KeepsLimit() {
+		_, standingAmps := c.account.GetStanding(unit.DistantPast)
+		fallbackAmps = min(fallbackAmps, standingAmps)
 	}
-	terms := a.addMetering(index, Terms{LimitAmps: limitAmps, FallbackAmps: a.RoundToMinimum(index, fallbackAmps)})
-	if len(usable.steps) > 0 || len(a.horizons) > 0 {
-		terms.Steps = a.offerSteps(index, terms, heldUntil)
+	terms := ledger.Profile{LimitAmps: limitAmps, FallbackAmps: c.RoundToMinimum(fallbackAmps), HeldUntil: heldUntil}
+	if len(c.usable.Steps) == 0 && len(c.authority.horizons) == 0 {
+		return terms
 	}
+	var buffer [2*wire.MaxStepCeilingCount + 1]ledger.Step
+	steps := append(append(buffer[:0], c.usable.Steps...), ledger.NewStep(ledger.ReadingsEnd, shareAmps))
+	for _, h := range c.authority.horizons {
+		if h.isCovered[c.index] {
+			steps = append(steps, ledger.NewStep(h.From, h.Targets[c.index]))
+		}
+	}
+	for index, step := range steps {
+		steps[index].Amps, steps[index].From.IsAfterReadings = c.RoundToMinimum(step.Amps), step.From.IsAfterReadings && isMetered
+	}
+	for _, step := range ledger.SortSteps(steps) {
+		if step.Amps < terms.GetAmpsAt(step.From, c.authority.clock.GetEarliest(step.From.Nominal)) {
+			terms.Steps = append(terms.Steps, step)
+		}
+	}
+	terms.TakeSteps(ledger.Breakpoint{}, unit.DistantPast)
 	return terms
 }
 
-// offerSteps returns the steps that keep terms within the step ceilings (S7) and the budgets.
-func (a *Authority) offerSteps(index int, terms Terms, heldUntil unit.Instant) (steps []ledger.Step) {
-	bounds := slices.Clone(a.writer.records[index].usable.steps)
-	for _, h := range a.horizons {
-		budgetAmps := h.Budgets[index]
-		// Without a step ceiling for this start, nothing else keeps the grant out of the ceilings' slack.
-		if h.IsNear && a.getHorizonHeadroom(index, h) < 0 {
-			budgetAmps = min(budgetAmps, a.getAllowedStep(index, h))
-		}
-		bounds = append(bounds, ledger.Step{StartsAt: h.StartsAt, Amps: budgetAmps})
+// Issue reserves a grant and returns its number. From then on it may be sent, and
+// repeated, delayed or lost. anchoredAt is when the report from which its lease runs arrived.
+func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.Instant) (unit.Epoch, unit.Sequence) {
+	c.checkGrant(&grant, anchoredAt)
+	isIncrease := grant.LimitAmps > c.account.GetStandingLimit()
+	if isIncrease {
+		c.checkIncrease(grant.LimitAmps)
 	}
-	slices.SortFunc(bounds, compareSteps)
-	amps := terms.LimitAmps
-	for _, step := range bounds {
-		if heldUntil <= a.clock.GetEarliest(step.StartsAt) {
-			amps = min(amps, terms.FallbackAmps)
-		}
-		if step.Amps = a.RoundToMinimum(index, step.Amps); step.Amps >= amps {
-			continue
-		}
-		if amps = step.Amps; len(steps) == charger.MaxStepCount {
-			steps[len(steps)-1].Amps = amps
-		} else {
-			steps = append(steps, step)
+	c.sequence++
+	c.authority.ledger.Reserve(now, c.index, ledger.Reservation{Profile: grant, Sequence: c.sequence}, 0)
+	// What an OCPP charger has in force may be less than its reservations (O5).
+	if isIncrease || c.config.OCPP != nil {
+		c.raiseBounds()
+	}
+	c.grantedAmps = grant.LimitAmps
+	c.countUnlessTrusted(now)
+	return c.epoch, c.sequence
+}
+
+// raiseBounds follows a grant that may have raised the charger's limit, which it did within the caps.
+func (c *Charger) raiseBounds() {
+	a := c.authority
+	for _, counter := range c.config.Counters {
+		a.ledger.SetBound(counter, max(a.ledger.GetBound(counter), a.policy.Caps[counter]))
+		a.caps.raisePresumedSum(counter, a.policy.Caps[counter])
+	}
+	a.ledger.SetBound(a.layout.GetChargerCounter(c.index), unit.Unlimited)
+}
+
+func (c *Charger) checkGrant(grant *ledger.Profile, anchoredAt unit.Instant) {
+	clock := c.authority.clock
+	switch {
+	case !c.isFenced:
+		c.fail("grant before the fence (S8)")
+	case !c.binding.isStored:
+		c.fail("grant before the binding is stored (S12)")
+	case c.authority.caps.advancedAt != clock.GetConfirmedAt():
+		c.fail("grant before the expired leases are released (S5)")
+	case anchoredAt >= clock.GetConfirmedAt():
+		c.fail("anchor arrived %v after the latest confirmation (S6)", anchoredAt.Sub(clock.GetConfirmedAt()))
+	case grant.HeldUntil < anchoredAt.Add(c.hold):
+		c.fail("lease is held for %v from its anchor, expected %v (S1)", grant.HeldUntil.Sub(anchoredAt), c.hold)
+	case grant.FallbackAmps < 0 || grant.FallbackAmps > grant.LimitAmps:
+		c.fail("fallback of %d A with a limit of %d A (S3)", grant.FallbackAmps, grant.LimitAmps)
+	case grant.LimitAmps > c.usable.LimitAmps || grant.FallbackAmps > c.usable.FallbackAmps:
+		c.fail("grant of %d/%d A exceeds the ceilings of %d/%d A (S7)", grant.LimitAmps, grant.FallbackAmps, c.usable.LimitAmps, c.usable.FallbackAmps)
+	case c.KeepsLimit() && grant.FallbackAmps < grant.LimitAmps:
+		c.fail("lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
+	case !c.AllowsLease(grant.LimitAmps, grant.HeldUntil):
+		c.fail("lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(c.usable.HeldUntil))
+	}
+	for _, step := range c.usable.Steps {
+		if amps := grant.GetAmpsAt(step.From, clock.GetEarliest(step.From.Nominal)); amps > step.Amps {
+			c.fail("grant allows %d A at %+v, above the step ceiling of %d A (S14)", amps, step.From, step.Amps)
 		}
 	}
-	return steps
+	for _, step := range grant.Steps {
+		if step.From.IsAfterReadings && step.Latest > c.GetReadingsEnd() {
+			c.fail("grant of %d A outlasts the readings by %v (S17)", grant.LimitAmps, step.Latest.Sub(c.GetReadingsEnd()))
+		}
+	}
+}
+
+// checkIncrease verifies that the sums fit the caps if the charger draws amps.
+func (c *Charger) checkIncrease(amps unit.Amps) {
+	a := c.authority
+	if a.isUnconfirmed {
+		c.fail("increase before the restore is confirmed (S15)")
+	}
+	if capAmps := a.policy.Chargers[c.index].CapAmps; amps > capAmps {
+		c.fail("increase to %d A exceeds its cap of %d A (S5)", amps, capAmps)
+	}
+	for _, counter := range c.config.Counters {
+		sumAmps, capAmps := a.ledger.GetReserved(counter)-c.account.GetExposure()+amps, min(a.policy.Caps[counter], a.writer.usableSums[counter])
+		if sumAmps > capAmps {
+			c.fail("increase takes circuit %s to %d A, above its cap or sum ceiling of %d A (S5, S7)", a.layout.Circuits[a.layout.GetCircuit(counter)].ID, sumAmps, capAmps)
+		}
+	}
 }
 
 // AllowsLease reports whether the store's record allows limitAmps until heldUntil.
 // It may not for one write after a charger was silent, because a successor would
 // hold the charger's current only for the time that the record names (S7).
-func (a *Authority) AllowsLease(index int, limitAmps unit.Amps, heldUntil unit.Instant) bool {
-	usable := &a.writer.records[index].usable
-	return heldUntil <= usable.heldUntil || limitAmps <= usable.fallbackAmps
-}
-
-// Issue reserves a grant and returns its number. From then on it may be sent, and
-// repeated, delayed or lost. anchoredAt is when the report from which its lease runs arrived.
-func (a *Authority) Issue(index int, grant ledger.Reservation, anchoredAt unit.Instant) (unit.Epoch, unit.Sequence) {
-	a.checkGrant(index, &grant, anchoredAt)
-	c, previousAmps, previousWorstCaseAmps := &a.chargers[index], a.ledger.GetExposure(index), a.ledger.GetWorstCaseExposure(index)
-	c.sequence++
-	grant.Sequence, grant.JumpSum = c.sequence, a.clock.jumpSum
-	a.ledger.Reserve(index, grant)
-	if a.ledger.GetExposure(index) > previousAmps {
-		a.checkIncrease(index)
-	}
-	a.checkMetering(index, &grant, previousWorstCaseAmps)
-	a.countUnlessTrusted(index)
-	return c.epoch, c.sequence
-}
-
-func (a *Authority) checkGrant(index int, grant *ledger.Reservation, anchoredAt unit.Instant) {
-	c, usable := &a.chargers[index], &a.writer.records[index].usable
-	switch {
-	case !c.isFenced:
-		a.fail(index, "grant before the fence (S8)")
-	case !c.binding.isStored:
-		a.fail(index, "grant before the binding is stored (S12)")
-	case anchoredAt >= a.clock.ConfirmedAt:
-		a.fail(index, "anchor arrived %v after the latest confirmation (S6)", anchoredAt.Sub(a.clock.ConfirmedAt))
-	case grant.FallbackAmps < 0 || grant.FallbackAmps > grant.LimitAmps:
-		a.fail(index, "fallback of %d A with a limit of %d A (S3)", grant.FallbackAmps, grant.LimitAmps)
-	case grant.LimitAmps > usable.limitAmps || grant.FallbackAmps > usable.fallbackAmps:
-		a.fail(index, "grant of %d/%d A exceeds the ceilings of %d/%d A (S7)", grant.LimitAmps, grant.FallbackAmps, usable.limitAmps, usable.fallbackAmps)
-	case a.KeepsLimit(index) && grant.FallbackAmps < grant.LimitAmps:
-		a.fail(index, "lease of %d/%d A for a charger whose clock is not trusted (O4)", grant.LimitAmps, grant.FallbackAmps)
-	case !a.AllowsLease(index, grant.LimitAmps, grant.HeldUntil):
-		a.fail(index, "lease outlasts the stored hold by %v (S7)", grant.HeldUntil.Sub(usable.heldUntil))
-	}
-	for _, step := range usable.steps {
-		if amps := grant.GetExposureAt(step.StartsAt, a.clock.GetEarliest(step.StartsAt)); amps > step.Amps {
-			a.fail(index, "grant allows %d A at %v, above the step ceiling of %d A (S14)", amps, step.StartsAt.ToTime().UTC(), step.Amps)
-		}
-	}
-}
-
-// checkIncrease verifies the ledger after a reservation has raised the charger's exposure.
-func (a *Authority) checkIncrease(index int) {
-	if a.isUnconfirmed {
-		a.fail(index, "increase before the restore is confirmed (S15)")
-	}
-	if amps, capAmps := a.ledger.GetExposure(index), a.policy.Chargers[index].CapAmps; amps > capAmps {
-		a.fail(index, "increase to %d A exceeds its cap of %d A (S5)", amps, capAmps)
-	}
-	for _, counter := range a.layout.Chargers[index].Counters {
-		if amps, capAmps := a.ledger.Sums[counter], a.policy.Caps[counter]; amps > capAmps {
-			a.fail(index, "increase takes circuit %s to %d A, above its cap of %d A (S5)", a.layout.Circuits[a.layout.GetCircuit(counter)].ID, amps, capAmps)
-		}
-	}
+func (c *Charger) AllowsLease(limitAmps unit.Amps, heldUntil unit.Instant) bool {
+	return heldUntil <= c.usable.HeldUntil || limitAmps <= c.usable.FallbackAmps
 }

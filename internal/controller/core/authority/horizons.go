@@ -1,152 +1,168 @@
 package authority
 
 import (
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
-	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
-// Horizon is a time at which scheduled caps start.
+// Horizon is a breakpoint at which caps start or the base load rises.
 //
-// It is the stored step ceilings, and not the grants, that must fit these caps (S14).
+// It is the stored step ceilings, and not the grants, that must fit its caps (S14, S17).
 // A ceiling rises only into headroom, and falls only once the charger's exposure at
 // that time has. So a cap that the ceilings fit stays secured under any successor.
 type Horizon struct {
-	StartsAt unit.StoreTime
-	// Caps bounds each circuit and phase from StartsAt on.
-	Caps layout.Counters
-	// ChargerCaps is like Caps for each charger. Both include the earlier horizons' caps.
-	ChargerCaps []unit.Amps
-	// IsNear is set if a lease that is granted now may last until StartsAt.
+	From ledger.Breakpoint
+	// Caps is by counter, and includes the base load and the earlier horizons' caps. Every rule that
+	// starts before the next horizon has no lower ones. It is nil for the caps of the policy.
+	Caps []unit.Amps
+	// IsNear is set if a lease that is granted now may last until a scheduled start.
 	IsNear bool
-	// Budgets has the current that each charger should keep from StartsAt on. The
-	// caller updates it, and then calls Review for the charger.
-	Budgets []unit.Amps
+	// Targets has the current that each charger should keep from then on. The
+	// caller updates it, and then calls SetGoal for the charger.
+	Targets []unit.Amps
 }
 
 type horizon struct {
 	*Horizon
-	// sums adds up the highest ceilings that the store may have.
-	sums layout.Counters
+	// at is From, or the time when the horizon was set if that is later.
+	at ledger.Breakpoint
+	// sums adds up the highest ceilings that the store may have, by counter.
+	sums []unit.Amps
+	// isCovered says by charger whether any of the caps applies to it.
+	isCovered []bool
 }
 
-// SetHorizons replaces the horizons, which are in time order. The caller then reviews every charger.
+// SetHorizons replaces the horizons, which are in time order. The caller then sets every charger's goal.
 func (a *Authority) SetHorizons(horizons []*Horizon) {
 	a.horizons = nil
-	for _, h := range horizons {
-		sums := a.layout.NewCounters()
+	for _, added := range horizons {
+		h := horizon{added, added.From, make([]unit.Amps, a.layout.GetCounterCount()), make([]bool, len(a.chargers))}
+		if h.From == ledger.ReadingsEnd {
+			h.at.Nominal = a.clock.GetSteadyTime()
+		}
 		for index := range a.chargers {
-			sums.Add(&a.layout.Chargers[index], a.GetStepCeiling(index, h.StartsAt))
+			ceiling := a.chargers[index].account.GetCeiling()
+			amps := ceiling.GetAmpsAt(h.at, unit.DistantPast)
+			for _, counter := range a.layout.Chargers[index].AllCounters {
+				h.sums[counter] += amps
+				h.isCovered[index] = h.isCovered[index] || h.Caps == nil || h.Caps[counter] != unit.Unlimited
+			}
 		}
-		a.horizons = append(a.horizons, horizon{h, sums})
+		a.horizons = append(a.horizons, h)
 	}
 }
 
-// GetHorizonSums returns the most that each circuit and phase carries from the
-// horizon at this position on, under this or any later owner. Callers only read it.
-func (a *Authority) GetHorizonSums(position int) layout.Counters {
-	return a.horizons[position].sums
-}
-
-// GetStepCeiling returns the charger's part of the sums at startsAt.
-func (a *Authority) GetStepCeiling(index int, startsAt unit.StoreTime) unit.Amps {
-	return a.writer.records[index].highest.getAmpsAt(startsAt)
-}
-
-// GetExposureAt returns the charger's exposure from startsAt on if it gets no further grant.
-func (a *Authority) GetExposureAt(index int, startsAt unit.StoreTime) unit.Amps {
-	amps := a.ledger.GetExposureAt(index, startsAt, a.clock.GetEarliest(startsAt))
-	if a.layout.Chargers[index].OCPP != nil && !a.chargers[index].isConfigured {
-		return amps // Its ceiling may date from when its profiles were trusted.
-	}
-	// The estimate of startsAt on the owner's clock varies, but a ceiling that was once right stays right.
-	return min(amps, a.GetStepCeiling(index, startsAt))
-}
-
-func (a *Authority) setHighest(index int, highest ceiling) {
-	current := &a.writer.records[index].highest
-	for _, h := range a.horizons {
-		h.sums.Add(&a.layout.Chargers[index], highest.getAmpsAt(h.StartsAt)-current.getAmpsAt(h.StartsAt))
-	}
-	*current = highest
-}
-
-// chooseStepCeilings returns the steps for the charger's next record, and whether
-// one of them is below its budget for lack of headroom.
-func (a *Authority) chooseStepCeilings(index int) (steps []ledger.Step, lacksHeadroom bool) {
-	goal, previousAmps := &a.chargers[index].goal, unit.Unlimited
-	storedSteps := a.writer.records[index].highest.steps
-	if passed, exists := a.findPassedStep(index); exists && !goal.IsResponsive {
-		steps = append(steps, passed)
-	}
-	for position, h := range a.horizons {
-		amps := min(h.Budgets[index], previousAmps)
-		// A charger without steps keeps its fallback until the start is near, and
-		// the cap is not secured meanwhile if that does not fit.
-		keepsFallback := goal.LacksSteps && !h.IsNear
-		if keepsFallback {
-			amps = min(a.layout.Chargers[index].FallbackAmps, previousAmps)
-		}
-		// Once it has a step ceiling, the cap may have been reported as secured by that.
-		hasStep := len(storedSteps) > 0 && storedSteps[0].StartsAt <= h.StartsAt
-		headroomAmps := a.getHorizonHeadroom(index, h)
-		if hasStep || !keepsFallback {
-			allowedAmps := a.getAllowedStep(index, h)
-			lacksHeadroom = lacksHeadroom || allowedAmps < amps
-			amps = min(amps, allowedAmps)
-		}
-		previousAmps = max(amps, a.GetExposureAt(index, h.StartsAt))
-		steps = append(steps, ledger.Step{StartsAt: h.StartsAt, Amps: previousAmps})
-		if headroomAmps < 0 || previousAmps > amps || !goal.IsResponsive {
-			count := len(steps)
-			steps = a.appendReplacedSteps(steps, storedSteps, position)
-			lacksHeadroom = lacksHeadroom || len(steps) > count
+func (c *Charger) setHighestCeiling(now unit.Instant, ceiling ledger.Profile) {
+	a := c.authority
+	a.ledger.SetCeiling(now, c.index, ceiling, c.share == shareStored)
+	for index := range a.horizons {
+		h := &a.horizons[index]
+		addedAmps := ceiling.GetAmpsAt(h.at, unit.DistantPast) - h.sums[a.layout.GetChargerCounter(c.index)]
+		for _, counter := range c.config.AllCounters {
+			h.sums[counter] += addedAmps
 		}
 	}
-	return steps, lacksHeadroom
 }
 
-// appendReplacedSteps keeps the stored steps between the horizon at position and the next.
-// A start loses its own horizon when a lower cap is scheduled before it, or when there are too
-// many. Until the chargers have confirmed that earlier horizon, only these steps keep it secured.
-func (a *Authority) appendReplacedSteps(steps, storedSteps []ledger.Step, position int) []ledger.Step {
-	laterHorizons := a.horizons[position+1:]
-	for _, step := range storedSteps {
-		last := steps[len(steps)-1]
-		isBetween := step.StartsAt > last.StartsAt && (len(laterHorizons) == 0 || step.StartsAt < laterHorizons[0].StartsAt)
-		if isBetween && step.Amps < last.Amps && len(steps)+len(laterHorizons) < charger.MaxStepCount {
-			steps = append(steps, step)
-		}
+// getFreeAmps returns what the other chargers' ceilings leave of the horizon's caps.
+func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
+	a, amps := c.authority, unit.Unlimited
+	baseLoad, ownAmps := a.policy.BaseLoad, h.sums[a.layout.GetChargerCounter(c.index)]
+	if h.From.IsAfterReadings {
+		baseLoad = a.policy.WorstBaseLoad
 	}
-	return steps
-}
-
-// getAllowedStep returns the most that the charger may be given from the horizon on. While
-// the ceilings exceed a cap, it may not use their slack: the exposures may still fit a cap
-// that was secured without a horizon, under a rating that has been raised since.
-func (a *Authority) getAllowedStep(index int, h horizon) unit.Amps {
-	amps := min(a.GetStepCeiling(index, h.StartsAt)+a.getHorizonHeadroom(index, h), h.ChargerCaps[index])
-	return max(a.GetExposureAt(index, h.StartsAt), amps)
-}
-
-// getHorizonHeadroom is negative while the ceilings exceed a cap above the charger.
-func (a *Authority) getHorizonHeadroom(index int, h horizon) unit.Amps {
-	amps := unit.Unlimited / 2
-	for _, counter := range a.layout.Chargers[index].Counters {
-		amps = min(amps, h.Caps[counter]-h.sums[counter])
+	for _, counter := range c.config.AllCounters {
+		capAmps, _ := a.policy.GetCaps(counter)
+		if h.Caps != nil {
+			capAmps = h.Caps[counter]
+		}
+		amps = min(amps, policy.SubtractBaseLoad(capAmps, baseLoad.Get(counter))-(h.sums[counter]-ownAmps))
 	}
 	return amps
 }
 
-// findPassedStep returns the step ceiling that has passed while the ledger still holds
-// the current above it. It stays in the record, so that no successor cuts others for that current.
-func (a *Authority) findPassedStep(index int) (passed ledger.Step, exists bool) {
-	for _, step := range a.writer.records[index].highest.steps {
-		precedesHorizons := len(a.horizons) == 0 || step.StartsAt < a.horizons[0].StartsAt
-		if step.StartsAt <= a.clock.passedTime && precedesHorizons {
-			passed, exists = step, true
+// getAllowedAmps returns the most that the charger may be given from a breakpoint on, which is the
+// horizon's or precedes the next horizon. Without headroom it keeps its ceiling at that very time, so
+// a later and higher cap stays secured while the horizon's is not.
+func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
+	at.Nominal = max(at.Nominal, h.at.Nominal)
+	keptAmps := c.usable.GetAmpsAt(at, unit.DistantPast)
+	if h.From == ledger.ReadingsEnd && c.share != shareStored {
+		keptAmps = min(keptAmps, c.getKnownShare())
+	}
+	return max(keptAmps, c.getFreeAmps(h))
+}
+
+// findHorizon returns the latest horizon up to a breakpoint if it covers the charger, and otherwise nil.
+func (c *Charger) findHorizon(at ledger.Breakpoint) *horizon {
+	for index, h := range slices.Backward(c.authority.horizons) {
+		if h.From.IsAfterReadings == at.IsAfterReadings && h.From.Nominal <= at.Nominal && h.isCovered[c.index] {
+			return &c.authority.horizons[index]
 		}
 	}
-	return passed, exists && passed.Amps < a.ledger.GetExposure(index)
+	return nil
+}
+
+// addStepCeilings completes the ceiling of the charger's next record.
+func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
+	a, written := c.authority, &c.written.ceiling
+	var buffer [2 * wire.MaxStepCeilingCount]ledger.Step
+	candidates := append(buffer[:0], written.Steps...)
+	for _, h := range a.horizons {
+		candidates = append(candidates, ledger.NewStep(h.From, unit.Unlimited))
+	}
+	steps := candidates[:0]
+	for _, step := range candidates {
+		amps, h := c.account.GetExposureAt(step.From), c.findHorizon(step.From)
+		switch {
+		case h != nil && (step.From != ledger.ReadingsEnd || c.canStoreShare()):
+			allowedAmps := c.getAllowedAmps(h, step.From)
+			if amps = max(amps, min(h.Targets[c.index], allowedAmps)); allowedAmps < h.Targets[c.index] {
+				a.writer.awaitingHeadroom.Add(c.index)
+			}
+			// A cut may be acknowledged 5 ms after a start, and before the rule's activation arrives.
+			// The history finds that excess only if the ceiling at the start has not fallen meanwhile.
+			if !h.From.IsAfterReadings && step.From.Nominal <= a.clock.GetLatestStoreTime(now) {
+				heldAmps := written.GetAmpsAt(step.From, unit.DistantPast)
+				amps, ceiling.LimitAmps = max(amps, heldAmps), max(ceiling.LimitAmps, heldAmps)
+			}
+		// A silent charger's step stays after it has passed, while its current is reserved, so that no successor cuts others for it.
+		case h != nil || step.From.Nominal > a.clock.GetPassedTime() || step.Amps >= c.account.GetExposure() || c.isFenced && c.goal.IsResponsive:
+			continue
+		}
+		steps = append(steps, ledger.NewStep(step.From, amps))
+	}
+	switch steps = ledger.SortSteps(steps); {
+	case len(steps) > wire.MaxStepCeilingCount:
+		// Merging two would raise a ceiling or put it below the exposure, so the charger waits until one has passed.
+		ceiling.LimitAmps, ceiling.FallbackAmps, ceiling.Steps = written.LimitAmps, written.FallbackAmps, written.Steps
+	case slices.Equal(steps, written.Steps):
+		ceiling.Steps = written.Steps
+	default:
+		ceiling.Steps = append(ceiling.Steps, steps...)
+	}
+}
+
+// AwaitsStepCeilings reports whether a write is about to change the steps that Offer applies.
+func (c *Charger) AwaitsStepCeilings() bool {
+	return len(c.usable.Steps) > 0 && (c.authority.writer.urgent.Contains(c.index) || !slices.Equal(c.usable.Steps, c.written.ceiling.Steps))
+}
+
+// checkStepCeilings verifies that the ceiling of a write withdraws no secured cap, unless the charger's exposure has.
+func (c *Charger) checkStepCeilings(ceiling *ledger.Profile) {
+	a := c.authority
+	for index := range a.horizons {
+		h := &a.horizons[index]
+		amps := ceiling.GetAmpsAt(h.at, unit.DistantPast)
+		if amps <= h.sums[a.layout.GetChargerCounter(c.index)] || h.From == ledger.ReadingsEnd && !c.canStoreShare() {
+			continue
+		}
+		if freeAmps := c.getFreeAmps(h); amps > max(freeAmps, c.account.GetExposureAt(h.From)) {
+			c.fail("step ceiling at %+v rises to %d A, where the caps leave %d A (S14)", h.From, amps, freeAmps)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -18,57 +19,52 @@ const (
 	maxRetriedWrites = 32
 )
 
-// writer tracks the chargers' records in the store.
+// writer tracks the depot's writes to the store.
 type writer struct {
-	records []recordState
-
 	// These list the chargers whose record differs from the written one. The next
 	// write has the urgent ones, and from flushAt on the deferred ones too.
 	urgent, deferred layout.ChargerList
 	flushAt          unit.Instant
-	// awaitingHeadroom lists the chargers with a step ceiling below their budget.
+	// awaitingHeadroom lists the chargers with a step ceiling below their target.
 	awaitingHeadroom layout.ChargerList
 
-	lastNumber       uint64
-	lastSentAt       unit.Instant
-	enforcedRevision unit.Revision // As last sent.
-	// unresolved is in number order. Each write repeats the chargers of the one
-	// before it, so one success resolves all earlier writes.
-	unresolved []write
-	// needsRepetition is set while the outcome of a forgotten write is unknown.
-	needsRepetition bool
-	// budgetReport goes with every write, and hasNewReport is set until one has had it.
-	budgetReport *wire.BudgetReport
-	hasNewReport bool
-}
+	// The store has a ceiling for the sum on each circuit and phase, which tells a successor what caps
+	// hold. writtenSums is as last sent, and never modified. No grant raises a sum above usableSums (S7).
+	writtenSums, usableSums layout.Counters
+	// hasNewSums is set if a sum ceiling should change, and hasNewEnforcement if that is because a cap now holds.
+	hasNewSums, hasNewEnforcement bool
 
-// recordState brackets the ceiling that a successor would find: the stored one, or
-// that of any write whose outcome is unknown. No grant exceeds usable (S7).
-type recordState struct {
-	written         record // As last sent.
-	usable, highest ceiling
+	lastNumber uint64
+	lastSentAt unit.Instant
+	// unresolved is in number order. Each write repeats what the one before it has,
+	// so one success resolves all earlier writes.
+	unresolved []write
+	// repeatsSums is set while the outcome of a write with sum ceilings is unknown.
+	repeatsSums bool
+	// isRequested makes a write due even if no record has changed.
+	isRequested bool
 }
 
 type write struct {
 	number  uint64
 	entries []writeEntry
+	// sums is nil if the write leaves the sum ceilings as they are.
+	sums layout.Counters
 }
 
 type writeEntry struct {
-	index   int
-	isBound bool
-	ceiling
+	index int
+	recordFlags
+	ceiling ledger.Profile
 }
 
-func newWriter(chargerCount int, enforcedRevision unit.Revision) writer {
+func newWriter(chargerCount int) writer {
 	return writer{
-		records:          make([]recordState, chargerCount),
 		urgent:           layout.NewChargerList(chargerCount),
 		deferred:         layout.NewChargerList(chargerCount),
 		awaitingHeadroom: layout.NewChargerList(chargerCount),
 		flushAt:          unit.DistantFuture,
 		lastSentAt:       unit.DistantPast,
-		enforcedRevision: enforcedRevision,
 	}
 }
 
@@ -85,9 +81,48 @@ func (a *Authority) isWriteDue(now unit.Instant) bool {
 	if len(w.unresolved) > 0 && idleTime >= writeRetryDelay {
 		return true
 	}
-	// Every write carries the enforced revision, so a busy depot needs none for it alone.
-	hasNewRevision := a.getEnforcedRevision() != w.enforcedRevision && (a.caps.hasNewEnforcement || idleTime >= a.config.WriteBehindDelay)
-	return len(w.urgent.Indexes) > 0 || now >= w.flushAt || w.needsRepetition || w.hasNewReport || hasNewRevision && idleTime >= a.config.WriteBehindDelay/4
+	// Every write carries the changed sum ceilings, so a busy depot needs none for them alone.
+	areSumsDue := w.hasNewEnforcement && idleTime >= a.config.WriteBehindDelay/4 || w.hasNewSums && idleTime >= a.config.WriteBehindDelay
+	return len(w.urgent.Indexes) > 0 || now >= w.flushAt || w.isRequested || areSumsDue
+}
+
+// RequestWrite makes a write due even if no record has changed.
+func (a *Authority) RequestWrite() {
+	a.writer.isRequested = true
+}
+
+// chooseSumCeiling returns the lowest ceiling under which no increase waits for a write.
+func (a *Authority) chooseSumCeiling(counter int32) unit.Amps {
+	return max(a.ledger.GetBound(counter), a.policy.Caps[counter])
+}
+
+// reviewSumCeiling follows a change of a counter's cap or load. A charger's limit ceiling serves as that of its own counter.
+func (a *Authority) reviewSumCeiling(now unit.Instant, counter int32) {
+	w := &a.writer
+	switch index, isCharger := a.layout.FindCounterCharger(counter); {
+	case isCharger && a.chargers[index].written.ceiling.LimitAmps > a.policy.Chargers[index].CapAmps:
+		w.deferWrite(index, now.Add(a.config.WriteBehindDelay))
+	case !isCharger && w.writtenSums[counter] != a.chooseSumCeiling(counter):
+		// The stored value is wrong if a charger that is no longer trusted has taken the sum above it.
+		w.hasNewSums, w.isRequested = true, w.isRequested || a.ledger.GetBound(counter) > w.writtenSums[counter]
+	}
+}
+
+// addSumCeilings adds all of them if any has changed.
+func (a *Authority) addSumCeilings(pending *write, message *wire.DepotWrite) {
+	w := &a.writer
+	hasChanged := w.hasNewSums || w.hasNewEnforcement || w.repeatsSums || a.HasPendingCap()
+	// After a restore, twelve unfenced chargers count as 384 A on a panel of 72 A. If that were stored,
+	// the next owner would take the rating for exceeded and pause vehicles.
+	if w.hasNewSums, w.hasNewEnforcement = false, false; !hasChanged || a.caps.presumedSums != nil {
+		return
+	}
+	pending.sums, message.SumCeilings = a.layout.NewCounters(), make([]int32, len(w.usableSums))
+	for counter := range pending.sums {
+		amps := a.chooseSumCeiling(int32(counter))
+		pending.sums[counter], message.SumCeilings[counter], w.usableSums[counter] = amps, int32(amps), min(w.usableSums[counter], amps)
+	}
+	w.writtenSums, w.repeatsSums = pending.sums, true
 }
 
 // BuildWrite returns the write that is due, or nil. It includes all unresolved
@@ -111,25 +146,24 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 		w.unresolved = slices.Delete(w.unresolved, 0, 1)
 	}
 	w.lastNumber++
-	w.lastSentAt, w.enforcedRevision, w.needsRepetition, a.caps.hasNewEnforcement = now, a.getEnforcedRevision(), false, false
+	w.lastSentAt, w.isRequested = now, false
 	pending := write{number: w.lastNumber, entries: make([]writeEntry, len(w.urgent.Indexes))}
 	message := &wire.DepotWrite{
-		DepotId: a.depotID, Epoch: uint64(a.epoch), Number: w.lastNumber,
-		LayoutRevision: uint64(a.layoutRevision), EnforcedRevision: uint64(w.enforcedRevision),
-		ExpiredReadingRevision: uint64(a.metering.expiredRevision),
-		Records:                make([]*wire.ChargerRecord, len(w.urgent.Indexes)),
+		DepotId: a.depotID, Epoch: uint64(a.epoch), Number: w.lastNumber, LayoutRevision: uint64(a.layoutRevision),
+		Records: make([]*wire.ChargerRecord, len(w.urgent.Indexes)),
 	}
-	message.BudgetReport, w.hasNewReport = w.budgetReport, false
+	a.addSumCeilings(&pending, message)
 	encoded := make([]wire.ChargerRecord, len(w.urgent.Indexes))
 	for position, index := range w.urgent.Indexes {
-		current, _ := a.buildRecord(index)
-		w.records[index].written = current
-		a.includeCeiling(index, &current.ceiling)
-		pending.entries[position] = writeEntry{index, current.isBound, current.ceiling}
-		message.Records[position] = a.encodeRecord(now, index, &encoded[position])
+		c := &a.chargers[index]
+		c.written, _ = c.buildRecord(now)
+		c.checkStepCeilings(&c.written.ceiling)
+		c.includeCeiling(now, &c.written.ceiling)
+		pending.entries[position] = writeEntry{index, c.written.recordFlags, c.written.ceiling}
+		message.Records[position] = c.encodeRecord(now, &encoded[position])
 		// The remaining hold of a silent charger is written again and again, or each
 		// takeover would start it anew.
-		if !current.isResponsive && a.ledger.GetExposure(index) > current.fallbackAmps {
+		if !c.goal.IsResponsive && c.account.GetExposure() > c.written.ceiling.FallbackAmps {
 			w.deferWrite(index, now.Add(holdWritePeriod))
 		}
 	}
@@ -138,21 +172,14 @@ func (a *Authority) BuildWrite(now unit.Instant) *wire.DepotWrite {
 	return message
 }
 
-// SetBudgetReport schedules a write if the report has changed. It is nil for a depot without budgets.
-func (a *Authority) SetBudgetReport(report *wire.BudgetReport) {
-	if w := &a.writer; !w.budgetReport.EqualVT(report) {
-		w.budgetReport, w.hasNewReport = report, report != nil
-	}
-}
-
 // holdWritePeriod is the most by which a takeover lengthens a silent charger's hold.
 const holdWritePeriod = time.Second
 
 // includeCeiling accounts for a write whose outcome is unknown.
-func (a *Authority) includeCeiling(index int, written *ceiling) {
-	r := &a.writer.records[index]
-	r.usable = r.usable.intersect(written)
-	a.setHighest(index, r.highest.unite(written))
+func (c *Charger) includeCeiling(now unit.Instant, written *ledger.Profile) {
+	highest := c.account.GetCeiling()
+	c.usable = c.usable.Intersection(written)
+	c.setHighestCeiling(now, highest.Union(written))
 }
 
 // repeatUnresolved includes the chargers of all unresolved writes in the next one.
@@ -167,26 +194,37 @@ func (w *writer) repeatUnresolved() {
 // ResolveWrite records that the write with this number was committed, and adds the
 // chargers that may now get more to unblocked. The store rejects lower numbers from
 // then on, so only later writes can still apply.
-func (a *Authority) ResolveWrite(number uint64, unblocked *layout.ChargerList) {
+func (a *Authority) ResolveWrite(now unit.Instant, number uint64, unblocked *layout.ChargerList) {
 	w := &a.writer
 	position := slices.IndexFunc(w.unresolved, func(pending write) bool { return pending.number == number })
 	if position < 0 {
 		return
 	}
-	for _, entry := range w.unresolved[position].entries {
-		r, binding := &w.records[entry.index], &a.chargers[entry.index].binding
-		if !r.usable.isEqual(&entry.ceiling) || entry.isBound && !binding.isStored {
+	resolved := w.unresolved[position]
+	w.unresolved = slices.Delete(w.unresolved, 0, position+1)
+	for _, entry := range resolved.entries {
+		c := &a.chargers[entry.index]
+		if !c.usable.IsEqual(&entry.ceiling) || entry.isBound && !c.binding.isStored {
 			unblocked.Add(entry.index)
 		}
-		binding.isStored = binding.isStored || entry.isBound
-		a.resolveSetup(entry.index, number, unblocked)
-		r.usable = entry.ceiling
-		a.setHighest(entry.index, entry.ceiling)
+		c.usable, c.binding.isStored, c.isOverdrawStored = entry.ceiling, c.binding.isStored || entry.isBound, entry.isOverdrawing
+		c.resolveSetup(number, unblocked)
+		if hasShare(&entry.ceiling) {
+			c.share = shareStored
+		} else if c.share == shareStored {
+			c.share = shareReserved
+		}
+		c.setHighestCeiling(now, entry.ceiling)
 	}
-	w.unresolved = slices.Delete(w.unresolved, 0, position+1)
+	copy(w.usableSums, resolved.sums)
+	w.repeatsSums = w.repeatsSums && resolved.sums == nil
 	for _, later := range w.unresolved {
 		for _, entry := range later.entries {
-			a.includeCeiling(entry.index, &entry.ceiling)
+			a.chargers[entry.index].includeCeiling(now, &entry.ceiling)
+		}
+		for counter, amps := range later.sums {
+			w.repeatsSums = w.repeatsSums || amps != resolved.sums.Get(int32(counter))
+			w.usableSums[counter] = min(w.usableSums[counter], amps)
 		}
 	}
 	for _, index := range w.awaitingHeadroom.Indexes {
@@ -200,6 +238,6 @@ func (a *Authority) ResolveWrite(number uint64, unblocked *layout.ChargerList) {
 func (a *Authority) HandleStreamReset() {
 	if w := &a.writer; len(w.unresolved) > 0 {
 		w.repeatUnresolved()
-		w.unresolved, w.needsRepetition = nil, true
+		w.unresolved, w.isRequested = nil, true
 	}
 }

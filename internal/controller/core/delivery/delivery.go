@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -45,11 +46,12 @@ type Description struct {
 
 // New returns the machine of the charger at index, at the start of an epoch or after
 // the edit that adds it.
-func New(depot *Depot, now unit.Instant, index int) Machine {
+func New(depot *Depot, now unit.Instant, index int, charger *authority.Charger) Machine {
+	progress := newProgress(depot, now, index, charger)
 	if depot.Layout.Chargers[index].OCPP != nil {
-		return newOCPP(depot, now, index)
+		return newOCPP(progress, now)
 	}
-	return newNative(depot, now, index)
+	return newNative(progress, now)
 }
 
 // GetHold returns the longest time for which one lease of the charger keeps current reserved.
@@ -93,10 +95,10 @@ type Delivery struct {
 // Depot is what the machines of one depot share. The reconciler sets the inputs and
 // takes the outputs.
 type Depot struct {
-	Config    Config
-	Layout    *layout.Layout
-	Authority *authority.Authority
-	Random    *rand.PCG
+	Config Config
+	Layout *layout.Layout
+	Clock  *storeclock.Clock
+	Random *rand.PCG
 	// Revision is the rule version of new grants.
 	Revision unit.Revision
 	// IsSafetyRuleLocal is set if the latest new safety rule covers no other depot.

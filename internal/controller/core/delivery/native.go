@@ -6,6 +6,8 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -21,14 +23,16 @@ type native struct {
 	startedAt unit.Instant
 	anchors   anchors
 	lease     lease
+	// fenceAnchor is that of the answer to the fence.
+	fenceAnchor anchor
 
 	acknowledgedSequence unit.Sequence
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
 }
 
-func newNative(depot *Depot, now unit.Instant, index int) *native {
-	n := &native{Progress: newProgress(depot, now, index), startedAt: now}
+func newNative(progress Progress, now unit.Instant) *native {
+	n := &native{Progress: progress, startedAt: now}
 	n.lease.renewAt = unit.DistantFuture
 	n.updateDeadline()
 	return n
@@ -39,12 +43,12 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	if n.speaksOtherProtocol = status.Ocpp != nil; n.speaksOtherProtocol {
 		return false
 	}
-	a := n.depot.Authority
+	a := n.Authority
 	received := anchor{status.BootId, status.Clock, now}
 	if received.isBefore(n.anchors.newest) || !isWellFormed(status) {
 		return false
 	}
-	if !a.AcceptEpoch(n.Index, unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
+	if !a.AcceptEpoch(unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
 		return false
 	}
 	defer n.updateDeadline()
@@ -55,19 +59,22 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 		return needsService
 	}
 	hasRebooted := status.BootId != n.anchors.newest.bootID
-	n.anchors.add(received, a.GetClock().ConfirmedAt)
+	n.anchors.add(received, n.depot.Clock.GetConfirmedAt())
 	n.recordStatus(now)
 	needsService = n.readStatus(status) || needsService
 
-	hasOwnEpoch := unit.Epoch(status.Epoch) == a.GetEpoch(n.Index)
-	switch isFenced := a.IsFenced(n.Index); {
+	hasOwnEpoch := unit.Epoch(status.Epoch) == a.GetEpoch()
+	switch isFenced := a.IsFenced(); {
 	case !isFenced && hasOwnEpoch:
 		n.acceptFence(now)
 	case !isFenced:
 		n.isResendDue = n.isResendDue || !n.IsAwaiting()
 		return needsService || n.isResendDue
 	case hasRebooted:
-		n.adoptReport(a.AcceptReboot(now, n.Index, n.Reported))
+		n.adoptReport(a.AcceptReboot(now, n.Reported))
+		n.needsGrant = true
+	case hasOwnEpoch && n.awaitsShare() && received.getTimeSince(n.fenceAnchor) > meter.Hold:
+		n.adoptReport(a.AcceptShare(now, n.Reported))
 		n.needsGrant = true
 	case hasOwnEpoch:
 		return n.acceptAcknowledgement(now, unit.Sequence(status.Sequence), unit.Amps(status.LimitAmps)) || needsService
@@ -88,7 +95,8 @@ func (n *native) readStatus(status *chargerpb.Status) (hasNewDemand bool) {
 	// The charger repeats a new demand until a grant echoes it.
 	n.needsGrant = n.needsGrant || hasNewDemand
 	n.Demand, n.RuleVersion, n.LacksSteps = demand, unit.Revision(status.RuleVersion), !status.SupportsSteps
-	n.Reported = n.depot.Authority.BoundReport(n.Index, authority.Report{LimitAmps: unit.Amps(status.LimitAmps), FallbackAmps: unit.Amps(status.FallbackAmps)})
+	n.Reported = n.Authority.BoundReport(authority.Report{LimitAmps: unit.Amps(status.LimitAmps), FallbackAmps: unit.Amps(status.FallbackAmps)})
+	n.readDiscard(status.Sequence)
 	return hasNewDemand
 }
 
@@ -96,40 +104,33 @@ func (n *native) acceptFence(now unit.Instant) {
 	// A charger that stayed responsive has seconds left of its lease. The spread runs
 	// from the takeover, so one that reconnects later does not wait.
 	renewAt := n.startedAt.Add(n.depot.GetJitter(firstRenewalSpread))
-	n.needsGrant = n.State == Silent || now >= renewAt
+	n.needsGrant = n.state == Silent || now >= renewAt
 	n.recordAnswer(now)
-	n.adoptReport(n.depot.Authority.AcceptFence(now, n.Index, n.Reported))
-	n.lease.renewAt = renewAt
+	n.adoptReport(n.Authority.AcceptFence(now, n.Reported))
+	n.lease.renewAt, n.fenceAnchor = renewAt, n.anchors.newest
 }
 
 // adoptReport starts again from what the charger has in force.
 func (n *native) adoptReport(report authority.Report) {
-	n.lease = lease{terms: authority.Terms{LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps}, renewAt: unit.DistantFuture}
+	n.lease = lease{terms: ledger.Profile{LimitAmps: report.LimitAmps, FallbackAmps: report.FallbackAmps}, renewAt: unit.DistantFuture}
 	n.GrantedAmps, n.frame = report.LimitAmps, nil
-	n.State = Current
-	n.stopAwaiting()
+	n.endExchange(Current)
 }
 
 func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence, limitAmps unit.Amps) (needsService bool) {
-	a := n.depot.Authority
+	a := n.Authority
 	if sequence > n.acknowledgedSequence {
 		n.acknowledgedSequence, needsService = sequence, true
-		a.Acknowledge(now, n.Index, sequence)
+		a.Acknowledge(now, sequence)
 	}
-	a.RecordLimit(now, n.Index, sequence, limitAmps)
+	a.RecordLimit(now, sequence, limitAmps)
 	n.scheduleRenewal()
-	if !n.IsAwaiting() || sequence < n.awaitedSequence {
+	wasSilent := n.state == Silent
+	if !n.recordAcknowledgement(now, sequence, n.lease.sequence, n.lease.issuedAt) {
 		return needsService
 	}
 	// After a silence the answer's time includes the outage, so it is measured again.
-	n.needsGrant = n.needsGrant || n.State == Silent
-	n.recordAnswer(now)
-	if sequence >= n.lease.sequence {
-		n.stopAwaiting()
-	} else {
-		n.State = Awaiting
-		n.awaitedSince, n.awaitedSequence = n.lease.issuedAt, n.lease.sequence
-	}
+	n.needsGrant = n.needsGrant || wasSilent
 	return true
 }
 
@@ -151,14 +152,19 @@ func (n *native) Advance(now unit.Instant) (needsService bool) {
 	if now >= n.lease.renewAt && n.canRenew(now) {
 		n.needsGrant, needsService = true, true
 	}
-	return n.advance(now) || needsService || n.hasTruncatedLease() || now >= n.getMeteredRenewalTime()
+	return n.advance(now) || needsService || n.hasTruncatedLease() || n.lease.isHeldBack || now >= n.getMeteredRenewalTime()
 }
 
 func (n *native) getProbeTime() unit.Instant {
-	if n.State != Current {
+	if n.state != Current {
 		return unit.DistantFuture
 	}
-	return n.heardAt.Add(charger.StatusPeriod + n.depot.Config.AcknowledgementTimeout)
+	probeAt := n.heardAt.Add(charger.StatusPeriod + n.depot.Config.AcknowledgementTimeout)
+	if remaining := meter.Hold - n.anchors.newest.getTimeSince(n.fenceAnchor); n.awaitsShare() && remaining >= 0 {
+		// The first Status after the predecessor's readings have ended shows the worst-case share.
+		return min(probeAt, n.heardAt.Add(remaining))
+	}
+	return probeAt
 }
 
 func (n *native) updateDeadline() {
@@ -166,7 +172,7 @@ func (n *native) updateDeadline() {
 	if n.IsConnected {
 		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt, n.getMeteredRenewalTime())
 	}
-	if n.hasTruncatedLease() {
+	if n.hasTruncatedLease() || n.lease.isHeldBack && n.IsConnected {
 		n.Deadline = unit.DistantPast
 	}
 }

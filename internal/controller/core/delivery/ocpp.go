@@ -8,7 +8,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -56,18 +55,18 @@ type ocpp struct {
 	ration ration
 }
 
-func newOCPP(depot *Depot, now unit.Instant, index int) *ocpp {
-	o := &ocpp{Progress: newProgress(depot, now, index), unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
+func newOCPP(progress Progress, now unit.Instant) *ocpp {
+	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{
-		MilliwattsPerAmp:       config.OCPP.GetMilliwattsPerAmp(phaseCount, depot.Layout.Voltage),
+		MilliwattsPerAmp:       config.OCPP.GetMilliwattsPerAmp(phaseCount, o.depot.Layout.Voltage),
 		Divisor:                config.OCPP.GetDivisor(),
 		UsesTransactionDefault: config.OCPP.LimitMode == topology.LimitTransactionDefault,
 		ReadingPeriodSeconds:   config.OCPP.GetReadingPeriodSeconds(),
 		ConnectorCount:         config.OCPP.Connectors,
 		PhaseCount:             int32(phaseCount),
-		Voltage:                depot.Layout.Voltage,
+		Voltage:                o.depot.Layout.Voltage,
 	}
 	o.ration = newRation(config)
 	o.loadMemory(now)
@@ -75,17 +74,13 @@ func newOCPP(depot *Depot, now unit.Instant, index int) *ocpp {
 	return o
 }
 
-func (o *ocpp) getConfig() *layout.Charger {
-	return &o.depot.Layout.Chargers[o.Index]
-}
-
 // HandleStatus implements Machine.
 func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
-	a := o.depot.Authority
+	a := o.Authority
 	if o.speaksOtherProtocol = status.Ocpp == nil; o.speaksOtherProtocol || !isWellFormed(status) || o.isOutdated(status) {
 		return false
 	}
-	if !a.AcceptEpoch(o.Index, unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
+	if !a.AcceptEpoch(unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
 		return false
 	}
 	defer o.updateDeadline()
@@ -94,7 +89,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.handleBoot(now, route, status)
 		return true
 	}
-	a.SkipFence(o.Index)
+	a.SkipFence()
 	previous := o.status
 	if previous.GetBootId() != status.BootId {
 		previous = nil
@@ -102,8 +97,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	}
 	if o.status = status; o.useRoute(route) || previous == nil {
 		// What awaits an answer went to another connection, and is never sent on this one (O1).
-		o.State = Current
-		o.stopAwaiting()
+		o.endExchange(Current)
 		o.frame, o.needsGrant, o.connectedAt, o.retryAt = nil, true, now, unit.DistantFuture
 	}
 	o.recordStatus(now)
@@ -115,10 +109,10 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.readRefusal(now)
 	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
 	if o.refusal != nil {
-		o.Reported.LimitAmps = a.GetStandingLimit(o.Index)
+		o.Reported.LimitAmps = a.GetAccount().GetStandingLimit()
 	}
 	o.updateTrust(now)
-	o.ration.isPolicyDue = true
+	o.ration.isPolicyDue, o.needsGrant = true, o.readDiscard(status.Sequence) || o.needsGrant
 	return true
 }
 
@@ -140,7 +134,7 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 }
 
 func (o *ocpp) isOwn(epoch uint64) bool {
-	return unit.Epoch(epoch) == o.depot.Authority.GetEpoch(o.Index)
+	return unit.Epoch(epoch) == o.Authority.GetEpoch()
 }
 
 // hasAcceptedLatest reports whether the latest grant was accepted on the current connection.
@@ -167,7 +161,7 @@ func (o *ocpp) addAnchor(now unit.Instant) {
 	if o.status.Ocpp.LacksClock {
 		o.clockMissingAt = now
 	}
-	o.anchors.add(added, o.depot.Authority.GetClock().ConfirmedAt)
+	o.anchors.add(added, o.depot.Clock.GetConfirmedAt())
 }
 
 // readDemand keeps the known demand until the charger has reported on this connection.
@@ -192,7 +186,7 @@ func (o *ocpp) readDemand() {
 }
 
 func (o *ocpp) readAcceptance(now unit.Instant) {
-	a, status := o.depot.Authority, o.status
+	a, status := o.Authority, o.status
 	sequence := unit.Sequence(status.Sequence)
 	if sequence == 0 {
 		return
@@ -203,19 +197,12 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 	if status.Epoch != o.accepted.GetEpoch() || status.Sequence != o.accepted.GetSequence() {
 		o.accepted = status
 		if o.RuleVersion = unit.Revision(status.RuleVersion); isOwn {
-			a.Acknowledge(now, o.Index, sequence)
+			a.Acknowledge(now, sequence)
 			o.unacceptedSince = unit.DistantFuture
 		}
 	}
-	if !isOwn || sequence < o.awaitedSequence || !o.IsAwaiting() {
-		return
-	}
-	o.recordAnswer(now)
-	if sequence >= o.lease.sequence {
-		o.stopAwaiting()
-	} else {
-		o.State = Awaiting
-		o.awaitedSince, o.awaitedSequence, o.unacceptedSince = o.lease.issuedAt, o.lease.sequence, o.lease.issuedAt
+	if isOwn && o.recordAcknowledgement(now, sequence, o.lease.sequence, o.lease.issuedAt) && o.IsAwaiting() {
+		o.unacceptedSince = o.lease.issuedAt
 	}
 }
 
@@ -234,8 +221,7 @@ func (o *ocpp) readRefusal(now unit.Instant) {
 	o.refusal = refusal
 	isOfLatest := o.isOwn(refusal.Epoch) && unit.Sequence(refusal.Sequence) == o.lease.sequence
 	if isOfLatest && o.retryAt == unit.DistantFuture && !o.needsGrant {
-		o.stopAwaiting()
-		o.State = Silent
+		o.endExchange(Silent)
 		o.retryDelay = min(max(2*o.retryDelay, minRetryDelay), maxRetryDelay)
 		o.retryAt = now.Add(o.retryDelay)
 	}
@@ -268,7 +254,7 @@ func (o *ocpp) Advance(now unit.Instant) (needsService bool) {
 // getProbeTime returns when a clock reading is overdue. Nothing else would show that an
 // idle charger's gateway has stopped.
 func (o *ocpp) getProbeTime() unit.Instant {
-	if o.State != Current || !o.IsConnected || o.frame == nil {
+	if o.state != Current || !o.IsConnected || o.frame == nil {
 		return unit.DistantFuture
 	}
 	period := time.Duration(o.getConfig().OCPP.GetReadingPeriodSeconds()) * time.Second

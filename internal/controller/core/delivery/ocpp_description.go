@@ -20,7 +20,7 @@ func (o *ocpp) Describe() Description {
 	switch {
 	case o.hasLostProfiles():
 		description.UncontrolledReason = "it may lose its profiles again, and no admin has reset it since"
-	case o.depot.Authority.IsConfigured(o.Index) || o.getConfig().Draining && o.status == nil:
+	case o.Authority.IsConfigured() || o.getConfig().Draining && o.status == nil:
 	default:
 		description.UncontrolledReason = cmp.Or(o.distrust, "its guard profile has not been installed")
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -26,7 +25,7 @@ const (
 
 // ocppLease is the latest grant.
 type ocppLease struct {
-	terms    authority.Terms
+	terms    ledger.Profile
 	anchor   anchor
 	sequence unit.Sequence
 	issuedAt unit.Instant
@@ -56,26 +55,31 @@ func getPeriodHold(config *layout.Charger, delay time.Duration) time.Duration {
 
 // Serve implements Machine.
 func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
-	a := o.depot.Authority
-	if !o.IsConnected || !a.IsBound(o.Index) || !a.IsFenced(o.Index) {
+	a := o.Authority
+	if !o.IsConnected || !a.IsBound() || !a.IsFenced() {
 		return
 	}
 	defer o.updateDeadline()
 	o.depot.NeedsRationing = o.depot.NeedsRationing || o.needsRation()
 	o.sendSessionPolicy()
-	from := o.anchors.confirm(a.GetClock().ConfirmedAt)
-	a.SetClockMissing(now, o.Index, from.receivedAt <= o.clockMissingAt)
+	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
+	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	allowedAmps := o.clampLimit(now, limitAmps)
-	if allowedAmps < limitAmps && o.awaitsHeadroom(now) || o.awaitsFallbackCeiling(now) {
+	if allowedAmps < limitAmps && o.awaitsHeadroom(now, allowedAmps) || o.awaitsFallbackCeiling(now) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
+	if o.wouldStopForWrite(allowedAmps, &terms) {
+		return
+	}
 	lane := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now))
-	granted := o.lease.terms.ApplySteps(o.getImminentTime(now))
+	granted := o.lease.terms
+	granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
+	granted.HeldUntil = terms.HeldUntil
 	// Only a cut goes to a charger that has just refused a grant.
-	hasChanged := !terms.IsEqual(granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
+	hasChanged := !terms.IsEqual(&granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
 	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
-	mayRelease := a.IsTrusted(o.Index) && !o.lease.isTrusted
+	mayRelease := a.IsTrusted() && !o.lease.isTrusted
 	isDue := o.needsGrant || hasChanged || (needsSetup || mayRelease) && o.retryAt == unit.DistantFuture
 	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
 		return
@@ -89,14 +93,18 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut
 // until the other chargers' answers have freed their ceilings. A pending cap never waits.
-func (o *ocpp) awaitsHeadroom(now unit.Instant) bool {
-	a, timeout := o.depot.Authority, o.depot.Config.AcknowledgementTimeout
-	if o.frame != nil || a.IsUnderPendingCap(o.Index) {
+func (o *ocpp) awaitsHeadroom(now unit.Instant, allowedAmps unit.Amps) bool {
+	a, timeout := o.Authority, o.depot.Config.AcknowledgementTimeout
+	if o.frame != nil || a.IsUnderPendingCap() {
 		return false
 	}
-	if o.accepted == nil && a.IsConfigured(o.Index) {
+	if o.accepted == nil && a.IsConfigured() {
 		// The gateway has changed too, so the others may still be reconnecting.
 		timeout += reconnectSpread
+	}
+	if allowedAmps == 0 && o.GrantedAmps > 0 && a.IsConfigured() {
+		// The grant would stop the vehicle, so it also waits for slow and settling neighbours (P8).
+		timeout += maxAnswerTime
 	}
 	return now.Sub(o.connectedAt) < timeout
 }
@@ -104,28 +112,28 @@ func (o *ocpp) awaitsHeadroom(now unit.Instant) bool {
 // awaitsFallbackCeiling holds back a leased charger's first grant without a clock. Its limit
 // is also its fallback, so it would be a needless cut until the store has that ceiling.
 func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
-	a := o.depot.Authority
-	isWaiting := now < o.clockMissingAt.Add(maxCeilingDelay) && a.GetCeiling(o.Index) < min(a.GetGoal(o.Index).TargetAmps, o.GrantedAmps)
+	a := o.Authority
+	isWaiting := now < o.clockMissingAt.Add(maxCeilingDelay) && a.GetCeiling() < min(a.GetGoal().TargetAmps, o.GrantedAmps)
 	o.needsGrant = o.needsGrant || isWaiting
 	return isWaiting
 }
 
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
-	a, config := o.depot.Authority, o.getConfig()
+	a, config := o.Authority, o.getConfig()
 	// A charger that accepts nothing must not hold current for ever.
 	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
-		limitAmps = min(limitAmps, a.GetFallbackExposure(o.Index))
+		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
-	limitAmps = min(limitAmps, a.GetCeiling(o.Index), o.ration.maxAmps)
-	return a.RoundToMinimum(o.Index, a.ClampUnknownLimit(o.Index, limitAmps, max(o.getKnownAmps(now), o.ration.freeAmps)))
+	limitAmps = min(limitAmps, a.GetCeiling(), o.ration.maxAmps)
+	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.ration.freeAmps)))
 }
 
-func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) authority.Terms {
-	terms := o.depot.Authority.Offer(o.Index, limitAmps, from.receivedAt.Add(GetHold(o.getConfig())))
+func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) ledger.Profile {
+	terms := o.Authority.Offer(limitAmps, from.receivedAt.Add(GetHold(o.getConfig())), false)
 	if len(terms.Steps) == 0 {
 		return terms
 	}
-	terms = terms.ApplySteps(o.getImminentTime(now))
+	terms.TakeSteps(o.getImminentTime(now), unit.DistantPast)
 	terms.Steps = mergeSteps(terms.Steps, time.Duration(o.encoding.GetReadingPeriodSeconds())*time.Second)
 	return terms
 }
@@ -138,16 +146,16 @@ func mergeSteps(steps []ledger.Step, readingPeriod time.Duration) []ledger.Step 
 		return steps
 	}
 	last, next := len(steps)-1, 1
-	for next < last && steps[next].StartsAt.Sub(steps[0].StartsAt) <= readingPeriod {
+	for next < last && steps[next].From.Nominal.Sub(steps[0].From.Nominal) <= readingPeriod {
 		next++
 	}
-	return []ledger.Step{{StartsAt: steps[0].StartsAt, Amps: steps[next-1].Amps}, {StartsAt: steps[next].StartsAt, Amps: steps[last].Amps}}
+	return []ledger.Step{ledger.NewStep(steps[0].From, steps[next-1].Amps), ledger.NewStep(steps[next].From, steps[last].Amps)}
 }
 
 // getImminentTime returns the store time up to which steps count as taken. A step is
 // early by its hold, and by the margin for drift since the renewal before.
-func (o *ocpp) getImminentTime(now unit.Instant) unit.StoreTime {
-	return o.depot.Authority.GetClock().GetStoreTime(now.Add(getStepLead(o.getConfig()) + o.answerTime))
+func (o *ocpp) getImminentTime(now unit.Instant) ledger.Breakpoint {
+	return ledger.Breakpoint{Nominal: o.depot.Clock.GetStoreTime(now.Add(getStepLead(o.getConfig()) + o.answerTime))}
 }
 
 func getStepLead(config *layout.Charger) time.Duration {
@@ -179,7 +187,7 @@ func (o *ocpp) needsRenewal(now unit.Instant) bool {
 
 // getProfileFallback is below that of terms for a charger whose lease is not relied on.
 // It gets one all the same.
-func (o *ocpp) getProfileFallback(terms *authority.Terms) unit.Amps {
+func (o *ocpp) getProfileFallback(terms *ledger.Profile) unit.Amps {
 	return min(terms.FallbackAmps, o.getConfig().FallbackAmps)
 }
 
@@ -190,20 +198,21 @@ func (o *ocpp) isLive(now unit.Instant, from anchor) bool {
 // sendGrant reports false if no anchor can carry the grant yet. Unless isDue, it is a
 // renewal, which waits for the newest anchor and for a periodic confirmation.
 func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, isDue bool) (isSent bool) {
-	a := o.depot.Authority
-	from := o.anchors.confirm(a.GetClock().ConfirmedAt)
+	a := o.Authority
+	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	isUsable := o.isLive(now, from) && (isDue || from != o.lease.anchor)
-	if !isUsable || !a.AllowsLease(o.Index, limitAmps, from.receivedAt.Add(GetHold(o.getConfig()))) {
+	if !isUsable || !a.AllowsLease(limitAmps, from.receivedAt.Add(GetHold(o.getConfig()))) {
 		o.depot.Unanchored.Add(o.Index)
 		o.depot.NeedsConfirmation = o.depot.NeedsConfirmation || isDue && o.anchors.unconfirmed != anchor{}
 		return false
 	}
 	terms := o.offerTerms(now, limitAmps, from)
 	grant, reservation := o.buildGrant(now, terms, from)
-	epoch, sequence := a.Issue(o.Index, reservation, from.receivedAt)
+	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
+	grant.RequiresIdle = a.IsTrusted() && o.requiresIdle(terms.LimitAmps, lane)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
-	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(o.Index), o.needsGuard}
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.ration.recordGrant(terms.LimitAmps)
 	o.awaitSequence(sequence)
@@ -212,8 +221,8 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 }
 
 // buildGrant puts terms on the charger's clock, and on the owner's for the ledger.
-func (o *ocpp) buildGrant(now unit.Instant, terms authority.Terms, from anchor) (*chargerpb.Grant, ledger.Reservation) {
-	a, config := o.depot.Authority, o.getConfig()
+func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (*chargerpb.Grant, ledger.Profile) {
+	a, config := o.Authority, o.getConfig()
 	grant := &chargerpb.Grant{
 		RuleVersion:  uint64(o.depot.Revision),
 		LimitAmps:    int32(terms.LimitAmps),
@@ -235,15 +244,16 @@ func (o *ocpp) buildGrant(now unit.Instant, terms authority.Terms, from anchor) 
 	if o.status.Ocpp.Handover == nil {
 		grant.Ocpp.Handover = o.getHandover()
 	}
-	reservation := ledger.Reservation{LimitAmps: terms.LimitAmps, FallbackAmps: terms.FallbackAmps, HeldUntil: from.receivedAt.Add(GetHold(config))}
+	reservation := terms
+	reservation.Steps = nil
 	for _, step := range terms.Steps {
 		// The hold of the period before must have ended when the cap starts.
-		delay := a.GetClock().GetTimeUntil(from.receivedAt, step.StartsAt)/103*100 - getClockMargin(config)
+		delay := o.depot.Clock.GetTimeUntil(from.receivedAt, step.From.Nominal)/103*100 - getClockMargin(config)
 		heldUntil := from.receivedAt.Add(getPeriodHold(config, delay))
-		if a.KeepsLimit(o.Index) {
+		if a.KeepsLimit() {
 			heldUntil = unit.DistantFuture
 		}
-		reservation.Steps = append(reservation.Steps, ledger.HeldStep{Step: step, HeldUntil: heldUntil})
+		reservation.Steps = append(reservation.Steps, ledger.Step{From: step.From, Latest: heldUntil, Amps: step.Amps})
 		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: from.clock + delay.Microseconds(), MaxAmps: int32(step.Amps)})
 	}
 	return grant, reservation

@@ -12,7 +12,7 @@ import (
 
 func TestMergedStepsLeaveTimeToReplaceTheLowest(t *testing.T) {
 	newStep := func(delay time.Duration, amps unit.Amps) ledger.Step {
-		return ledger.Step{StartsAt: unit.StoreTime(0).Add(delay), Amps: amps}
+		return ledger.NewStep(ledger.Breakpoint{Nominal: unit.StoreTime(0).Add(delay)}, amps)
 	}
 	first, far := newStep(time.Minute, 22), newStep(10*time.Hour, 0)
 	for name, test := range map[string]struct{ steps, expected []ledger.Step }{

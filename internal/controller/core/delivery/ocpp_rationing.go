@@ -3,6 +3,7 @@ package delivery
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -59,7 +60,7 @@ func (o *ocpp) ignoresGrants() bool {
 // One refusal may be a failed write, so it takes two.
 func (o *ocpp) isUnlimited() bool {
 	keepsRefusing := o.refusal != nil && (o.refusal.IsUnsupported || o.retryDelay > minRetryDelay || o.ration.refusesSessions)
-	return keepsRefusing || o.ignoresGrants() || o.depot.Authority.IsOverdrawing(o.Index) && !o.hasLostProfiles()
+	return keepsRefusing || o.ignoresGrants() || o.Authority.IsOverdrawing() && !o.hasLostProfiles()
 }
 
 // isLimitable reports whether the charger counts at its hardware maximum, but seems to follow its limits.
@@ -98,13 +99,14 @@ type rationing struct {
 	*Depot
 	now        unit.Instant
 	limits     *policy.Policy
+	authority  *authority.Authority
 	getMachine func(index int) Machine
 	stations   []*ocpp
 }
 
 // Ration updates the rations of all OCPP chargers, and adds those that Serve is due for to changed.
-func (d *Depot) Ration(now unit.Instant, limits *policy.Policy, getMachine func(index int) Machine, changed *layout.ChargerList) {
-	r := rationing{Depot: d, now: now, limits: limits, getMachine: getMachine}
+func (d *Depot) Ration(now unit.Instant, a *authority.Authority, limits *policy.Policy, getMachine func(index int) Machine, changed *layout.ChargerList) {
+	r := rationing{Depot: d, now: now, limits: limits, authority: a, getMachine: getMachine}
 	var previous []ration
 	for index := range d.Layout.Chargers {
 		if o, isOCPP := getMachine(index).(*ocpp); isOCPP {
@@ -145,10 +147,10 @@ func (o *ocpp) getLowest(values layout.Counters) unit.Amps {
 
 // getFixedAmps returns what a charger goes on drawing if it follows no further limit.
 func (r *rationing) getFixedAmps(index int) unit.Amps {
-	if r.Authority.IsOverdrawing(index) {
-		return r.Authority.GetExposure(index)
+	if r.authority.GetCharger(index).IsOverdrawing() {
+		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	}
-	return r.Authority.GetStandingLimit(index)
+	return r.authority.GetCharger(index).GetAccount().GetStandingLimit()
 }
 
 // lowerLimitable makes room for the chargers that follow no limit. The planner does that only
@@ -158,14 +160,14 @@ func (r *rationing) lowerLimitable() {
 		if o != nil && o.isUnlimited() {
 			return r.getFixedAmps(index)
 		}
-		return r.Authority.GetGoal(index).TargetAmps
+		return r.authority.GetCharger(index).GetGoal().TargetAmps
 	})
 	for _, o := range r.stations {
 		o.ration.maxAmps = unit.Unlimited
 	}
 	for _, mayPause := range []bool{false, true} {
 		for _, o := range r.stations {
-			excessAmps, goal := -o.getLowest(headroom), r.Authority.GetGoal(o.Index)
+			excessAmps, goal := -o.getLowest(headroom), o.Authority.GetGoal()
 			if excessAmps <= 0 || !o.isLimitable() {
 				continue
 			}
@@ -184,14 +186,14 @@ func (r *rationing) shareAmongUnguarded() {
 		if o != nil && o.lacksOnlyGuard() {
 			return o.getDrawBound(r.now)
 		}
-		return r.Authority.GetExposure(index)
+		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	})
 	for _, o := range r.stations {
-		if o.ration.freeAmps = 0; !o.lacksOnlyGuard() || !o.IsConnected || r.Authority.IsUnconfirmed() {
+		if o.ration.freeAmps = 0; !o.lacksOnlyGuard() || !o.IsConnected || r.authority.IsUnconfirmed() {
 			continue
 		}
 		drawAmps := o.getDrawBound(r.now)
-		o.ration.freeAmps = min(drawAmps+o.getLowest(headroom), r.Authority.GetGoal(o.Index).TargetAmps)
+		o.ration.freeAmps = min(drawAmps+o.getLowest(headroom), o.Authority.GetGoal().TargetAmps)
 		headroom.Add(o.getConfig(), -max(o.ration.freeAmps-drawAmps, 0))
 	}
 }
@@ -200,7 +202,7 @@ func (r *rationing) shareAmongUnguarded() {
 // and admits another only into current that is free already.
 func (r *rationing) admitSessions() {
 	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
-		if o != nil && (o.isLimitable() || o.isUnlimited() && o.IsConnected) || r.getMachine(index).GetProgress().State != Silent {
+		if o != nil && (o.isLimitable() || o.isUnlimited() && o.IsConnected) || r.getMachine(index).GetProgress().state != Silent {
 			return 0
 		}
 		return r.getFixedAmps(index)
@@ -234,11 +236,11 @@ func (r *rationing) admitCandidates(candidates []*ocpp) {
 		case o != nil && o.IsConnected && o.ration.refusesSessions && o.getActivity() != activityRunning:
 			return 0
 		}
-		return r.Authority.GetExposure(index)
+		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	}
 	headroom := r.computeHeadroom(getDrawAmps)
 	for _, o := range candidates {
-		r.admitSession(o, headroom, r.Authority.GetExposure(o.Index)-getDrawAmps(o.Index, o))
+		r.admitSession(o, headroom, o.Authority.GetAccount().GetExposure()-getDrawAmps(o.Index, o))
 	}
 }
 

@@ -54,7 +54,7 @@ type suspicion struct {
 // loadMemory starts from what earlier owners have stored.
 func (o *ocpp) loadMemory(now unit.Instant) {
 	o.memory = &chargerpb.OcppMemory{}
-	if err := o.memory.UnmarshalVT(o.depot.Authority.GetMemory(o.Index)); err != nil {
+	if err := o.memory.UnmarshalVT(o.Authority.GetMemory()); err != nil {
 		panic(fmt.Sprintf("charger %s: decode ocpp_memory: %v", o.getConfig().ID, err))
 	}
 	o.handover, o.setupAllowedAt = o.memory.Handover, unit.DistantPast
@@ -108,7 +108,7 @@ func (o *ocpp) recordFirmware(connectionID uint64, version string) {
 
 func (o *ocpp) storeMemory() {
 	encoded, _ := o.memory.MarshalVT() // The generated code has no failing path for this message.
-	o.depot.Authority.SetMemory(o.Index, encoded)
+	o.Authority.SetMemory(encoded)
 }
 
 // handleBoot takes the Status of a charger that executes no call until its boot is accepted.
@@ -120,7 +120,7 @@ func (o *ocpp) handleBoot(now unit.Instant, route Route, status *chargerpb.Statu
 
 // acceptBoot waits for the store, because a charger reports its firmware only until it is accepted (O9).
 func (o *ocpp) acceptBoot() {
-	if o.bootAcceptance != nil && o.depot.Authority.IsMemoryStored(o.Index) {
+	if o.bootAcceptance != nil && o.Authority.IsMemoryStored() {
 		o.notifyGateway(o.bootRoute, &chargerpb.Downlink{OcppBootAcceptance: o.bootAcceptance})
 		o.bootAcceptance = nil
 	}
@@ -128,16 +128,16 @@ func (o *ocpp) acceptBoot() {
 
 // updateTrust ends or begins the time for which the charger counts at its hardware maximum (O6).
 func (o *ocpp) updateTrust(now unit.Instant) {
-	a, reported := o.depot.Authority, o.status.Ocpp
-	if reported.IsSetUp || reported.SetupFailure != "" || a.IsConfigured(o.Index) {
+	a, reported := o.Authority, o.status.Ocpp
+	if reported.IsSetUp || reported.SetupFailure != "" || a.IsConfigured() {
 		o.setupFailure, o.abortedSetupCount = reported.SetupFailure, 0
 	}
 	if reported.HasLostGuard {
 		o.requireSetup(now)
 	}
 	o.applyMemory(now)
-	if !a.IsConfigured(o.Index) && o.distrust == "" && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
-		a.RecordSetup(o.Index)
+	if !a.IsConfigured() && o.distrust == "" && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
+		a.RecordSetup()
 	}
 	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
 	o.checkProfiles(now)
@@ -151,7 +151,7 @@ func (o *ocpp) recordAbortedSetup(now unit.Instant) {
 }
 
 func (o *ocpp) allowsSetup(now unit.Instant) bool {
-	return now >= o.setupAllowedAt && o.depot.Authority.AllowsSetup(o.Index)
+	return now >= o.setupAllowedAt && o.Authority.AllowsSetup()
 }
 
 // applyMemory acts on what is known of the device, whether or not it is connected.
@@ -167,14 +167,14 @@ func (o *ocpp) applyMemory(now unit.Instant) {
 }
 
 func (o *ocpp) requireSetup(now unit.Instant) {
-	if a := o.depot.Authority; a.IsConfigured(o.Index) {
-		a.CountAtHardwareMax(now, o.Index)
+	if a := o.Authority; a.IsConfigured() {
+		a.CountAtHardwareMax(now)
 	}
 }
 
 // findDistrust returns why the charger's profiles are not relied on, or "".
 func (o *ocpp) findDistrust() string {
-	model, isConfigured := o.getConfig().OCPP, o.depot.Authority.IsConfigured(o.Index)
+	model, isConfigured := o.getConfig().OCPP, o.Authority.IsConfigured()
 	hasOtherFirmware := model.FirmwareVersion != "" && o.memory.FirmwareVersion != model.FirmwareVersion
 	switch {
 	case model.Trust == topology.TrustUncontrolled:
@@ -200,16 +200,16 @@ func (o *ocpp) hasUndeclaredConnector() bool {
 
 // hasLostProfiles is true until an admin's reset.
 func (o *ocpp) hasLostProfiles() bool {
-	return o.memory.HasLostProfiles && o.depot.Authority.IsOverdrawing(o.Index)
+	return o.memory.HasLostProfiles && o.Authority.IsOverdrawing()
 }
 
 // checkProfiles compares the limit in the latest reading with those that were sent (O9). Many
 // models compute that limit wrongly, so it proves a loss only if rewriting the lease corrects it.
 func (o *ocpp) checkProfiles(now unit.Instant) {
-	a, config := o.depot.Authority, o.getConfig()
+	a, config := o.Authority, o.getConfig()
 	shownAmps, isShown := o.getShownLimit()
-	wasConfigured, acceptedAmps := a.IsConfigured(o.Index), unit.Amps(o.status.LimitAmps)
-	isExcessive := isShown && shownAmps > max(acceptedAmps, min(a.GetExposure(o.Index), o.getDrawBound(now)))
+	wasConfigured, acceptedAmps := a.IsConfigured(), unit.Amps(o.status.LimitAmps)
+	isExcessive := isShown && shownAmps > max(acceptedAmps, min(a.GetAccount().GetExposure(), o.getDrawBound(now)))
 	if o.status.Ocpp.HasRebooted && (!isShown || isExcessive || shownAmps >= config.HardwareMaxAmps) {
 		o.needsGuard = true
 	}
@@ -222,7 +222,7 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 		o.suspicion, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
 		if !o.showsWrongLimit && shownAmps < suspected.shownAmps && suspected.wasConfigured {
 			// It may do so again while it is cut off, so a new guard does not restore its trust.
-			a.RecordOverdraw(now, o.Index)
+			a.RecordOverdraw(now)
 			o.requireSetup(now)
 			o.memory.HasLostProfiles = true
 			o.storeMemory()
@@ -241,7 +241,7 @@ func (o *ocpp) getShownLimit() (amps unit.Amps, isShown bool) {
 
 // isReadingRecent is false if the reading may show a lease that has been released since.
 func (o *ocpp) isReadingRecent(now unit.Instant) bool {
-	clock := o.depot.Authority.GetClock()
+	clock := o.depot.Clock
 	return clock.IsKnown() && clock.GetStoreTime(now).ToTime().Sub(time.Unix(o.status.Ocpp.Anchor, 0)).Abs() < getClockMargin(o.getConfig())
 }
 

@@ -1,11 +1,14 @@
 package delivery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -32,8 +35,9 @@ const (
 
 // Progress is the state that all protocols share. The reconciler reads the exported fields.
 type Progress struct {
+	// An edit of the depot replaces Index and Authority.
 	Index       int
-	State       State
+	Authority   *authority.Charger
 	IsConnected bool
 	Demand      allocator.Demand
 	// Reported and RuleVersion are from the newest Status.
@@ -47,6 +51,8 @@ type Progress struct {
 	// Deadline is when Machine.Advance is due.
 	Deadline unit.Instant
 
+	// Only this file assigns state.
+	state State
 	depot *Depot
 	route Route
 	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
@@ -55,7 +61,9 @@ type Progress struct {
 	answerTime time.Duration
 	// isAnswerTimeUncertain is set if it was measured across a resend, and so may include a loss.
 	isAnswerTimeUncertain bool
-	heardAt               unit.Instant
+	// usualAnswerTime is the shorter of the last two, because a single one may include an outage.
+	usualAnswerTime time.Duration
+	heardAt         unit.Instant
 	outstanding
 }
 
@@ -80,13 +88,13 @@ type outstanding struct {
 	isProbe bool
 }
 
-func newProgress(depot *Depot, now unit.Instant, index int) Progress {
-	stored := depot.Authority.GetGoal(index)
-	p := Progress{Index: index, State: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now}
+func newProgress(depot *Depot, now unit.Instant, index int, charger *authority.Charger) Progress {
+	stored := charger.GetGoal()
+	p := Progress{Index: index, Authority: charger, state: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now}
 	p.stopAwaiting()
 	if stored.IsResponsive {
 		// The charger keeps its share while it has time to reach this owner, so a takeover changes no target.
-		p.State = Awaiting
+		p.state = Awaiting
 		p.awaitedSince, p.repeatedAt = now, now
 	}
 	return p
@@ -95,6 +103,21 @@ func newProgress(depot *Depot, now unit.Instant, index int) Progress {
 // GetProgress implements Machine.
 func (p *Progress) GetProgress() *Progress {
 	return p
+}
+
+// GetState returns how the charger keeps up.
+func (p *Progress) GetState() State {
+	return p.state
+}
+
+func (p *Progress) getConfig() *layout.Charger {
+	return &p.depot.Layout.Chargers[p.Index]
+}
+
+// IsFast reports whether the charger can follow grants that last a few seconds, as those under a reading do.
+func (p *Progress) IsFast() bool {
+	config := p.getConfig()
+	return config.OCPP == nil && config.Settle == 0 && p.usualAnswerTime <= p.depot.Config.AcknowledgementTimeout
 }
 
 // IsSlow reports whether the charger is known to take long, whether its link or its firmware is the cause.
@@ -114,20 +137,26 @@ func (p *Progress) HandleDetach(route Route) {
 	}
 	p.IsConnected = false
 	// An unfenced charger has until its fence is overdue to reconnect.
-	if p.depot.Authority.IsFenced(p.Index) {
-		p.State = Silent
+	if p.Authority.IsFenced() {
+		p.state = Silent
 	}
 }
 
 // RequestProbe makes the next Serve repeat the latest frame, if nothing awaits an answer.
 func (p *Progress) RequestProbe() (needsService bool) {
-	needsService = p.State == Current && p.IsConnected
+	needsService = p.state == Current && p.IsConnected
 	p.isResendDue = p.isResendDue || needsService
 	return needsService
 }
 
 func (p *Progress) stopAwaiting() {
 	p.outstanding = outstanding{frame: p.frame, awaitedSequence: p.awaitedSequence, awaitedSince: unit.DistantFuture, repeatedAt: unit.DistantFuture, resendAt: unit.DistantFuture}
+}
+
+// endExchange gives up the outstanding frame, which can no longer be answered.
+func (p *Progress) endExchange(state State) {
+	p.state = state
+	p.stopAwaiting()
 }
 
 // useRoute makes route the charger's, and reports whether it is a new one.
@@ -139,8 +168,8 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 	if !p.IsConnected {
 		// An unfenced charger stays Silent until it answers. Otherwise each takeover
 		// would restart the hold of one whose downlink is dead.
-		if p.State != Silent || p.depot.Authority.IsFenced(p.Index) {
-			p.State = Current
+		if p.state != Silent || p.Authority.IsFenced() {
+			p.state = Current
 		}
 		p.stopAwaiting()
 	}
@@ -162,12 +191,45 @@ func (p *Progress) recordAnswer(now unit.Instant) {
 		p.depot.roundTrips.addSample(p.route.GatewayID, p.awaitedSince, roundTrip)
 	}
 	if p.IsAwaiting() && !p.isProbe {
-		if p.isAnswerTimeUncertain {
+		if p.usualAnswerTime = min(roundTrip, cmp.Or(p.answerTime, roundTrip)); p.isAnswerTimeUncertain {
 			p.answerTime = 0
 		}
-		p.answerTime, p.isAnswerTimeUncertain = max(roundTrip, p.answerTime/2), p.hasRepeated
+		p.answerTime, p.isAnswerTimeUncertain = max(roundTrip, p.answerTime/2, time.Nanosecond), p.hasRepeated
 	}
-	p.State = Current
+	p.state = Current
+}
+
+// recordAcknowledgement takes the sequence that the charger has in force, and reports whether it was
+// awaited. The latest grant has latestSequence, and was issued at issuedAt.
+func (p *Progress) recordAcknowledgement(now unit.Instant, sequence, latestSequence unit.Sequence, issuedAt unit.Instant) (isAnswer bool) {
+	if !p.IsAwaiting() || sequence < p.awaitedSequence {
+		return false
+	}
+	if p.recordAnswer(now); sequence >= latestSequence {
+		p.stopAwaiting()
+	} else {
+		p.state, p.awaitedSince, p.awaitedSequence = Awaiting, issuedAt, latestSequence
+	}
+	return true
+}
+
+// checkLiveness moves a charger that does not answer towards Silent.
+func (p *Progress) checkLiveness(now unit.Instant) {
+	isUrgent := p.Authority.IsUnderPendingCap()
+	lateTimeout, silenceTimeout := p.getTimeouts(isUrgent)
+	switch {
+	case p.state == Awaiting && now.Sub(p.awaitedSince) >= lateTimeout:
+		p.state = Late
+		if isUnusual := now.Sub(p.awaitedSince) > p.answerTime*3/2; isUnusual {
+			p.isResendDue = p.isResendDue || p.repeatedAt == unit.DistantFuture
+			p.depot.NeedsProbes = p.depot.NeedsProbes || isUrgent
+		}
+	case p.state == Late && now.Sub(p.getSilenceStart()) >= max(silenceTimeout, 2*p.answerTime):
+		p.state = Silent
+	case p.state == Late && now.Sub(p.awaitedSince) >= 2*max(maxAnswerTime, p.answerTime):
+		// A slow charger's periodic Status passes for the answer to a repetition even if its downlink is dead.
+		p.state = Silent
+	}
 }
 
 // send queues a new frame.
@@ -184,8 +246,8 @@ func (p *Progress) repeat(now unit.Instant, lane wire.Lane) {
 }
 
 func (p *Progress) queueFrame(now unit.Instant, lane wire.Lane, isRepetition bool) {
-	if p.State == Current {
-		p.State = Awaiting
+	if p.state == Current {
+		p.state = Awaiting
 	}
 	p.awaitedSince = min(p.awaitedSince, now)
 	p.lane, p.lastSentAt, p.isResendDue = lane, now, false
@@ -199,11 +261,33 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 	}
 }
 
+// wouldStopForWrite reports whether terms stop a vehicle that may have limitAmps, only because the time of a step
+// ceiling has come before the write that replaces it, as after a jump of the store's clock (P8).
+func (p *Progress) wouldStopForWrite(limitAmps unit.Amps, terms *ledger.Profile) bool {
+	return terms.LimitAmps == 0 && min(limitAmps, p.GrantedAmps) > 0 && p.Authority.AwaitsStepCeilings() && !p.Authority.ExceedsSafetyCap()
+}
+
+// requiresIdle reports whether a vehicle that arrives while a grant of limitAmps is on its way
+// should void that grant. It would otherwise be stopped for a round trip (P8).
+func (p *Progress) requiresIdle(limitAmps unit.Amps, lane wire.Lane) bool {
+	return p.Demand.MaxAmps == 0 && limitAmps < p.Authority.GetAccount().GetStandingLimit() && lane != wire.Lane_LANE_SAFETY
+}
+
+// readDiscard follows a Status with this sequence, and reports whether it shows a vehicle that voids the latest grant.
+func (p *Progress) readDiscard(sequence uint64) (isDiscarded bool) {
+	grant := p.frame.GetGrant()
+	if isDiscarded = grant.GetRequiresIdle() && p.Demand.MaxAmps > 0 && sequence < grant.Sequence; isDiscarded {
+		p.GrantedAmps = p.Reported.LimitAmps
+		p.Authority.RecordDiscard()
+	}
+	return isDiscarded
+}
+
 func (p *Progress) chooseLane(limitAmps unit.Amps, isNearExpiry bool) wire.Lane {
-	a := p.depot.Authority
-	isCut := limitAmps < a.GetExposure(p.Index)
+	a := p.Authority
+	isCut := limitAmps < a.GetAccount().GetExposure()
 	switch {
-	case isCut && a.ExceedsSafetyCap(p.Index):
+	case isCut && a.ExceedsSafetyCap():
 		return wire.Lane_LANE_SAFETY
 	case isCut, isNearExpiry:
 		return wire.Lane_LANE_CUT

@@ -20,6 +20,10 @@ const (
 	unconfirmedUrgentTimeout = 150 * time.Millisecond
 	congestedUrgentTimeout   = 500 * time.Millisecond
 
+	// minSilenceTimeout applies unless a safety cap waits, because vehicles may be paused to leave room
+	// for a silent charger (P8). It outlasts a retransmission by TCP, and still enforces a cap within 1 s.
+	minSilenceTimeout = 600 * time.Millisecond
+
 	maxResendDelay = 2 * time.Second
 	// earlyResendDivisor gives 25 ms by default, within which a local network answers.
 	earlyResendDivisor = 4
@@ -30,9 +34,9 @@ const (
 	UrgentCheckPeriod = minUrgentTimeout / 3
 )
 
-// advance moves a charger that does not answer towards Silent, and reports whether a resend is due.
+// advance acts on the timeouts, and reports whether a resend is due.
 func (p *Progress) advance(now unit.Instant) (needsService bool) {
-	if p.State == Awaiting || p.State == Late {
+	if p.state == Awaiting || p.state == Late {
 		p.checkLiveness(now)
 	}
 	if now >= p.resendAt && p.holdsBackResend(now) {
@@ -44,27 +48,15 @@ func (p *Progress) advance(now unit.Instant) (needsService bool) {
 	return p.isResendDue && p.IsConnected
 }
 
-func (p *Progress) checkLiveness(now unit.Instant) {
-	// While a cap waits, a wrong verdict costs less than a late one.
-	isUrgent := p.depot.Authority.IsUnderPendingCap(p.Index)
-	lateTimeout, silenceTimeout := p.depot.Config.AcknowledgementTimeout, 2*p.depot.Config.AcknowledgementTimeout
-	if isUrgent {
-		lateTimeout = min(lateTimeout, p.getUrgentTimeout())
-		silenceTimeout = lateTimeout
+// getTimeouts shortens them while a cap waits, when a wrong verdict costs less than a late one.
+func (p *Progress) getTimeouts(isUrgent bool) (lateTimeout, silenceTimeout time.Duration) {
+	if lateTimeout = p.depot.Config.AcknowledgementTimeout; !isUrgent {
+		return lateTimeout, 2 * lateTimeout
 	}
-	switch {
-	case p.State == Awaiting && now.Sub(p.awaitedSince) >= lateTimeout:
-		p.State = Late
-		if isUnusual := now.Sub(p.awaitedSince) > p.answerTime*3/2; isUnusual {
-			p.isResendDue = p.isResendDue || p.repeatedAt == unit.DistantFuture
-			p.depot.NeedsProbes = p.depot.NeedsProbes || isUrgent
-		}
-	case p.State == Late && now.Sub(p.getSilenceStart()) >= max(silenceTimeout, 2*p.answerTime):
-		p.State = Silent
-	case p.State == Late && now.Sub(p.awaitedSince) >= 2*max(maxAnswerTime, p.answerTime):
-		// A slow charger's periodic Status passes for the answer to a repetition even if its downlink is dead.
-		p.State = Silent
+	if lateTimeout = min(lateTimeout, p.getUrgentTimeout()); p.Authority.IsUnderPendingSafetyCap() {
+		return lateTimeout, lateTimeout
 	}
+	return lateTimeout, max(2*lateTimeout, minSilenceTimeout)
 }
 
 // getSilenceStart returns since when an immediate answer has been due.
@@ -126,7 +118,7 @@ func (p *Progress) GetResendTime() unit.Instant {
 // getDeadline returns when advance is due. The timeouts of an unanswered frame depend
 // on the whole depot, so it is checked at every scan.
 func (p *Progress) getDeadline() unit.Instant {
-	if p.State == Awaiting || p.State == Late {
+	if p.state == Awaiting || p.state == Late {
 		return unit.DistantPast
 	}
 	return p.resendAt
@@ -134,7 +126,7 @@ func (p *Progress) getDeadline() unit.Instant {
 
 // GetEarliestTimeout returns an instant before which the outstanding frame is not overdue.
 func (p *Progress) GetEarliestTimeout() unit.Instant {
-	if p.State == Late {
+	if p.state == Late {
 		return p.getSilenceStart().Add(max(minUrgentTimeout, 2*p.answerTime))
 	}
 	return p.awaitedSince.Add(max(minUrgentTimeout, urgentRoundTripFactor*p.depot.roundTrips.getTypical()))

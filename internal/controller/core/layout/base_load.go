@@ -7,41 +7,30 @@ import (
 )
 
 // SumBaseLoad returns the current of loads other than chargers on each circuit and phase.
-// getReading returns a circuit's measured current on L1 to L3, or nil. A circuit without a
-// reading carries its MaxBaseLoadAmps, or the base load of its children if that is more.
-func (l *Layout) SumBaseLoad(getReading func(circuit int) []unit.Amps) Counters {
+// getReading returns a circuit's latest reading on L1 to L3, or nil. A circuit without a valid
+// one carries the highest of that reading, its MaxBaseLoadAmps and the base load of its children.
+func (l *Layout) SumBaseLoad(getReading func(circuit int) (amps []int32, isValid bool)) Counters {
 	baseLoad := l.NewCounters()
 	for _, circuit := range l.childrenFirst {
-		phases := l.GetPhases(baseLoad, circuit)
-		reading := getReading(circuit)
-		if reading != nil {
+		config, phases := &l.Circuits[circuit], l.GetPhases(baseLoad, circuit)
+		reading, isValid := getReading(circuit)
+		if isValid {
 			clear(phases)
 		}
 		for phase, amps := range reading {
 			// If all phases share a counter, the most loaded one counts.
-			phases[phase%len(phases)] = max(phases[phase%len(phases)], amps)
+			phases[phase%len(phases)] = max(phases[phase%len(phases)], unit.Amps(amps))
 		}
-		parent, hasParent := l.circuitIndexes[l.Circuits[circuit].ParentID]
 		for phase := range phases {
-			if reading == nil {
-				phases[phase] = max(phases[phase], l.Circuits[circuit].MaxBaseLoadAmps)
+			if !isValid {
+				phases[phase] = max(phases[phase], config.MaxBaseLoadAmps)
 			}
-			if hasParent {
-				l.GetPhases(baseLoad, parent)[phase] += phases[phase]
+			if config.parent != NoCircuit {
+				l.GetPhases(baseLoad, config.parent)[phase] += phases[phase]
 			}
 		}
 	}
 	return baseLoad
-}
-
-// SumMaxBaseLoad is SumBaseLoad without any reading.
-func (l *Layout) SumMaxBaseLoad() Counters {
-	return l.SumBaseLoad(func(int) []unit.Amps { return nil })
-}
-
-// HasBaseLoad reports whether any circuit has a max_base_load_amps.
-func (l *Layout) HasBaseLoad() bool {
-	return slices.ContainsFunc(l.Circuits, func(circuit Circuit) bool { return circuit.MaxBaseLoadAmps > 0 })
 }
 
 // orderChildrenFirst returns the circuits' indexes, each before that of its parent.

@@ -3,6 +3,7 @@
 package layout
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ const NoCircuit = -1
 
 // Layout is immutable. Sums of current are kept in counters, one for each
 // circuit and phase; a depot with only three-phase chargers needs just one for
-// each circuit.
+// each circuit. After those, each charger has a counter for its own caps.
 type Layout struct {
 	Circuits []Circuit
 	// Chargers is sorted by id, so index order is the allocator's tie-break.
@@ -26,6 +27,8 @@ type Layout struct {
 	ReserveStandby bool
 	// Voltage is between phase and neutral.
 	Voltage int32
+	// MaxBaseLoad is the base load without any reading.
+	MaxBaseLoad Counters
 
 	countersPerCircuit int
 	childrenFirst      []int
@@ -42,6 +45,8 @@ type Circuit struct {
 	MaxBaseLoadAmps unit.Amps
 	// Chargers lists every charger that counts on the circuit, at any depth.
 	Chargers []int
+
+	parent int
 }
 
 // Charger is a charger's configuration and its position in the tree.
@@ -71,6 +76,8 @@ type Charger struct {
 	Path []int
 	// Counters lists the counters of those circuits for the charger's phases.
 	Counters []int32
+	// AllCounters is Counters and then the charger's own.
+	AllCounters []int32
 }
 
 // New compiles a valid depot and its draining chargers.
@@ -93,7 +100,13 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 			l.Root = index
 		}
 	}
+	for index := range l.Circuits {
+		if l.Circuits[index].parent = NoCircuit; index != l.Root {
+			l.Circuits[index].parent = l.circuitIndexes[l.Circuits[index].ParentID]
+		}
+	}
 	l.childrenFirst = l.orderChildrenFirst()
+	l.MaxBaseLoad = l.SumBaseLoad(func(int) ([]int32, bool) { return nil, false })
 	for _, charger := range depot.Chargers {
 		l.addCharger(charger, l.findAncestors(charger.Circuit), false)
 	}
@@ -103,6 +116,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	slices.SortFunc(l.Chargers, func(a, b Charger) int { return strings.Compare(a.ID, b.ID) })
 	for index, charger := range l.Chargers {
 		l.chargerIndexes[charger.ID] = index
+		l.Chargers[index].AllCounters = slices.Insert(charger.Counters, len(charger.Counters), l.GetChargerCounter(index))
 		for _, circuit := range charger.Path {
 			l.Circuits[circuit].Chargers = append(l.Circuits[circuit].Chargers, index)
 		}
@@ -126,10 +140,8 @@ func countCountersPerCircuit(depot *wire.Depot, draining []*wire.DrainingCharger
 
 func (l *Layout) findAncestors(circuitID string) []int {
 	var path []int
-	for circuitID != "" {
-		index := l.circuitIndexes[circuitID]
+	for index := l.circuitIndexes[circuitID]; index != NoCircuit; index = l.Circuits[index].parent {
 		path = append(path, index)
-		circuitID = l.Circuits[index].ParentID
 	}
 	return path
 }
@@ -150,7 +162,7 @@ func (l *Layout) findRemainingCircuits(circuitIDs []string) []int {
 }
 
 func (l *Layout) addCharger(config *wire.Charger, path []int, draining bool) {
-	counters := make([]int32, 0, len(path)*l.countersPerCircuit)
+	counters := make([]int32, 0, len(path)*l.countersPerCircuit+1)
 	for _, circuit := range path {
 		for phase := range l.countersPerCircuit {
 			if config.PhaseMask&(1<<phase) != 0 {
@@ -195,8 +207,74 @@ func (l *Layout) GetCircuit(counter int32) int {
 	return int(counter) / l.countersPerCircuit
 }
 
+// GetChargerCounter returns the charger's own counter.
+func (l *Layout) GetChargerCounter(charger int) int32 {
+	return int32(len(l.Circuits)*l.countersPerCircuit + charger)
+}
+
+// FindCounterCharger is the inverse of GetChargerCounter.
+func (l *Layout) FindCounterCharger(counter int32) (charger int, exists bool) {
+	charger = int(counter - l.GetChargerCounter(0))
+	return charger, charger >= 0
+}
+
+// FindCounter returns the counter that has the same id and phase as a counter of another layout.
+func (l *Layout) FindCounter(other *Layout, counter int32) (found int32, exists bool) {
+	if charger, isCharger := other.FindCounterCharger(counter); isCharger {
+		charger, exists = l.FindCharger(other.Chargers[charger].ID)
+		return l.GetChargerCounter(charger), exists
+	}
+	circuit, exists := l.FindCircuit(other.Circuits[other.GetCircuit(counter)].ID)
+	return int32(circuit*l.countersPerCircuit + int(counter)%min(l.countersPerCircuit, other.countersPerCircuit)), exists
+}
+
+// GetCounterCount returns the number of counters, those of chargers included.
+func (l *Layout) GetCounterCount() int32 {
+	return l.GetChargerCounter(len(l.Chargers))
+}
+
+// GetFirstCounter returns the counter of a circuit's first phase.
+func (l *Layout) GetFirstCounter(circuit int) int32 {
+	return int32(circuit * l.countersPerCircuit)
+}
+
+// IterateCounters yields the counters of a circuit.
+func (l *Layout) IterateCounters(circuit int) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for phase := range l.countersPerCircuit {
+			if !yield(l.GetFirstCounter(circuit) + int32(phase)) {
+				return
+			}
+		}
+	}
+}
+
+// IterateChargers yields the chargers that count on a counter.
+func (l *Layout) IterateChargers(counter int32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if charger, exists := l.FindCounterCharger(counter); exists {
+			yield(charger)
+			return
+		}
+		phaseMask := uint32(1) << (int(counter) % l.countersPerCircuit)
+		for _, charger := range l.Circuits[l.GetCircuit(counter)].Chargers {
+			if l.Chargers[charger].PhaseMask&phaseMask != 0 && !yield(charger) {
+				return
+			}
+		}
+	}
+}
+
 // Counters holds one current for each circuit and phase of a Layout.
 type Counters []unit.Amps
+
+// Get returns 0 for the counter of a charger.
+func (c Counters) Get(counter int32) unit.Amps {
+	if int(counter) < len(c) {
+		return c[counter]
+	}
+	return 0
+}
 
 // NewCounters returns counters at 0 A.
 func (l *Layout) NewCounters() Counters {
@@ -206,6 +284,11 @@ func (l *Layout) NewCounters() Counters {
 // GetPhases returns the part of counters that belongs to a circuit.
 func (l *Layout) GetPhases(counters Counters, circuit int) []unit.Amps {
 	return counters[circuit*l.countersPerCircuit : (circuit+1)*l.countersPerCircuit]
+}
+
+// GetHighestPhase returns the highest current that counters has for a circuit.
+func (l *Layout) GetHighestPhase(counters Counters, circuit int) unit.Amps {
+	return slices.Max(l.GetPhases(counters, circuit))
 }
 
 // SetPhases sets the part of counters that belongs to a circuit.

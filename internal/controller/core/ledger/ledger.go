@@ -1,234 +1,156 @@
-// Package ledger accounts for every ampere that a depot's chargers may draw, now
-// or later, under what has been sent to them.
+// Package ledger is the one account of what a depot's chargers may draw, now or later,
+// under what has been sent to them. Grants, status and the cap history all read it.
 //
 // A charger's exposure is the highest of its reservations. A grant is reserved
 // before it is sent, released when a later one is in force, and shrinks at its
 // steps and when it expires. A disconnect releases nothing (S4).
+//
+// An Account evaluates those same reservations at different times:
+//
+//	GetExposure          until each is released   for headroom
+//	GetSteppedExposure   now                      for whether a cap holds
+//	GetExposureAt        at a later breakpoint    for step ceilings
+//	GetStanding          now, without settling    for whether a grant is an increase
 package ledger
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// Ledger holds the reservations and their sums. Chargers are layout indexes.
+// Ledger adds to a View the methods that change it. Chargers are layout indexes.
 type Ledger struct {
-	// Sums is the exposure on each circuit and phase. Callers only read it.
-	Sums layout.Counters
-	// WorstCaseSums is the same after all readings end. It is nil in a depot without max_base_load_amps.
-	WorstCaseSums layout.Counters
-
-	layout   *layout.Layout
-	accounts []account
-	// nextExpiry is no later than the next instant at which a reservation shrinks.
-	nextExpiry unit.Instant
-}
-
-type account struct {
-	exposureAmps  unit.Amps
-	fallbackAmps  unit.Amps
-	worstCaseAmps unit.Amps
-	// floorAmps is what the charger may draw whatever it is granted.
-	floorAmps unit.Amps
-	entries   []entry // In the order of their reservation.
-}
-
-type entry struct {
-	Reservation
-	// settledAt is set once a later limit is in force at the charger. Until then
-	// the vehicle may still be following this one.
-	settledAt unit.Instant
-}
-
-func (e *entry) isSuperseded() bool {
-	return e.settledAt != unit.DistantFuture
+	View
+	// nextRelease is no later than the next instant at which a reservation shrinks, and
+	// nextNominal no later than the next step by the store's clock.
+	nextRelease unit.Instant
+	nextNominal unit.StoreTime
 }
 
 // New returns a ledger without reservations.
-func New(depot *layout.Layout) *Ledger {
-	l := &Ledger{Sums: depot.NewCounters(), layout: depot, accounts: make([]account, len(depot.Chargers))}
-	if depot.HasBaseLoad() {
-		l.WorstCaseSums = depot.NewCounters()
+func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad layout.Counters) *Ledger {
+	l := &Ledger{View: View{
+		layout: depot, clock: clock, baseLoad: baseLoad, worstBaseLoad: worstBaseLoad,
+		accounts: make([]Account, len(depot.Chargers)), counters: make([]counter, depot.GetCounterCount()),
+	}}
+	for index := range l.accounts {
+		l.accounts[index].clock = clock
 	}
 	return l
 }
 
-// CopyAccount gives a charger the reservations that it has in the ledger of an earlier layout.
-func (l *Ledger) CopyAccount(charger int, source *Ledger, sourceCharger int) {
-	l.accounts[charger].entries = source.accounts[sourceCharger].entries
-	l.nextExpiry = unit.DistantPast
-	l.updateExposure(charger)
+// CopyReservations gives a charger the reservations of its account in an earlier layout.
+func (l *Ledger) CopyReservations(now unit.Instant, charger int, source *Account) {
+	l.accounts[charger].entries = source.entries
+	l.updateAccount(now, charger)
 }
 
 // SetFloor makes amps the charger's least exposure, with or without a lease.
-func (l *Ledger) SetFloor(charger int, amps unit.Amps) {
+func (l *Ledger) SetFloor(now unit.Instant, charger int, amps unit.Amps) {
 	l.accounts[charger].floorAmps = amps
-	l.updateExposure(charger)
+	l.updateAccount(now, charger)
 }
 
-// GetExposure returns the highest current that the charger may draw.
-func (l *Ledger) GetExposure(charger int) unit.Amps {
-	return l.accounts[charger].exposureAmps
-}
-
-// GetFallbackExposure returns the charger's exposure after all its leases end.
-func (l *Ledger) GetFallbackExposure(charger int) unit.Amps {
-	return l.accounts[charger].fallbackAmps
-}
-
-// GetStandingFallback returns the highest fallback that the charger may have in force.
-// It is below the fallback exposure while a vehicle settles.
-func (l *Ledger) GetStandingFallback(charger int) (amps unit.Amps) {
-	for index := range l.accounts[charger].entries {
-		if e := &l.accounts[charger].entries[index]; !e.isSuperseded() {
-			amps = max(amps, e.FallbackAmps)
-		}
+// SetCeiling replaces the highest ceiling that the store may have for the charger.
+func (l *Ledger) SetCeiling(now unit.Instant, charger int, ceiling Profile, isShareStored bool) {
+	a := &l.accounts[charger]
+	hasSteps := len(ceiling.Steps)+len(a.ceiling.Steps) > 0
+	if a.ceiling, a.isShareStored = ceiling, isShareStored; hasSteps {
+		l.updateAccount(now, charger)
 	}
-	return amps
 }
 
-// GetStandingLimit returns the highest limit that the charger may have in force at
-// storeTime. It is below the exposure while a vehicle settles, and between a step and its release.
-func (l *Ledger) GetStandingLimit(charger int, storeTime unit.StoreTime) (amps unit.Amps) {
-	for index := range l.accounts[charger].entries {
-		if e := &l.accounts[charger].entries[index]; !e.isSuperseded() {
-			amps = max(amps, e.GetExposureAt(storeTime, unit.DistantPast))
-		}
-	}
-	return amps
+// Reserve adds the charger's latest reservation, whose steps may be stepDelay late already. It
+// drops those that it covers, which bounds the list for a charger that acknowledges nothing.
+func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepDelay time.Duration) {
+	account, jumpSum := &l.accounts[charger], l.clock.GetJumpSum()-stepDelay
+	added.LimitAmps = max(added.LimitAmps, added.FallbackAmps)
+	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool { return e.jumpSum == jumpSum && added.covers(&e.Profile) })
+	account.entries = append(account.entries, entry{added, jumpSum, unit.DistantFuture})
+	l.updateAccount(now, charger)
 }
 
-// GetExposureAt returns the charger's exposure from startsAt on, if it gets no
-// further grant. earliest is a lower bound of that time on the owner's clock.
-func (l *Ledger) GetExposureAt(charger int, startsAt unit.StoreTime, earliest unit.Instant) (amps unit.Amps) {
-	amps = l.accounts[charger].floorAmps
-	for index := range l.accounts[charger].entries {
-		// A settling entry counts until it is released. Its time was read after the confirmation
-		// from which earliest is derived, and the owner's clock may have stalled in between.
-		amps = max(amps, l.accounts[charger].entries[index].GetExposureAt(startsAt, earliest))
-	}
-	return amps
-}
-
-// GetExposureAfterSteps returns the charger's exposure less the steps that have passed at
-// storeTime, when the jumps of the store's clock add up to jumpSum.
-func (l *Ledger) GetExposureAfterSteps(charger int, storeTime unit.StoreTime, jumpSum time.Duration) (amps unit.Amps) {
-	amps = l.accounts[charger].floorAmps
-	for index := range l.accounts[charger].entries {
-		e := &l.accounts[charger].entries[index]
-		amps = max(amps, e.GetExposureAt(storeTime.Add(e.JumpSum-jumpSum), unit.DistantPast))
-	}
-	return amps
-}
-
-// GetStepDelay returns the sum of the jumps since the charger's oldest reservation.
-func (l *Ledger) GetStepDelay(charger int, jumpSum time.Duration) (delay time.Duration) {
-	for index := range l.accounts[charger].entries {
-		delay = max(delay, jumpSum-l.accounts[charger].entries[index].JumpSum)
-	}
-	return delay
-}
-
-// GetHoldEnd returns when the charger's exposure is at most amps at the latest, or
-// unit.DistantPast if it is already. amps is at least its fallback exposure.
-func (l *Ledger) GetHoldEnd(charger int, amps unit.Amps) unit.Instant {
-	last := unit.DistantPast
-	for _, e := range l.accounts[charger].entries {
-		if e.LimitAmps > amps {
-			last = max(last, min(e.HeldUntil, e.settledAt))
-		}
-	}
-	return last
-}
-
-// GetLatestSteps returns the steps of the charger's latest reservation.
-func (l *Ledger) GetLatestSteps(charger int) []HeldStep {
-	entries := l.accounts[charger].entries
-	return entries[len(entries)-1].Steps
-}
-
-// Reserve adds the charger's latest reservation. It drops those that it covers,
-// which bounds the list for a charger that acknowledges nothing.
-func (l *Ledger) Reserve(charger int, added Reservation) {
+// Replace is Reserve for a report that supersedes all of the charger's reservations.
+func (l *Ledger) Replace(now unit.Instant, charger int, added Reservation, stepDelay time.Duration) {
 	account := &l.accounts[charger]
-	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool { return added.covers(&e.Reservation) })
-	account.entries = append(account.entries, entry{added, unit.DistantFuture})
-	l.nextExpiry = min(l.nextExpiry, added.getNextExpiry())
-	l.updateExposure(charger)
+	for index := range account.entries {
+		account.entries[index].settledAt = min(account.entries[index].settledAt, l.getSettledAt(now, charger))
+	}
+	l.Reserve(now, charger, added, stepDelay)
+	l.releaseSettled(now, charger, unit.DistantPast)
 }
 
 // Supersede records that the charger will never again apply a reservation below
-// sequence. They are released at settledAt, or at once for unit.DistantPast.
-func (l *Ledger) Supersede(charger int, sequence unit.Sequence, settledAt unit.Instant) {
+// sequence. Those are released once its vehicle has settled.
+func (l *Ledger) Supersede(now unit.Instant, charger int, sequence unit.Sequence) {
 	account := &l.accounts[charger]
 	for index := range account.entries {
 		if e := &account.entries[index]; e.Sequence < sequence {
-			e.settledAt = min(e.settledAt, settledAt)
+			e.settledAt = min(e.settledAt, l.getSettledAt(now, charger))
 		}
 	}
-	if settledAt == unit.DistantPast {
-		account.releaseSettled(settledAt)
-		l.updateExposure(charger)
-	} else {
-		l.nextExpiry = min(l.nextExpiry, settledAt)
-	}
-}
-
-func (a *account) releaseSettled(now unit.Instant) {
-	a.entries = slices.DeleteFunc(a.entries, func(e entry) bool { return e.settledAt <= now })
+	l.releaseSettled(now, charger, unit.DistantPast)
 }
 
 // RecordLimit shrinks the reservation with this sequence to its fallback if the
 // charger reports that as its limit, which means that the lease has ended there.
-// settledAt is as for Supersede.
-func (l *Ledger) RecordLimit(charger int, sequence unit.Sequence, limitAmps unit.Amps, settledAt unit.Instant) {
+func (l *Ledger) RecordLimit(now unit.Instant, charger int, sequence unit.Sequence, limitAmps unit.Amps) {
 	account := &l.accounts[charger]
-	index := slices.IndexFunc(account.entries, func(e entry) bool { return e.Sequence == sequence && !e.isSuperseded() })
-	if index < 0 {
-		return
+	for index := range account.entries {
+		if e := &account.entries[index]; e.Sequence == sequence && !e.isSuperseded() && limitAmps <= e.FallbackAmps && e.LimitAmps > e.FallbackAmps {
+			settling := entry{e.Reservation, e.jumpSum, l.getSettledAt(now, charger)}
+			e.LimitAmps = e.FallbackAmps
+			account.entries = slices.Insert(account.entries, index, settling)
+			l.releaseSettled(now, charger, unit.DistantPast)
+			return
+		}
 	}
-	e := &account.entries[index]
-	if limitAmps > e.FallbackAmps || e.LimitAmps <= e.FallbackAmps {
-		return
-	}
-	settling := entry{e.Reservation, settledAt}
-	e.LimitAmps = e.FallbackAmps
-	if settledAt != unit.DistantPast {
-		account.entries = slices.Insert(account.entries, index, settling)
-		l.nextExpiry = min(l.nextExpiry, settledAt)
-	}
-	l.updateExposure(charger)
 }
 
-// GetNextExpiry returns an instant before which Expire does nothing.
-func (l *Ledger) GetNextExpiry() unit.Instant {
-	return l.nextExpiry
+// getSettledAt returns unit.DistantPast for a charger whose release needs no confirmation.
+func (l *Ledger) getSettledAt(now unit.Instant, charger int) unit.Instant {
+	if settle := l.layout.Chargers[charger].Settle; settle > 0 {
+		return now.Add(settle)
+	}
+	return unit.DistantPast
 }
 
-// Expire shrinks or releases the reservations whose time had come at confirmedAt.
-// It returns the chargers whose exposure that lowered, and how many of them lost a lease.
-func (l *Ledger) Expire(confirmedAt unit.Instant) (lowered []int, expiryCount int) {
-	if confirmedAt < l.nextExpiry {
+func (l *Ledger) releaseSettled(now unit.Instant, charger int, until unit.Instant) {
+	account := &l.accounts[charger]
+	account.entries = slices.DeleteFunc(account.entries, func(e entry) bool { return e.settledAt <= until })
+	l.updateAccount(now, charger)
+}
+
+// IsAdvanceDue reports whether Advance may change anything.
+func (l *Ledger) IsAdvanceDue() bool {
+	return l.clock.GetConfirmedAt() >= l.nextRelease || l.clock.GetSteadyTime() >= l.nextNominal
+}
+
+// Advance shrinks or releases the reservations whose time had come at the latest confirmation.
+// It does not go by now, because a successor may have renewed a lease since (S6). It returns
+// the chargers whose exposure fell, and how many of them lost a lease.
+func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
+	if !l.IsAdvanceDue() {
 		return nil, 0
 	}
-	l.nextExpiry = unit.DistantFuture
-	for charger := range l.accounts {
-		account := &l.accounts[charger]
-		account.releaseSettled(confirmedAt)
-		hasLostLease := false
+	l.nextRelease, l.nextNominal = unit.DistantFuture, math.MaxInt64
+	confirmedAt := l.clock.GetConfirmedAt()
+	for charger, previous := range l.accounts {
+		account, hasLostLease := &l.accounts[charger], false
 		for index := range account.entries {
 			e := &account.entries[index]
-			hasLostLease = e.advance(confirmedAt) || hasLostLease
-			l.nextExpiry = min(l.nextExpiry, e.getNextExpiry(), e.settledAt)
+			if e.TakeSteps(Breakpoint{}, confirmedAt); e.HeldUntil <= confirmedAt && e.LimitAmps > e.FallbackAmps {
+				e.LimitAmps, e.IsEstimate, hasLostLease = e.FallbackAmps, false, hasLostLease || !e.isSuperseded()
+			}
 		}
-		previousAmps, previousFallbackAmps := account.exposureAmps, account.fallbackAmps
-		l.updateExposure(charger)
-		if account.exposureAmps < previousAmps || account.fallbackAmps < previousFallbackAmps {
-			lowered = append(lowered, charger)
-			if hasLostLease {
+		l.releaseSettled(now, charger, confirmedAt)
+		if account.exposureAmps < previous.exposureAmps || account.fallbackAmps < previous.fallbackAmps || account.steppedAmps < previous.steppedAmps {
+			if lowered = append(lowered, charger); hasLostLease {
 				expiryCount++
 			}
 		}
@@ -236,19 +158,82 @@ func (l *Ledger) Expire(confirmedAt unit.Instant) (lowered []int, expiryCount in
 	return lowered, expiryCount
 }
 
-func (l *Ledger) updateExposure(charger int) {
-	account := &l.accounts[charger]
-	limitAmps, fallbackAmps := account.floorAmps, account.floorAmps
-	for index := range account.entries {
-		e := &account.entries[index]
-		limitAmps, fallbackAmps = max(limitAmps, e.LimitAmps), max(fallbackAmps, e.FallbackAmps)
+// updateAccount derives the charger's currents and its part of the sums from its reservations.
+func (l *Ledger) updateAccount(now unit.Instant, charger int) {
+	a := &l.accounts[charger]
+	exposureAmps, isEstimate, hasSteps := a.floorAmps, false, len(a.ceiling.Steps) > 0
+	a.fallbackAmps = a.floorAmps
+	for index := range a.entries {
+		e := &a.entries[index]
+		exposureAmps, a.fallbackAmps = max(exposureAmps, e.LimitAmps), max(a.fallbackAmps, e.FallbackAmps)
+		isEstimate, hasSteps = isEstimate || e.IsEstimate, hasSteps || len(e.Steps) > 0
+		if l.nextRelease = min(l.nextRelease, e.settledAt); e.LimitAmps > e.FallbackAmps {
+			l.nextRelease = min(l.nextRelease, e.HeldUntil)
+		}
 	}
-	exposureAmps := max(limitAmps, fallbackAmps)
-	if exposureAmps != account.exposureAmps {
-		l.Sums.Add(&l.layout.Chargers[charger], exposureAmps-account.exposureAmps)
+	steppedAmps := exposureAmps
+	if hasSteps {
+		steppedAmps = l.scheduleSteps(a)
 	}
-	account.exposureAmps, account.fallbackAmps = exposureAmps, fallbackAmps
-	if l.WorstCaseSums != nil {
-		l.updateWorstCase(charger)
+	if exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isEstimate == a.isEstimate {
+		return
 	}
+	for _, index := range l.layout.Chargers[charger].AllCounters {
+		c := &l.counters[index]
+		c.reservedAmps += exposureAmps - a.exposureAmps
+		if c.steppedAmps += steppedAmps - a.steppedAmps; c.steppedAmps < c.boundAmps {
+			l.recordPeak(now, index)
+			c.boundAmps = c.steppedAmps
+		}
+		if isEstimate && !a.isEstimate {
+			c.estimateCount++
+		} else if a.isEstimate && !isEstimate {
+			c.estimateCount--
+		}
+	}
+	a.exposureAmps, a.steppedAmps, a.isEstimate = exposureAmps, steppedAmps, isEstimate
+}
+
+// scheduleSteps makes Advance due at the account's next step, and returns its exposure after those that have passed.
+func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
+	steadyTime, confirmedAt := l.clock.GetSteadyTime(), l.clock.GetConfirmedAt()
+	schedule := func(steps []Step, delay time.Duration) {
+		for _, step := range steps {
+			// A step that also waits for a start stays in its profile after the readings have ended.
+			if step.Latest > confirmedAt || step.isTaken(Breakpoint{}, confirmedAt) {
+				l.nextRelease = min(l.nextRelease, step.Latest)
+			}
+			if step.From.Nominal.Add(delay) > steadyTime {
+				l.nextNominal = min(l.nextNominal, step.From.Nominal.Add(delay))
+			}
+		}
+	}
+	for index := range a.entries {
+		e := &a.entries[index]
+		schedule(e.Steps, a.getDelay(e))
+		schedule(a.ceiling.Steps, a.getDelay(e))
+	}
+	return a.GetExposureAfter(confirmedAt)
+}
+
+// SetBound records that the chargers on a counter draw at most amps, even if their accounts add
+// up to more. unit.Unlimited voids an earlier bound, as every rise of a limit must.
+func (l *Ledger) SetBound(counter int32, amps unit.Amps) {
+	c := &l.counters[counter]
+	c.boundAmps = min(c.steppedAmps, amps)
+}
+
+// SetBaseLoad replaces the base load with and without the readings, and returns the counters on
+// which either rose. The caller must not modify them afterwards.
+func (l *Ledger) SetBaseLoad(now unit.Instant, baseLoad, worstBaseLoad layout.Counters) (raised []int32) {
+	for counter := range int32(len(baseLoad)) {
+		if baseLoad[counter] < l.baseLoad[counter] {
+			l.recordPeak(now, counter)
+		}
+		if baseLoad[counter] > l.baseLoad[counter] || worstBaseLoad[counter] > l.worstBaseLoad[counter] {
+			raised = append(raised, counter)
+		}
+	}
+	l.baseLoad, l.worstBaseLoad = baseLoad, worstBaseLoad
+	return raised
 }

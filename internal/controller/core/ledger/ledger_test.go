@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -16,7 +17,7 @@ func newTestLedger() *Ledger {
 	return New(layout.New(&wire.Depot{
 		Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 100}},
 		Chargers: []*wire.Charger{{Id: "a", Circuit: "main", PhaseMask: 0b101}},
-	}, nil))
+	}, nil), storeclock.New(), nil, nil)
 }
 
 func drawAmps(t *rapid.T, maxAmps unit.Amps, label string) unit.Amps {
@@ -33,19 +34,19 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"reserve": func(t *rapid.T) {
 				lastExpiry = max(lastExpiry, confirmedAt+1) + unit.Instant(rapid.IntRange(0, 3).Draw(t, "extension"))
-				grant := Reservation{Sequence: unit.Sequence(len(grants) + 1), LimitAmps: drawAmps(t, 9, "limit"), HeldUntil: lastExpiry}
+				grant := Reservation{Sequence: unit.Sequence(len(grants) + 1), Profile: Profile{LimitAmps: drawAmps(t, 9, "limit"), HeldUntil: lastExpiry}}
 				grant.FallbackAmps = drawAmps(t, grant.LimitAmps, "fallback")
 				grants = append(grants, grant)
-				subject.Reserve(0, grant)
+				subject.Reserve(confirmedAt, 0, grant, 0)
 			},
 			"acknowledge": func(t *rapid.T) {
 				acknowledged = unit.Sequence(rapid.Uint64Range(uint64(acknowledged), uint64(len(grants))).Draw(t, "sequence"))
-				subject.Supersede(0, acknowledged, unit.DistantPast)
+				subject.Supersede(confirmedAt, 0, acknowledged)
 			},
 			"report": func(t *rapid.T) {
 				limitAmps := drawAmps(t, 9, "limit")
 				if acknowledged > 0 {
-					subject.RecordLimit(0, acknowledged, limitAmps, unit.DistantPast)
+					subject.RecordLimit(confirmedAt, 0, acknowledged, limitAmps)
 					if grant := &grants[acknowledged-1]; limitAmps <= grant.FallbackAmps {
 						grant.LimitAmps = grant.FallbackAmps
 					}
@@ -53,7 +54,8 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 			},
 			"expire": func(t *rapid.T) {
 				confirmedAt += unit.Instant(rapid.IntRange(0, 3).Draw(t, "elapsed"))
-				subject.Expire(confirmedAt)
+				subject.clock.HandleConfirmation(confirmedAt, confirmedAt, 1)
+				subject.Advance(confirmedAt)
 			},
 			"": func(t *rapid.T) {
 				var expected unit.Amps
@@ -62,8 +64,8 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 						expected = max(expected, grant.LimitAmps)
 					}
 				}
-				require.Equal(t, expected, subject.GetExposure(0))
-				require.Equal(t, layout.Counters{expected, 0, expected}, subject.Sums)
+				require.Equal(t, expected, subject.GetAccount(0).GetExposure())
+				require.Equal(t, layout.Counters{expected, 0, expected}, layout.Counters{subject.GetReserved(0), subject.GetReserved(1), subject.GetReserved(2)})
 			},
 		})
 	})
@@ -72,7 +74,7 @@ func TestExposureIsTheHighestLimitThatMayBeInForce(t *testing.T) {
 func TestUnacknowledgedResendsDoNotAccumulate(t *testing.T) {
 	subject := newTestLedger()
 	for sequence := range unit.Sequence(1000) {
-		subject.Reserve(0, Reservation{Sequence: sequence + 1, LimitAmps: unit.Amps(10 + sequence%3), HeldUntil: unit.Instant(time.Minute)})
+		subject.Reserve(0, 0, Reservation{Sequence: sequence + 1, Profile: Profile{LimitAmps: unit.Amps(10 + sequence%3), HeldUntil: unit.Instant(time.Minute)}}, 0)
 	}
 	require.LessOrEqual(t, len(subject.accounts[0].entries), 3)
 }

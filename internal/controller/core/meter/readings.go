@@ -5,20 +5,36 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 const (
+	// Hold is how long an owner counts a reading from its receipt. Its clock may be 1% fast,
+	// and a charger's 1% slow.
+	Hold = wire.ReadingDuration / 100 * 102
 	// expiryLead is the time before its end from which a reading is stale. Chargers then get
 	// their worst-case shares by a grant, before a truncated lease drops one to its fallback.
 	expiryLead = time.Second
-	// TakeoverGrace is how long a new owner waits for a reading that it can date. The
+	// takeoverGrace is how long a new owner waits for a reading that it can date. The
 	// predecessor's grants last that long, and a meter reports several times meanwhile.
-	TakeoverGrace = 3 * time.Second
-	// retention is how long the store keeps a circuit's last reading. It exceeds
-	// every grant under that reading, and is how long a lower sequence is refused.
+	takeoverGrace = 3 * time.Second
+	// retention is how long the store keeps a circuit's last reading, unless that is
+	// above max_base_load_amps. It exceeds every lease under that reading.
 	retention = time.Minute
+)
+
+// State only advances for one reading.
+type State uint8
+
+const (
+	// Valid readings count everywhere.
+	Valid State = iota
+	// Stale readings no longer count in the targets, but limits may still rest on them.
+	Stale
+	// Ended readings count only where they are above max_base_load_amps.
+	Ended
 )
 
 // Reading is a stored reading as one owner knows it.
@@ -26,113 +42,151 @@ type Reading struct {
 	*wire.Reading
 	// EndsAt is long past if both the controller and the store's leader started after the reading was saved.
 	EndsAt unit.Instant
-	// IsStale is set once the worst case applies instead.
-	IsStale bool
+	State  State
 
 	receivedAt unit.Instant
 }
 
-// ListAmps returns the current on each phase.
-func (r *Reading) ListAmps() (phases []unit.Amps) {
-	for _, amps := range r.Amps {
-		phases = append(phases, unit.Amps(amps))
-	}
-	return phases
-}
-
-// getEnd lets the store's wall clock shorten a reading and never extend it. That
-// covers a suspend of the owner, in which its own clock stops.
-func (r *Reading) getEnd(clock *authority.Clock) unit.Instant {
-	return min(r.EndsAt, r.getStoreEnd(clock))
-}
-
-func (r *Reading) getStoreEnd(clock *authority.Clock) unit.Instant {
+func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
 	if !clock.IsKnown() {
 		return unit.DistantFuture
 	}
 	return clock.GetEarliest(unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration))
 }
 
-// getStaleTime keeps a reading of unknown age in the targets for a moment, although it allows no grant.
-func (r *Reading) getStaleTime(clock *authority.Clock) unit.Instant {
-	staleAt := r.EndsAt.Add(-expiryLead)
-	if r.EndsAt < unit.DistantPast/2 {
-		staleAt = r.receivedAt.Add(TakeoverGrace)
-	}
-	return min(staleAt, r.getStoreEnd(clock).Add(-expiryLead))
-}
-
 // Readings has the latest reading of each metered circuit of a depot.
 type Readings struct {
-	list []Reading
+	layout *layout.Layout
+	// byCircuit is nil without any reading. Its last element is for the ids that the layout lacks.
+	byCircuit []Reading
 	// expiredRevision is that of the latest reading that has outlived the retention.
-	expiredRevision unit.Revision
+	expiredRevision uint64
+}
+
+// SetLayout follows the start of an epoch or an edit.
+func (s *Readings) SetLayout(depot *layout.Layout) {
+	previous := s.byCircuit
+	s.layout, s.byCircuit = depot, nil
+	for _, r := range previous {
+		if r.Reading != nil {
+			s.put(r)
+		}
+	}
 }
 
 // Add replaces the reading of the same circuit, unless it has that or a later one.
 func (s *Readings) Add(now unit.Instant, reading Reading) (isNew bool) {
-	previous := s.Find(reading.CircuitId)
-	if unit.Revision(reading.Revision) <= s.expiredRevision || previous != nil && reading.Revision <= previous.Revision {
-		return false
+	if reading.receivedAt = now; reading.IsStale {
+		reading.State = Ended
 	}
-	if reading.receivedAt = now; previous != nil {
-		*previous = reading
-	} else {
-		s.list = append(s.list, reading)
-	}
-	return true
+	return reading.Revision > s.expiredRevision && s.put(reading)
 }
 
-// Find returns the circuit's latest reading, or nil.
-func (s *Readings) Find(circuitID string) *Reading {
-	if index := slices.IndexFunc(s.list, func(r Reading) bool { return r.CircuitId == circuitID }); index >= 0 {
-		return &s.list[index]
+func (s *Readings) put(reading Reading) (isNew bool) {
+	circuit, exists := s.layout.FindCircuit(reading.CircuitId)
+	if !exists {
+		circuit, reading.State = len(s.layout.Circuits), max(reading.State, Stale)
 	}
-	return nil
+	if s.byCircuit == nil {
+		s.byCircuit = make([]Reading, len(s.layout.Circuits)+1)
+	}
+	if isNew = reading.Revision > s.byCircuit[circuit].GetRevision(); isNew {
+		s.byCircuit[circuit] = reading
+	}
+	return isNew
 }
 
-// IsEmpty reports whether no circuit has had a reading within the retention.
+// Find returns the circuit's latest reading, or nil if it has none or an admin has reset it.
+func (s *Readings) Find(circuit int) *Reading {
+	if s.IsEmpty() || len(s.byCircuit[circuit].GetAmps()) == 0 {
+		return nil
+	}
+	return &s.byCircuit[circuit]
+}
+
+// IsAboveMax reports whether the circuit's latest reading is above its maximum on any phase.
+func (s *Readings) IsAboveMax(circuit int) bool {
+	r := s.Find(circuit)
+	return r != nil && circuit < len(s.layout.Circuits) && unit.Amps(slices.Max(r.Amps)) > s.layout.GetHighestPhase(s.layout.MaxBaseLoad, circuit)
+}
+
+// IsEmpty reports whether the depot has no reading.
 func (s *Readings) IsEmpty() bool {
-	return len(s.list) == 0
+	return s.byCircuit == nil
 }
 
 // Clone returns an independent set.
-func (s *Readings) Clone() Readings {
-	return Readings{slices.Clone(s.list), s.expiredRevision}
+func (s *Readings) Clone() *Readings {
+	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision}
 }
 
-// Advance marks the readings that have become stale, and returns the earliest of their
-// ends, or unit.DistantFuture if there are none.
-func (s *Readings) Advance(now unit.Instant, clock *authority.Clock) (staleEnd unit.Instant) {
-	staleEnd = unit.DistantFuture
-	for index := range s.list {
-		r := &s.list[index]
-		if !r.IsStale && now >= r.getStaleTime(clock) {
-			r.IsStale, staleEnd = true, min(staleEnd, r.getEnd(clock))
-		}
-		if now.Sub(r.receivedAt) > retention {
-			s.expiredRevision = max(s.expiredRevision, unit.Revision(r.Revision))
-		}
+// SumBaseLoad returns the base load if only the readings that have not reached a state may lower it.
+func (s *Readings) SumBaseLoad(excluded State) layout.Counters {
+	if s.IsEmpty() {
+		return s.layout.MaxBaseLoad
 	}
-	s.list = slices.DeleteFunc(s.list, func(r Reading) bool { return r.IsStale && unit.Revision(r.Revision) <= s.expiredRevision })
-	return staleEnd
+	return s.layout.SumBaseLoad(func(circuit int) ([]int32, bool) {
+		r := &s.byCircuit[circuit]
+		return r.GetAmps(), r.Reading != nil && r.State < excluded
+	})
 }
 
-// GetExpiredRevision returns the revision up to which the store may delete the depot's readings.
-func (s *Readings) GetExpiredRevision() unit.Revision {
-	return s.expiredRevision
+// Progress is the result of Advance.
+type Progress struct {
+	// End is when the first of the valid readings ends, or unit.DistantPast without any.
+	End unit.Instant
+	// StaleEnd is when the first of the stale readings ends, or unit.DistantFuture. By StaleHoldEnd,
+	// the ledger has released all that rests on any of them.
+	StaleEnd, StaleHoldEnd unit.Instant
+	// HasChanged is set if a reading has changed its state, and HasExpired if the store may delete one.
+	HasChanged, HasExpired bool
 }
 
-// GetEnd returns when the first of the valid readings ends, or unit.DistantPast if there is none.
-func (s *Readings) GetEnd(clock *authority.Clock) unit.Instant {
-	end := unit.DistantFuture
-	for index := range s.list {
-		if r := &s.list[index]; !r.IsStale {
-			end = min(end, r.getEnd(clock))
+// Advance updates the states. fitsCaps reports whether the chargers are within the caps without the stale readings.
+func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps func() bool) Progress {
+	p := Progress{End: unit.DistantFuture, StaleEnd: unit.DistantFuture, StaleHoldEnd: unit.DistantPast}
+	for circuit := range s.byCircuit {
+		r := &s.byCircuit[circuit]
+		if r.Reading == nil {
+			continue
+		}
+		// The store's wall clock shortens a reading and never extends it. That covers a
+		// suspend of the owner, in which its own clock stops.
+		end := min(r.EndsAt, r.getStoreEnd(clock))
+		staleAt, holdEnd := end.Add(-expiryLead), r.receivedAt.Add(Hold)
+		if r.EndsAt < unit.DistantPast/2 {
+			staleAt = min(r.receivedAt.Add(takeoverGrace), r.getStoreEnd(clock).Add(-expiryLead))
+		}
+		switch {
+		case r.State == Valid && now >= staleAt, r.State == Stale && (clock.GetConfirmedAt() >= holdEnd || now >= end && fitsCaps()):
+			r.State, p.HasChanged = r.State+1, true
+		case r.State == Ended && now.Sub(r.receivedAt) > retention && !s.IsAboveMax(circuit):
+			s.expiredRevision, r.Reading, p.HasExpired = max(s.expiredRevision, r.Revision), nil, true
+		}
+		switch r.State {
+		case Valid:
+			p.End = min(p.End, end)
+		case Stale:
+			p.StaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(p.StaleHoldEnd, holdEnd)
+		case Ended:
 		}
 	}
-	if end == unit.DistantFuture {
-		return unit.DistantPast
+	if p.End == unit.DistantFuture {
+		p.End = unit.DistantPast
 	}
-	return end
+	if p.HasExpired && !slices.ContainsFunc(s.byCircuit, func(r Reading) bool { return r.Reading != nil }) {
+		s.byCircuit = nil
+	}
+	return p
+}
+
+// AddExpiry lets a write delete the readings that have outlived the retention.
+func (s *Readings) AddExpiry(write *wire.DepotWrite) {
+	write.ExpiredReadingRevision = s.expiredRevision
+	for _, r := range s.byCircuit {
+		if r.Reading != nil && r.Revision <= s.expiredRevision {
+			write.KeptReadingRevisions = append(write.KeptReadingRevisions, r.Revision)
+		}
+	}
+	slices.Sort(write.KeptReadingRevisions)
 }

@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"slices"
-
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -13,51 +11,39 @@ func SubtractBaseLoad(capAmps, baseLoadAmps unit.Amps) unit.Amps {
 	return max(capAmps-baseLoadAmps, 0)
 }
 
-// SetBaseLoad replaces BaseLoad, and reports whether Caps or SafetyCaps changed.
-// The caller must not modify baseLoad afterwards.
-func (p *Policy) SetBaseLoad(baseLoad layout.Counters) (changed bool) {
-	previous := p.BaseLoad
-	p.BaseLoad = baseLoad
-	for circuit := range p.layout.Circuits {
-		if !slices.Equal(p.layout.GetPhases(previous, circuit), p.layout.GetPhases(baseLoad, circuit)) {
-			changed = p.updateCircuit(circuit) || changed
+// SetBaseLoad replaces BaseLoad and WorstBaseLoad, and reports whether either changed.
+func (p *Policy) SetBaseLoad(baseLoad, worstBaseLoad layout.Counters) (changed bool) {
+	previous, previousWorst := p.BaseLoad, p.WorstBaseLoad
+	p.BaseLoad, p.WorstBaseLoad = baseLoad, worstBaseLoad
+	for counter := range int32(len(baseLoad)) {
+		if baseLoad[counter] != previous[counter] || worstBaseLoad[counter] != previousWorst[counter] {
+			p.updateCounter(counter)
+			changed = true
 		}
 	}
 	return changed
-}
-
-// AssumeMaxBaseLoad drops all readings.
-func (p *Policy) AssumeMaxBaseLoad() {
-	p.SetBaseLoad(p.maxBaseLoad)
-}
-
-// HasLowReading reports whether any base load would rise if the readings ended. That matters to a
-// cap even while a lower one leaves the chargers nothing either way.
-func (p *Policy) HasLowReading() bool {
-	for counter, amps := range p.maxBaseLoad {
-		if p.BaseLoad[counter] < amps {
-			return true
-		}
-	}
-	return false
 }
 
 // ExceedsWorstCase reports whether readings leave chargers more anywhere than they would have without.
-func (p *Policy) ExceedsWorstCase() bool {
-	for counter, amps := range p.WorstCaseCaps {
-		if p.Caps[counter] > amps {
+func (l *Limits) ExceedsWorstCase() bool {
+	for counter, amps := range l.WorstCaseCaps {
+		if l.Caps[counter] > amps {
 			return true
 		}
 	}
 	return false
 }
 
-func (p *Policy) updateWorstCaseCap(circuit int, capAmps unit.Amps) (changed bool) {
-	if p.WorstCaseCaps == nil {
-		return false
+// AddCaps returns the limits under further caps, which are by counter and include the base load.
+func (p *Policy) AddCaps(caps []unit.Amps) *Limits {
+	limits := p.Limits.Clone()
+	for counter, amps := range caps {
+		if charger, exists := p.layout.FindCounterCharger(int32(counter)); exists {
+			limits.LowerChargerCap(charger, amps)
+			continue
+		}
+		limits.Caps[counter] = min(limits.Caps[counter], SubtractBaseLoad(amps, p.BaseLoad[counter]))
+		limits.WorstCaseCaps[counter] = min(limits.WorstCaseCaps[counter], SubtractBaseLoad(amps, p.WorstBaseLoad[counter]))
 	}
-	amps := SubtractBaseLoad(capAmps, p.layout.GetPhases(p.maxBaseLoad, circuit)[0])
-	changed = p.layout.GetPhases(p.WorstCaseCaps, circuit)[0] != amps
-	p.layout.SetPhases(p.WorstCaseCaps, circuit, amps)
-	return changed
+	return limits
 }

@@ -1,7 +1,10 @@
 package policy
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -63,44 +66,71 @@ func (d *decisiveRules) appendRules(list []*wire.Rule) []*wire.Rule {
 	return list
 }
 
-// listDecisiveRules returns a few active rules that have the effect of all.
-func (s WideSelection) listDecisiveRules() []*wire.Rule {
+// lastingRules has the decisive ones among a group's active rules that end at until or later.
+type lastingRules struct {
+	until unit.StoreTime
+	decisiveRules
+}
+
+// listLastingRules returns an element for each time at which the decisive rules change, the latest first.
+func listLastingRules(active []*wire.Rule, now time.Time) (list []lastingRules) {
+	ends := make(map[*wire.Rule]unit.StoreTime, len(active))
+	for _, rule := range active {
+		ends[rule] = math.MaxInt64
+		if end, exists := rule.GetSchedule().FindNextChange(now, now.Location()); exists {
+			ends[rule] = unit.StoreTime(end.UnixMicro())
+		}
+	}
+	var decisive decisiveRules
+	for _, rule := range slices.SortedStableFunc(slices.Values(active), func(a, b *wire.Rule) int { return cmp.Compare(ends[b], ends[a]) }) {
+		previous := decisive
+		if decisive.offerRule(rule); decisive == previous {
+			continue
+		}
+		if count := len(list); count > 0 && list[count-1].until == ends[rule] {
+			list = list[:count-1]
+		}
+		list = append(list, lastingRules{ends[rule], decisive})
+	}
+	return list
+}
+
+// listDecisiveRules returns a few rules that have the effect of all active ones that outlast storeTime.
+func (s WideSelection) listDecisiveRules(storeTime unit.StoreTime) []*wire.Rule {
 	var ofLabels, ofFleet decisiveRules
 	for _, group := range s.groups {
+		count, _ := slices.BinarySearchFunc(group.lasting, storeTime, func(l lastingRules, t unit.StoreTime) int { return cmp.Compare(t, l.until) })
 		switch {
-		case len(group.active) == 0:
+		case count == 0:
 		case group.active[0].Scope.Fleet:
-			ofFleet.merge(&group.decisive)
+			ofFleet.merge(&group.lasting[count-1].decisiveRules)
 		default:
-			ofLabels.merge(&group.decisive)
+			ofLabels.merge(&group.lasting[count-1].decisiveRules)
 		}
 	}
 	return ofFleet.appendRules(ofLabels.appendRules(nil))
 }
 
 // SetWideRules replaces the fleet and label rules that the policy shares with other
-// depots, and reports whether Caps, SafetyCaps or Chargers changed.
+// depots, and reports whether the limits changed.
 func (p *Policy) SetWideRules(selection WideSelection) (changed bool) {
+	p.wide = selection
+	return p.setDecisiveRules(selection.listDecisiveRules(0))
+}
+
+func (p *Policy) setDecisiveRules(decisive []*wire.Rule) (changed bool) {
 	for _, rule := range p.decisiveWideRules {
 		p.changeIndex(rule, p.index.removeRule)
 	}
-	p.wide, p.decisiveWideRules = selection, selection.listDecisiveRules()
-	for _, rule := range p.decisiveWideRules {
+	p.decisiveWideRules = decisive
+	for _, rule := range decisive {
 		p.changeIndex(rule, p.index.addRule)
 	}
-	return p.updateChangedSites()
+	return p.updateChangedScopes()
 }
 
 // HasNewSafetyRule reports whether a safety rule that decides an effect did not do so in previous.
 func (s WideSelection) HasNewSafetyRule(previous WideSelection) bool {
-	known := previous.listDecisiveRules()
-	return slices.ContainsFunc(s.listDecisiveRules(), func(rule *wire.Rule) bool { return rule.IsSafety() && !slices.Contains(known, rule) })
-}
-
-// CloneUnshared is Clone with a copy of each wide rule, so that Apply can delete them.
-func (p *Policy) CloneUnshared() *Policy {
-	clone := p.Clone()
-	clone.SetWideRules(WideSelection{})
-	clone.Apply(p.wide.appendActive(nil), nil)
-	return clone
+	known := previous.listDecisiveRules(0)
+	return slices.ContainsFunc(s.listDecisiveRules(0), func(rule *wire.Rule) bool { return rule.IsSafety() && !slices.Contains(known, rule) })
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -17,6 +18,9 @@ type effectKind uint8
 const (
 	sumCap effectKind = iota
 	safetySumCap
+	// These two only find the rules that have a cap history.
+	utilitySumCap
+	utilityChargerCap
 	chargerCap
 	safetyChargerCap
 	// The highest priority and floor win, so these two are negated.
@@ -28,7 +32,7 @@ const (
 // effects has a value for each kind, which is NoCap if it is not set. A priority is stored like a current.
 type effects [effectKindCount]unit.Amps
 
-var noEffects = effects{NoCap, NoCap, NoCap, NoCap, NoCap, NoCap}
+var noEffects = effects(slices.Repeat([]unit.Amps{NoCap}, int(effectKindCount)))
 
 // getEffects takes the rating of the rule's circuit, or the maximum of its charger.
 func getEffects(rule *wire.Rule, ratingAmps unit.Amps, voltage int32) effects {
@@ -39,6 +43,8 @@ func getEffects(rule *wire.Rule, ratingAmps unit.Amps, voltage int32) effects {
 	}
 	if rule.IsSafety() {
 		result[safetySumCap], result[safetyChargerCap] = result[sumCap], result[chargerCap]
+	} else if rule.HasCapHistory() {
+		result[utilitySumCap], result[utilityChargerCap] = result[sumCap], result[chargerCap]
 	}
 	if rule.Priority != nil {
 		result[negatedPriority] = -unit.Amps(*rule.Priority)

@@ -2,6 +2,8 @@ package policy
 
 import (
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
@@ -21,7 +23,17 @@ func (p *Policy) ListRules() []*wire.Rule {
 	if len(p.wide.groups) == 0 {
 		return p.rulesByID.Values()
 	}
-	return sortRules(p.wide.appendActive(p.rulesByID.Values()))
+	return wire.SortRules(p.wide.appendActive(p.rulesByID.Values()))
+}
+
+// ListOwnRuleIDs returns the ids of the selected rules among those that name the depot or a part of it.
+func (p *Policy) ListOwnRuleIDs(isSelected func(*wire.Rule) bool) (ids []string) {
+	for id, rule := range p.rulesByID.Scan {
+		if isSelected(rule) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Coverage is the part of a depot that a rule's scope selects.
@@ -34,34 +46,113 @@ type Coverage struct {
 // GetCoverage returns what the rule selects, which is nothing if the depot does
 // not have the rule's circuit or charger.
 func (p *Policy) GetCoverage(rule *wire.Rule) Coverage {
-	if site, exists := p.findSite(rule.Scope); exists {
-		return p.getSiteCoverage(site)
+	if scopeIndex, exists := p.findScope(rule.Scope); exists {
+		return p.getScopeCoverage(scopeIndex)
 	}
 	return Coverage{Circuit: layout.NoCircuit}
 }
 
-// GetCircuitCap returns a circuit's cap and the id of the rule that sets it,
-// which is empty if the cap is the rating. Ties go to the lowest id.
-func (p *Policy) GetCircuitCap(circuit int) (amps unit.Amps, ruleID string) {
-	return p.findLowestCap(p.iterateCircuitSites(circuit), sumCap, p.layout.Circuits[circuit].RatingAmps)
-}
-
-// FindChargerCapRule returns the id of the rule that sets a charger's CapAmps,
-// which is empty if the cap is the charger's maximum. Ties go to the lowest id.
-func (p *Policy) FindChargerCapRule(charger int) string {
-	_, ruleID := p.findLowestCap(p.iterateChargerSites(charger), chargerCap, p.layout.Chargers[charger].MaxAmps)
-	return ruleID
-}
-
-func (p *Policy) findLowestCap(sites iter.Seq[int], kind effectKind, ratingAmps unit.Amps) (amps unit.Amps, ruleID string) {
-	amps = ratingAmps
-	for site := range sites {
-		if p.index.lowest[site][kind] > amps {
-			continue
+// IterateCaps yields each counter that the rule caps, with that cap.
+func (p *Policy) IterateCaps(rule *wire.Rule) iter.Seq2[int32, unit.Amps] {
+	return func(yield func(int32, unit.Amps) bool) {
+		depot, coverage := p.layout, p.GetCoverage(rule)
+		for _, charger := range coverage.Chargers {
+			amps := GetChargerCap(rule, depot.Chargers[charger].MaxAmps, depot.Voltage)
+			if amps == NoCap {
+				break
+			}
+			if !yield(depot.GetChargerCounter(charger), amps) {
+				return
+			}
 		}
-		if entry := p.index.findLowest(site, kind); entry.value < amps || entry.ruleID < ruleID {
-			amps, ruleID = entry.value, entry.ruleID
+		if coverage.Circuit == layout.NoCircuit {
+			return
+		}
+		amps := GetSumCap(rule, depot.Circuits[coverage.Circuit].RatingAmps, depot.Voltage)
+		for counter := range depot.IterateCounters(coverage.Circuit) {
+			if amps == NoCap || !yield(counter, amps) {
+				return
+			}
 		}
 	}
-	return amps, ruleID
+}
+
+// GetCaps returns the least of a counter's rating and caps, and the same for the safety tier
+// alone. Both include the base load.
+func (p *Policy) GetCaps(counter int32) (capAmps, safetyCapAmps unit.Amps) {
+	if charger, exists := p.layout.FindCounterCharger(counter); exists {
+		return p.Chargers[charger].CapAmps, p.Chargers[charger].SafetyCapAmps
+	}
+	caps := p.circuits[p.layout.GetCircuit(counter)]
+	return caps.capAmps, caps.safetyCapAmps
+}
+
+// ListBindingRules returns up to maxCount rules that set a counter's cap, by tier and then by id.
+// It returns none if that cap is the rating.
+func (p *Policy) ListBindingRules(counter int32, maxCount int) (ids []string) {
+	capAmps, _ := p.GetCaps(counter)
+	if capAmps == p.getScopeRating(p.getCounterScope(counter)) {
+		return nil
+	}
+	for _, kinds := range [...]capKinds{safetyCaps, utilityCaps, allCaps} {
+		for _, id := range slices.Sorted(p.iterateCapsBelow(counter, capAmps+1, maxCount, kinds)) {
+			if len(ids) < maxCount && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// IterateExceededRules yields the rules with a cap history that cap any of counters below getAmps.
+// If one of them is wide, it yields all wide ones, because the index has only the lowest.
+func (p *Policy) IterateExceededRules(counters []int32, getAmps func(counter int32) unit.Amps) iter.Seq[*wire.Rule] {
+	return func(yield func(*wire.Rule) bool) {
+		isListed, hasWideRule := map[string]bool{}, false
+		for _, counter := range counters {
+			for id := range p.iterateCapsBelow(counter, getAmps(counter), math.MaxInt, safetyCaps, utilityCaps) {
+				if isListed[id] {
+					continue
+				}
+				rule, isOwn := p.rulesByID.Get(id)
+				if isListed[id], hasWideRule = true, hasWideRule || !isOwn; isOwn && !yield(rule) {
+					return
+				}
+			}
+		}
+		if !hasWideRule {
+			return
+		}
+		for _, rule := range p.wide.appendActive(nil) {
+			if rule.HasCapHistory() && !yield(rule) {
+				return
+			}
+		}
+	}
+}
+
+// capKinds selects the caps of some tiers.
+type capKinds struct{ ofSum, ofCharger effectKind }
+
+var (
+	allCaps     = capKinds{sumCap, chargerCap}
+	safetyCaps  = capKinds{safetySumCap, safetyChargerCap}
+	utilityCaps = capKinds{utilitySumCap, utilityChargerCap}
+)
+
+// iterateCapsBelow yields the ids of the rules in the index that cap a counter below amps, up to maxCount for each scope.
+func (p *Policy) iterateCapsBelow(counter int32, amps unit.Amps, maxCount int, tiers ...capKinds) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, kinds := range tiers {
+			scopes, kind := p.iterateCircuitScopes(p.layout.GetCircuit(counter)), kinds.ofSum
+			if charger, exists := p.layout.FindCounterCharger(counter); exists {
+				scopes, kind = p.iterateChargerScopes(charger), kinds.ofCharger
+			}
+			for scopeIndex := range scopes {
+				if p.index.lowest[scopeIndex][kind] < amps && !p.index.yieldBelow(scopeIndex, kind, amps, maxCount, yield) {
+					return
+				}
+			}
+		}
+	}
 }

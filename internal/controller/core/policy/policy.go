@@ -13,19 +13,43 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// Policy is the combined effect of the rules. Callers only read its fields.
-type Policy struct {
+// Limits is what an allocation must respect.
+type Limits struct {
 	// Caps is the least of each circuit's rating and caps, less its base load.
 	Caps layout.Counters
-	// BaseLoad is what loads other than chargers draw. It is replaced, never modified.
-	BaseLoad layout.Counters
-	// WorstCaseCaps is like Caps, without any reading. It is nil in a depot without max_base_load_amps.
-	WorstCaseCaps layout.Counters
-	// SafetyCaps is like Caps, for the safety tier alone.
-	SafetyCaps layout.Counters
-	Chargers   []Charger
+	// WorstCaseCaps is like Caps, after the readings. SafetyCaps is like Caps, for the safety tier alone.
+	WorstCaseCaps, SafetyCaps layout.Counters
+	Chargers                  []Charger
+}
 
-	maxBaseLoad layout.Counters
+// Clone returns independent limits.
+func (l *Limits) Clone() *Limits {
+	return &Limits{slices.Clone(l.Caps), slices.Clone(l.WorstCaseCaps), slices.Clone(l.SafetyCaps), slices.Clone(l.Chargers)}
+}
+
+// LowerChargerCap adds a cap on a charger.
+func (l *Limits) LowerChargerCap(charger int, amps unit.Amps) {
+	l.Chargers[charger].CapAmps = min(l.Chargers[charger].CapAmps, amps)
+}
+
+// RemoveCap lifts the caps of a circuit's counter, except a lower one for after the readings.
+func (l *Limits) RemoveCap(counter int32) {
+	if l.WorstCaseCaps[counter] >= l.Caps[counter] {
+		l.WorstCaseCaps[counter] = NoCap / 2
+	}
+	l.Caps[counter], l.SafetyCaps[counter] = NoCap/2, NoCap/2
+}
+
+// Policy is the combined effect of the rules. Callers only read its fields.
+type Policy struct {
+	Limits
+	// BaseLoad is what loads other than chargers draw, and WorstBaseLoad what they count at
+	// after the readings. Both are replaced, never modified.
+	BaseLoad, WorstBaseLoad layout.Counters
+
+	circuits []circuitCaps
+	// changedCounters may have duplicates.
+	changedCounters []int32
 
 	layout    *layout.Layout
 	rulesByID *btree.Map[string, *wire.Rule]
@@ -33,8 +57,8 @@ type Policy struct {
 	// wide is in the index only with decisiveWideRules.
 	wide              WideSelection
 	decisiveWideRules []*wire.Rule
-	// previous has the effects of each site from before the current batch changed them.
-	previous []siteEffects
+	// previous has the effects of each scope from before the current batch changed them.
+	previous []scopeEffects
 }
 
 // Charger is the combined effect of the rules on one charger.
@@ -47,24 +71,26 @@ type Charger struct {
 	FloorAmps     unit.Amps
 }
 
-type siteEffects struct {
-	site    int
-	effects effects
+// circuitCaps include the base load.
+type circuitCaps struct {
+	capAmps, safetyCapAmps unit.Amps
+}
+
+type scopeEffects struct {
+	scopeIndex int
+	effects    effects
 }
 
 // New returns the policy of the given rules.
 func New(depot *layout.Layout, activeRules []*wire.Rule) *Policy {
 	p := &Policy{
-		Caps:       depot.NewCounters(),
-		SafetyCaps: depot.NewCounters(),
-		BaseLoad:   depot.SumMaxBaseLoad(),
-		Chargers:   make([]Charger, len(depot.Chargers)),
-		layout:     depot,
-		rulesByID:  &btree.Map[string, *wire.Rule]{},
-		index:      newEffectIndex(len(depot.Chargers) + len(depot.Circuits) + rootSiteCount),
-	}
-	if p.maxBaseLoad = p.BaseLoad; depot.HasBaseLoad() {
-		p.WorstCaseCaps = depot.NewCounters()
+		Limits:        Limits{depot.NewCounters(), depot.NewCounters(), depot.NewCounters(), make([]Charger, len(depot.Chargers))},
+		BaseLoad:      depot.MaxBaseLoad,
+		WorstBaseLoad: depot.MaxBaseLoad,
+		circuits:      make([]circuitCaps, len(depot.Circuits)),
+		layout:        depot,
+		rulesByID:     &btree.Map[string, *wire.Rule]{},
+		index:         newEffectIndex(len(depot.Chargers) + len(depot.Circuits) + rootScopeCount),
 	}
 	for circuit := range depot.Circuits {
 		p.updateCircuit(circuit)
@@ -78,14 +104,29 @@ func New(depot *layout.Layout, activeRules []*wire.Rule) *Policy {
 // not to its rules. It counts as a change of p: no other method may run meanwhile.
 func (p *Policy) Clone() *Policy {
 	clone := *p
-	clone.Caps, clone.SafetyCaps, clone.Chargers = slices.Clone(p.Caps), slices.Clone(p.SafetyCaps), slices.Clone(p.Chargers)
-	clone.WorstCaseCaps = slices.Clone(p.WorstCaseCaps)
+	clone.Limits, clone.circuits, clone.changedCounters = *p.Limits.Clone(), slices.Clone(p.circuits), nil
 	clone.rulesByID, clone.index, clone.previous = p.rulesByID.Copy(), p.index.clone(), nil
 	return &clone
 }
 
+// CloneAt is Clone without the rules that end by storeTime. hasEnded decides that for the depot's
+// own rules. The wide rules stay shared, so it costs nothing for their number.
+func (p *Policy) CloneAt(storeTime unit.StoreTime, hasEnded func(*wire.Rule) bool) *Policy {
+	clone := p.Clone()
+	clone.setDecisiveRules(p.wide.listDecisiveRules(storeTime))
+	clone.Apply(nil, p.ListOwnRuleIDs(hasEnded))
+	return clone
+}
+
+// TakeChangedCounters returns the counters whose caps have changed since the last call. The
+// result is valid until the next change.
+func (p *Policy) TakeChangedCounters() (counters []int32) {
+	counters, p.changedCounters = p.changedCounters, p.changedCounters[:0]
+	return counters
+}
+
 // Apply deletes rules, where they exist, and then adds or replaces rules. It reports
-// whether Caps, SafetyCaps or Chargers changed.
+// whether the limits changed.
 func (p *Policy) Apply(put []*wire.Rule, deletedIDs []string) (changed bool) {
 	for _, id := range deletedIDs {
 		if deleted, exists := p.rulesByID.Delete(id); exists {
@@ -98,7 +139,7 @@ func (p *Policy) Apply(put []*wire.Rule, deletedIDs []string) (changed bool) {
 		}
 		p.changeIndex(rule, p.index.addRule)
 	}
-	return p.updateChangedSites()
+	return p.updateChangedScopes()
 }
 
 // Put is Apply for one added or replaced rule.
@@ -112,30 +153,30 @@ func (p *Policy) Delete(id string) (changed bool) {
 }
 
 // changeIndex skips a rule whose circuit or charger the depot does not have.
-func (p *Policy) changeIndex(rule *wire.Rule, change func(site int, ruleID string, values effects)) {
-	site, exists := p.findSite(rule.Scope)
+func (p *Policy) changeIndex(rule *wire.Rule, change func(scopeIndex int, ruleID string, values effects)) {
+	scopeIndex, exists := p.findScope(rule.Scope)
 	if !exists {
 		return
 	}
-	before := p.index.lowest[site]
-	change(site, rule.Id, getEffects(rule, p.getSiteRating(site), p.layout.Voltage))
-	if p.index.lowest[site] != before {
-		p.previous = append(p.previous, siteEffects{site, before})
+	before := p.index.lowest[scopeIndex]
+	change(scopeIndex, rule.Id, getEffects(rule, p.getScopeRating(scopeIndex), p.layout.Voltage))
+	if p.index.lowest[scopeIndex] != before {
+		p.previous = append(p.previous, scopeEffects{scopeIndex, before})
 	}
 }
 
-// updateChangedSites derives the exported fields from the index.
-func (p *Policy) updateChangedSites() (changed bool) {
-	slices.SortStableFunc(p.previous, func(a, b siteEffects) int { return a.site - b.site })
-	sites := slices.CompactFunc(p.previous, func(a, b siteEffects) bool { return a.site == b.site })
+// updateChangedScopes derives the exported fields from the index.
+func (p *Policy) updateChangedScopes() (changed bool) {
+	slices.SortStableFunc(p.previous, func(a, b scopeEffects) int { return a.scopeIndex - b.scopeIndex })
+	scopes := slices.CompactFunc(p.previous, func(a, b scopeEffects) bool { return a.scopeIndex == b.scopeIndex })
 	// Nested circuits share chargers, so past this count one pass over all is cheaper.
 	remainingCount := len(p.Chargers)
-	for _, previous := range sites {
-		coverage := p.getSiteCoverage(previous.site)
+	for _, previous := range scopes {
+		coverage := p.getScopeCoverage(previous.scopeIndex)
 		if coverage.Circuit != layout.NoCircuit {
 			changed = p.updateCircuit(coverage.Circuit) || changed
 		}
-		if slices.Equal(previous.effects[chargerCap:], p.index.lowest[previous.site][chargerCap:]) {
+		if slices.Equal(previous.effects[chargerCap:], p.index.lowest[previous.scopeIndex][chargerCap:]) {
 			continue
 		}
 		if remainingCount -= len(coverage.Chargers); remainingCount >= 0 {
@@ -153,18 +194,26 @@ func (p *Policy) updateChangedSites() (changed bool) {
 
 func (p *Policy) updateCircuit(circuit int) (changed bool) {
 	combined := noEffects
-	for site := range p.iterateCircuitSites(circuit) {
-		combined.addWiderScope(&p.index.lowest[site])
+	for scopeIndex := range p.iterateCircuitScopes(circuit) {
+		combined.addWiderScope(&p.index.lowest[scopeIndex])
 	}
 	ratingAmps := p.layout.Circuits[circuit].RatingAmps
-	capAmps, safetyCapAmps := min(ratingAmps, combined[sumCap]), min(ratingAmps, combined[safetySumCap])
-	caps, safetyCaps := p.layout.GetPhases(p.Caps, circuit), p.layout.GetPhases(p.SafetyCaps, circuit)
-	for phase, baseLoadAmps := range p.layout.GetPhases(p.BaseLoad, circuit) {
-		amps, safetyAmps := SubtractBaseLoad(capAmps, baseLoadAmps), SubtractBaseLoad(safetyCapAmps, baseLoadAmps)
-		changed = changed || caps[phase] != amps || safetyCaps[phase] != safetyAmps
-		caps[phase], safetyCaps[phase] = amps, safetyAmps
+	caps := circuitCaps{min(ratingAmps, combined[sumCap]), min(ratingAmps, combined[safetySumCap])}
+	if caps == p.circuits[circuit] {
+		return false
 	}
-	return p.updateWorstCaseCap(circuit, capAmps) || changed
+	p.circuits[circuit] = caps
+	for counter := range p.layout.IterateCounters(circuit) {
+		p.updateCounter(counter)
+	}
+	return true
+}
+
+func (p *Policy) updateCounter(counter int32) {
+	capAmps, safetyCapAmps := p.GetCaps(counter)
+	p.Caps[counter], p.SafetyCaps[counter] = SubtractBaseLoad(capAmps, p.BaseLoad[counter]), SubtractBaseLoad(safetyCapAmps, p.BaseLoad[counter])
+	p.WorstCaseCaps[counter] = SubtractBaseLoad(capAmps, p.WorstBaseLoad[counter])
+	p.changedCounters = append(p.changedCounters, counter)
 }
 
 func (p *Policy) updateAllChargers() (changed bool) {
@@ -176,8 +225,8 @@ func (p *Policy) updateAllChargers() (changed bool) {
 
 func (p *Policy) updateCharger(charger int) (changed bool) {
 	combined := noEffects
-	for site := range p.iterateChargerSites(charger) {
-		combined.addWiderScope(&p.index.lowest[site])
+	for scopeIndex := range p.iterateChargerScopes(charger) {
+		combined.addWiderScope(&p.index.lowest[scopeIndex])
 	}
 	maxAmps := p.layout.Chargers[charger].MaxAmps
 	result := Charger{
@@ -186,7 +235,9 @@ func (p *Policy) updateCharger(charger int) (changed bool) {
 		Priority:      int32(combined.getNegatedValue(negatedPriority)),
 		FloorAmps:     combined.getNegatedValue(negatedFloor),
 	}
-	changed = result != p.Chargers[charger]
+	if changed = result != p.Chargers[charger]; changed {
+		p.changedCounters = append(p.changedCounters, p.layout.GetChargerCounter(charger))
+	}
 	p.Chargers[charger] = result
 	return changed
 }

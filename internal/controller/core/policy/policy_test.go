@@ -41,15 +41,15 @@ func TestTheLowestCapWinsAndIsNamed(t *testing.T) {
 	limits.Put(&wire.Rule{Id: "half", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxPercent: new(int32(50))})
 	limits.Put(&wire.Rule{Id: "sixty", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(60))})
 	require.False(t, limits.Put(&wire.Rule{Id: "high", Tier: "operator", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(90))}))
-	amps, ruleID := limits.GetCircuitCap(0)
+	amps, _ := limits.GetCaps(0)
 	require.EqualValues(t, int32(49), amps)
-	require.Equal(t, "half", ruleID)
+	require.Equal(t, []string{"half"}, limits.ListBindingRules(0, 2))
 	require.Equal(t, layout.Counters{60, 63}, limits.SafetyCaps)
 
 	limits.Put(&wire.Rule{Id: "half", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxPercent: new(int32(50))})
 	require.Equal(t, layout.Counters{60, 63}, limits.Caps, "a replaced rule leaves its former scope")
 	require.Equal(t, policy.Charger{CapAmps: 16, SafetyCapAmps: 32}, limits.Chargers[0])
-	require.Equal(t, "half", limits.FindChargerCapRule(0))
+	require.Equal(t, []string{"half"}, limits.ListBindingRules(2, 2))
 }
 
 func TestARuleForAnAbsentTargetHasNoEffect(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,14 +78,15 @@ func requireEffects(t *rapid.T, rules map[string]*wire.Rule, actual *policy.Poli
 				continue
 			}
 			amps := policy.GetSumCap(rules[id], ratingAmps, modelLayout.Voltage)
-			if amps < capAmps {
+			tiers := []string{"safety", "utility", "operator"}
+			if amps < capAmps || amps == capAmps && ruleID != "" && slices.Index(tiers, rules[id].Tier) < slices.Index(tiers, rules[ruleID].Tier) {
 				capAmps, ruleID = amps, id
 			}
 			if rules[id].IsSafety() {
 				safetyCapAmps = min(safetyCapAmps, amps)
 			}
 		}
-		_, actualID := actual.GetCircuitCap(circuit)
+		actualID := strings.Join(actual.ListBindingRules(int32(circuit), 1), "")
 		require.Equal(t, []any{capAmps, safetyCapAmps, ruleID}, []any{actual.Caps[circuit], actual.SafetyCaps[circuit], actualID})
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Values(rules)), actual.ListRules())
@@ -159,10 +161,11 @@ func TestSharedWideRulesMatchAScan(t *testing.T) {
 				require.True(t, active[id] == subject.GetRule(id))
 			}
 			requireEffects(t, active, subject)
-			unshared := subject.CloneUnshared()
-			unshared.Delete("r0")
-			delete(active, "r0")
-			requireEffects(t, active, unshared)
+			// The daily rules that are active end at 11:00 in UTC.
+			windowEnd := unit.StoreTime((11 * time.Hour).Microseconds())
+			require.Equal(t, subject.Limits, subject.CloneAt(windowEnd-1, nil).Limits)
+			maps.DeleteFunc(active, func(_ string, rule *wire.Rule) bool { return rule.Daily != nil })
+			require.Equal(t, policy.New(modelLayout, slices.Collect(maps.Values(active))).Limits, subject.CloneAt(windowEnd, nil).Limits)
 			all, upcoming := policy.New(modelLayout, scheduled), policy.New(modelLayout, slices.Collect(selection.IterateUpcoming()))
 			require.Equal(t, []any{all.Caps, all.SafetyCaps, all.Chargers}, []any{upcoming.Caps, upcoming.SafetyCaps, upcoming.Chargers})
 		}

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // WideRules holds a controller's rules with a fleet or label scope, for all its depots.
@@ -22,6 +24,10 @@ type WideRules struct {
 	groups    map[string]*wideGroup // by formatScope
 	// groupsByLabel lists each group under its lowest label, and the fleet's under none.
 	groupsByLabel map[label][]*wideGroup
+	// updates has the latest message's updates up to revision, and lowestPut the decisive
+	// ones among the rules with a cap history that they put.
+	updates   []*wire.WideRuleUpdate
+	lowestPut decisiveRules
 }
 
 type label struct {
@@ -43,11 +49,9 @@ type widePhases struct {
 	// firstRuleID orders the groups.
 	firstRuleID       string
 	active, scheduled []*wire.Rule
-	decisive          decisiveRules
+	lasting           []lastingRules
 	// upcoming has the decisive ones among the scheduled rules of each schedule.
 	upcoming []*wire.Rule
-	// started is one of the rules that the group's latest update has activated, or nil.
-	started *wire.Rule
 	// safetyVersion is the highest version of a scheduled safety rule.
 	safetyVersion uint64
 }
@@ -60,8 +64,38 @@ func (w *WideRules) GetRevision() uint64 {
 	return w.revision
 }
 
-// Apply returns the rules after update. It rebuilds only the scopes that update changes.
+// GetStoreTime returns the time by which the store has last started and ended wide rules.
+func (w *WideRules) GetStoreTime() unit.StoreTime {
+	return unit.StoreTime(w.updates[len(w.updates)-1].UnixMicros)
+}
+
+// ListLowestPutRules returns a few rules that are exceeded if any of IteratePutRules is.
+func (w *WideRules) ListLowestPutRules() []*wire.Rule {
+	return w.lowestPut.appendRules(nil)
+}
+
+// IteratePutRules yields the versions with a cap history that the latest message has saved or
+// started in a depot after revision, even if it has also replaced or deleted them.
+func (w *WideRules) IteratePutRules(revision uint64, labels map[string]string, timeZone string) iter.Seq[*wire.Rule] {
+	return func(yield func(*wire.Rule) bool) {
+		for _, update := range w.updates {
+			for _, rule := range update.PutRules {
+				isSelected := update.Revision > revision && rule.HasCapHistory() && (rule.Scope.Fleet || (&rules.Scope{Labels: rule.Scope.Labels}).MatchesLabels(labels))
+				if isSelected && rule.GetSchedule().IsActive(update.UnixMicros, update.UtcOffsetSeconds[timeZone]) && !yield(rule) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Apply returns the rules after a message with one update.
 func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
+	return w.ApplySession(&wire.SessionUpdate{WideUpdates: []*wire.WideRuleUpdate{update}}, nil)
+}
+
+// applyUpdate rebuilds only the scopes that update changes.
+func (w *WideRules) applyUpdate(update *wire.WideRuleUpdate) *WideRules {
 	next := &WideRules{revision: update.Revision, rulesByID: map[string]*wire.Rule{}, groups: map[string]*wideGroup{}}
 	if w != nil && !update.ReplaceRules {
 		next.rulesByID, next.groups = maps.Clone(w.rulesByID), maps.Clone(w.groups)
@@ -85,9 +119,7 @@ func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
 	for _, id := range update.DeletedRuleIds {
 		removeRule(id)
 	}
-	isPut := make(map[*wire.Rule]bool, len(update.PutRules))
 	for _, rule := range update.PutRules {
-		isPut[rule] = true
 		removeRule(rule.Id)
 		key := markScope(rule)
 		next.rulesByID[rule.Id], candidates[key] = rule, append(candidates[key], rule)
@@ -95,7 +127,7 @@ func (w *WideRules) Apply(update *wire.WideRuleUpdate) *WideRules {
 	for key, list := range candidates {
 		if list = slices.DeleteFunc(list, func(rule *wire.Rule) bool { return next.rulesByID[rule.Id] != rule }); len(list) > 0 {
 			// A rule that is put again may be the same value.
-			next.groups[key] = newWideGroup(slices.Compact(sortRules(list)), update, isPut)
+			next.groups[key] = newWideGroup(slices.Compact(wire.SortRules(list)), update)
 		}
 	}
 	next.indexGroups()
@@ -126,41 +158,27 @@ func formatScope(scope *wire.Scope) string {
 	return text.String()
 }
 
-func compareRuleIDs(a, b *wire.Rule) int {
-	return cmp.Compare(a.Id, b.Id)
-}
-
-func sortRules(list []*wire.Rule) []*wire.Rule {
-	slices.SortFunc(list, compareRuleIDs)
-	return list
-}
-
-func newWideGroup(list []*wire.Rule, update *wire.WideRuleUpdate, isPut map[*wire.Rule]bool) *wideGroup {
-	group := &wideGroup{scope: list[0].Scope, rules: list, phases: map[int32]*widePhases{0: newWidePhases(list, update, isPut, 0)}}
+func newWideGroup(list []*wire.Rule, update *wire.WideRuleUpdate) *wideGroup {
+	group := &wideGroup{scope: list[0].Scope, rules: list, phases: map[int32]*widePhases{0: newWidePhases(list, update, 0)}}
 	if !slices.ContainsFunc(list, func(rule *wire.Rule) bool { return rule.Daily != nil }) {
 		return group
 	}
 	group.utcOffsetSeconds = update.UtcOffsetSeconds
 	for _, offsetSeconds := range update.UtcOffsetSeconds {
 		if group.phases[offsetSeconds] == nil {
-			group.phases[offsetSeconds] = newWidePhases(list, update, isPut, offsetSeconds)
+			group.phases[offsetSeconds] = newWidePhases(list, update, offsetSeconds)
 		}
 	}
 	return group
 }
 
-func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, isPut map[*wire.Rule]bool, utcOffsetSeconds int32) *widePhases {
+func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, utcOffsetSeconds int32) *widePhases {
 	phases := &widePhases{firstRuleID: list[0].Id}
 	bySchedule := map[rules.Schedule]*decisiveRules{}
 	for _, rule := range list {
 		schedule := rule.GetSchedule()
 		if schedule.IsActive(update.UnixMicros, utcOffsetSeconds) {
 			phases.active = append(phases.active, rule)
-			phases.decisive.offerRule(rule)
-			// The store puts a rule again, without a new version, when its phase changes.
-			if isPut[rule] && rule.Version < update.Revision {
-				phases.started = rule
-			}
 			continue
 		}
 		phases.scheduled = append(phases.scheduled, rule)
@@ -175,7 +193,8 @@ func newWidePhases(list []*wire.Rule, update *wire.WideRuleUpdate, isPut map[*wi
 	for _, decisive := range bySchedule {
 		phases.upcoming = append(phases.upcoming, decisive.appendRules(nil)...)
 	}
-	sortRules(phases.upcoming)
+	wire.SortRules(phases.upcoming)
+	phases.lasting = listLastingRules(phases.active, time.UnixMicro(update.UnixMicros).In(time.FixedZone("", int(utcOffsetSeconds))))
 	return phases
 }
 
@@ -245,17 +264,6 @@ func (s WideSelection) IterateUpcoming() iter.Seq[*wire.Rule] {
 	}
 }
 
-// FindStartedRule returns a rule that the store has activated since previous. It
-// returns nil if there is none, or if a later update has changed its scope again.
-func (s WideSelection) FindStartedRule(previous WideSelection) *wire.Rule {
-	for _, group := range s.groups {
-		if group.started != nil && previous.GetScheduledRule(group.started.Id).GetVersion() == group.started.Version {
-			return group.started
-		}
-	}
-	return nil
-}
-
 // GetScheduledSafetyVersion returns the highest version of a scheduled safety rule, or 0.
 func (s WideSelection) GetScheduledSafetyVersion() (version uint64) {
 	for _, group := range s.groups {
@@ -283,14 +291,20 @@ func (s WideSelection) findRule(id string, getRules func(*widePhases) []*wire.Ru
 // that entry, so that a batch which mixes scopes takes effect in a depot at once. It
 // returns the wide rules after update, which every depot must then be given.
 func (w *WideRules) ApplySession(update *wire.SessionUpdate, handle func(*wire.DepotUpdate, *WideRules)) *WideRules {
-	pending := update.WideUpdates
+	var lowestPut decisiveRules
+	updates, count := update.WideUpdates, 0
 	applyUpTo := func(revision uint64) {
-		count := 0
-		for count < len(pending) && pending[count].Revision <= revision {
-			count++
+		first := count
+		for ; count < len(updates) && updates[count].Revision <= revision; count++ {
+			for _, rule := range updates[count].PutRules {
+				if rule.HasCapHistory() {
+					lowestPut.offerRule(rule)
+				}
+			}
 		}
-		if count > 0 {
-			w, pending = w.Apply(mergeWideUpdates(pending[:count])), pending[count:]
+		if count > first {
+			w = w.applyUpdate(mergeWideUpdates(updates[first:count]))
+			w.updates, w.lowestPut = updates[:count], lowestPut
 		}
 	}
 	if update.Complete {

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -29,13 +30,12 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	selection := wide.Select(assignment.Depot.Labels, assignment.Depot.TimeZone)
 	r.layoutState = layoutState{
 		labels:          assignment.Depot.Labels,
-		layout:          depot,
-		policy:          policy.New(depot, update.PutRules),
+		depotView:       depotView{layout: depot, policy: policy.New(depot, update.PutRules), readings: &r.meters.readings},
 		selection:       selection,
-		planner:         newPlanner(depot),
-		future:          newFuture(assignment.Depot.TimeZone, schedule.NewRules(update.ScheduledRules, selection)),
+		schedule:        newScheduleState(assignment.Depot.TimeZone, schedule.NewRules(update.ScheduledRules, selection)),
 		chargers:        make([]chargerState, count),
 		demands:         make([]allocator.Demand, count),
+		isFast:          make([]bool, count),
 		targets:         make([]unit.Amps, count),
 		deadlines:       make([]unit.Instant, count),
 		needsAllocation: true,
@@ -48,17 +48,17 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
 	r.policy.SetWideRules(selection)
 	r.totals.addBudgets(update)
-	r.policy.SetBaseLoad(sumBaseLoad(depot, &r.meters.readings))
-	r.watchRules(update.PutRules, nil)
-	r.history.shortfalls.setTimeZone(assignment.Depot.TimeZone)
-	epoch := authority.Epoch{Update: update, Revision: r.shared.Revision, Layout: depot, Policy: r.policy, GetHold: delivery.GetHold}
+	r.readings.SetLayout(depot)
+	setBaseLoad(r.policy, r.readings)
+	r.planner, r.meters.horizon, r.history.unchecked.includesAll = newPlanner(depot, r.demands, r.isFast), nil, true
+	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, Clock: r.clock, BaseLoad: r.readings.SumBaseLoad(meter.Ended), GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
 	if previous.authority == nil || r.failure != nil {
 		r.authority, r.failure, r.scanAt = authority.New(r.config.Authority, now, epoch), nil, min(r.scanAt, now.Add(scanPeriod))
 	} else {
 		r.authority, previousIndexes = previous.authority.Edit(now, epoch)
 	}
-	r.shared.Layout, r.shared.Authority, r.shared.Unanchored = depot, r.authority, layout.NewChargerList(count)
+	r.ledger, r.shared.Layout, r.shared.Unanchored = r.authority.GetLedger(), depot, layout.NewChargerList(count)
 	r.assignChargers(now, &previous, previousIndexes)
 }
 
@@ -69,7 +69,7 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 	for index, previousIndex := range previousIndexes {
 		c := &r.chargers[index]
 		if previousIndex == authority.NewCharger {
-			c.machine, c.handle = delivery.New(&r.shared, now, index), Handle(len(r.handles))
+			c.machine, c.handle = delivery.New(&r.shared, now, index, r.authority.GetCharger(index)), Handle(len(r.handles))
 			r.handles = append(r.handles, index)
 		} else {
 			*c = previous.chargers[previousIndex]
@@ -77,7 +77,7 @@ func (r *Reconciler) assignChargers(now unit.Instant, previous *layoutState, pre
 			r.handles[c.handle] = index
 		}
 		c.progress = c.machine.GetProgress()
-		c.progress.Index = index
+		c.progress.Index, c.progress.Authority = index, r.authority.GetCharger(index)
 		r.assignVehicle(now, index)
 		r.observeProgress(index)
 		r.dirty.Add(index)

@@ -35,22 +35,26 @@ type chargerState struct {
 	// condition and lacksSteps are as of the latest observeProgress.
 	condition  condition
 	lacksSteps bool
+	// needsService is set from a change of the charger until serveCharger.
+	needsService bool
 
 	// vehicle is nil for a charger without a meter, a minimum pause or an increase interval.
 	vehicle *vehicle.Vehicle
-	// restraint and restraintDeadline are as of the latest observeVehicle.
-	restraint         vehicle.Restraint
-	restraintDeadline unit.Instant
-	// measuredAmps is nil or the latest reading, and sampleClock its time.
+	// demandLimit and demandLimitDeadline are as of the latest observeVehicle.
+	demandLimit         vehicle.DemandLimit
+	demandLimitDeadline unit.Instant
+	// measuredAmps is nil or the latest reading, and sampleClock its time. That was sampledAt or earlier.
 	measuredAmps *int32
 	sampleClock  int64
+	sampleBootID uint64
+	sampledAt    unit.Instant
 }
 
 func (c *chargerState) getDeadline() unit.Instant {
 	if c.vehicle == nil {
 		return c.progress.Deadline
 	}
-	return min(c.progress.Deadline, c.restraintDeadline)
+	return min(c.progress.Deadline, c.demandLimitDeadline)
 }
 
 // Attach admits a device's connection. The first device is bound to the id (S12).
@@ -59,7 +63,7 @@ func (r *Reconciler) Attach(chargerID string, deviceID []byte) (Handle, error) {
 	if !exists {
 		return 0, ErrUnknownCharger
 	}
-	if err := r.authority.Bind(index, deviceID); err != nil {
+	if err := r.authority.GetCharger(index).Bind(deviceID); err != nil {
 		return 0, err
 	}
 	r.dirty.Add(index)
@@ -87,14 +91,14 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 		return false
 	}
 	defer r.recoverFailure()
-	previousAmps, wasFenced := r.authority.GetExposure(index), r.authority.IsFenced(index)
+	previousAmps, wasFenced := r.ledger.GetAccount(index).GetExposure(), r.authority.GetCharger(index).IsFenced()
 	if r.chargers[index].machine.HandleStatus(now, route, status) {
 		r.dirty.Add(index)
 	}
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)
 	r.observeProgress(index)
-	amps := r.authority.GetExposure(index)
+	amps := r.ledger.GetAccount(index).GetExposure()
 	if amps != previousAmps || !wasFenced {
 		r.handleExposureChange(index)
 	}
@@ -105,7 +109,7 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 func (r *Reconciler) observeProgress(index int) {
 	c := &r.chargers[index]
 	r.deadlines[index] = c.getDeadline()
-	demand := c.restraint.Apply(&r.layout.Chargers[index], c.progress.Demand)
+	demand := c.demandLimit.Apply(&r.layout.Chargers[index], c.progress.Demand)
 	if !demand.IsEquivalent(r.demands[index]) {
 		r.needsAllocation = true
 		r.dirty.Add(index)
@@ -113,10 +117,12 @@ func (r *Reconciler) observeProgress(index int) {
 	r.demands[index] = demand
 	if c.lacksSteps != c.progress.LacksSteps {
 		c.lacksSteps = c.progress.LacksSteps
-		r.future.needsBudgets, r.needsAllocation = true, r.needsAllocation || r.future.hasHorizons()
+		r.schedule.needsTargets, r.needsAllocation = true, r.needsAllocation || r.schedule.hasHorizons()
 	}
 
-	r.observeSpeed(index)
+	if isFast := c.progress.IsFast(); isFast != r.isFast[index] {
+		r.isFast[index], r.needsAllocation = isFast, r.needsAllocation || !r.readings.IsEmpty()
+	}
 	next := r.getCondition(index)
 	if next == c.condition {
 		return
@@ -127,16 +133,16 @@ func (r *Reconciler) observeProgress(index int) {
 	case next:
 		r.exceptionCount--
 	}
-	r.future.needsBudgets = r.future.needsBudgets || next == silent || c.condition == silent
+	r.schedule.needsTargets = r.schedule.needsTargets || next == silent || c.condition == silent
 	c.condition, r.needsAllocation = next, true
 	r.dirty.Add(index)
 }
 
 func (r *Reconciler) getCondition(index int) condition {
 	switch progress := r.chargers[index].progress; {
-	case progress.State == delivery.Silent || progress.IsUncontrolled || r.authority.IsOverdrawing(index):
+	case progress.GetState() == delivery.Silent || progress.IsUncontrolled || r.authority.GetCharger(index).IsOverdrawing():
 		return silent
-	case progress.State == delivery.Late || progress.IsSlow() || r.layout.Chargers[index].Settle > 0:
+	case progress.GetState() == delivery.Late || progress.IsSlow() || r.layout.Chargers[index].Settle > 0:
 		return lagging
 	default:
 		return prompt
@@ -145,11 +151,12 @@ func (r *Reconciler) getCondition(index int) condition {
 
 func (r *Reconciler) handleExposureChange(index int) {
 	r.dirty.Add(index)
+	r.needsAllocation = r.needsAllocation || r.isFrozen
 	switch r.chargers[index].condition {
 	case silent:
-		r.needsAllocation, r.future.needsBudgets = true, true
+		r.needsAllocation, r.schedule.needsTargets = true, true
 	case lagging:
-		r.needsAllocation = r.needsAllocation || r.planner.isCovering
+		r.needsAllocation = r.needsAllocation || r.dependsOnExposure
 	case prompt:
 	}
 }
@@ -175,21 +182,21 @@ func (r *Reconciler) scanTimers(now unit.Instant) {
 	if r.shared.NeedsProbes && now.Sub(r.probedAt) >= minProbeInterval {
 		r.probedAt = now
 		for index := range r.chargers {
-			if r.authority.GetExposure(index) > 0 && r.authority.IsUnderPendingCap(index) && r.chargers[index].progress.RequestProbe() {
+			if r.ledger.GetAccount(index).GetExposure() > 0 && r.authority.GetCharger(index).IsUnderPendingCap() && r.chargers[index].progress.RequestProbe() {
 				r.dirty.Add(index)
 			}
 		}
 	}
 	r.shared.NeedsProbes = false
 	if r.shared.NeedsRationing {
-		r.shared.Ration(now, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
+		r.shared.Ration(now, r.authority, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
 	}
 }
 
 func (r *Reconciler) isCongested() bool {
 	awaitingCount := 0
 	for index := range r.chargers {
-		if progress := r.chargers[index].progress; progress.IsAwaiting() && (progress.IsConnected || progress.State != delivery.Silent) {
+		if progress := r.chargers[index].progress; progress.IsAwaiting() && (progress.IsConnected || progress.GetState() != delivery.Silent) {
 			awaitingCount++
 		}
 	}
@@ -200,7 +207,7 @@ func (r *Reconciler) isCongested() bool {
 func (r *Reconciler) scheduleScan(now unit.Instant, index int) {
 	progress := r.chargers[index].progress
 	r.scanAt = min(r.scanAt, progress.GetResendTime())
-	if progress.IsAwaiting() && progress.State != delivery.Silent && r.authority.HasPendingCap() {
+	if progress.IsAwaiting() && progress.GetState() != delivery.Silent && r.authority.HasPendingCap() {
 		r.scanAt = min(r.scanAt, max(now.Add(delivery.UrgentCheckPeriod), progress.GetEarliestTimeout()))
 	}
 }
@@ -210,7 +217,7 @@ func (r *Reconciler) scheduleStep(now unit.Instant, wasPassDue bool) {
 	if !wasPassDue && (r.needsAllocation || len(r.waiting.Indexes) > 0) {
 		r.scanAt = min(r.scanAt, r.nextPassAt)
 	}
-	if r.future.isStale && r.future.plan != nil {
-		r.scanAt = min(r.scanAt, max(r.future.nextPlanAt, now))
+	if r.schedule.isStale && r.schedule.plan != nil {
+		r.scanAt = min(r.scanAt, max(r.schedule.nextPlanAt, now))
 	}
 }

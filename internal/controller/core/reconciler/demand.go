@@ -6,6 +6,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -19,31 +20,23 @@ type demandModel struct {
 }
 
 func (r *Reconciler) newDemandModel() demandModel {
-	return demandModel{r.planner, r.demands, r.listSilentAmps(r.authority.GetExposureAfterSteps)}
+	return demandModel{r.planner, r.demands, r.listSilentAmps((*ledger.Account).GetSteppedExposure)}
 }
 
-func (r *Reconciler) listSilentAmps(getAmps func(index int) unit.Amps) []unit.Amps {
+func (r *Reconciler) listSilentAmps(getAmps func(*ledger.Account) unit.Amps) []unit.Amps {
 	fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(r.chargers))
 	for index := range r.chargers {
 		if r.chargers[index].condition == silent {
-			fixed[index] = getAmps(index)
+			fixed[index] = getAmps(r.ledger.GetAccount(index))
 		}
 	}
 	return fixed
 }
 
-// getRootAmps returns the current on the root's most loaded phase.
-func getRootAmps(depot *layout.Layout, baseLoad, sums layout.Counters) (amps unit.Amps) {
-	for phase, baseLoadAmps := range depot.GetPhases(baseLoad, depot.Root) {
-		amps = max(amps, baseLoadAmps+depot.GetPhases(sums, depot.Root)[phase])
-	}
-	return amps
-}
-
 // sumChargers returns the root's current if each charger that is not silent draws getAmps.
 func (m demandModel) sumChargers(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
 	depot := m.planner.layout
-	sums := depot.NewCounters()
+	sums := slices.Clone(baseLoad)
 	for index, amps := range m.fixed {
 		if amps == allocator.NotFixed {
 			amps = getAmps(index)
@@ -52,7 +45,7 @@ func (m demandModel) sumChargers(baseLoad layout.Counters, getAmps func(index in
 			sums.Add(&depot.Chargers[index], amps)
 		}
 	}
-	return getRootAmps(depot, baseLoad, sums)
+	return depot.GetHighestPhase(sums, depot.Root)
 }
 
 // sumFixed counts the silent chargers only.
@@ -60,20 +53,18 @@ func (m demandModel) sumFixed(baseLoad layout.Counters) unit.Amps {
 	return m.sumChargers(baseLoad, func(int) unit.Amps { return 0 })
 }
 
-// sumHighestFixed is sumFixed now or after all readings end, whichever is higher.
-func (m demandModel) sumHighestFixed(baseLoad layout.Counters) unit.Amps {
-	return max(m.sumFixed(baseLoad), m.sumFixed(m.planner.layout.SumMaxBaseLoad()))
-}
-
 // computeDemand allocates as if the depot had no budgets.
 func (m demandModel) computeDemand(budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
 	depot, limits, targets := m.planner.layout, budgeted.Clone(), make([]unit.Amps, len(m.demands))
 	limits.Apply(nil, budgetIDs)
-	m.planner.allocator.Allocate(limits, m.demands, m.fixed, targets)
+	m.planner.allocator.Allocate(&limits.Limits, m.demands, m.fixed, targets)
 
 	fixedAmps := m.sumFixed(limits.BaseLoad)
+	// The store adds the demand to the worst-case base load. The depot could not use a budget above its cap.
+	capAmps, _ := limits.GetCaps(depot.GetFirstCounter(depot.Root))
+	usableAmps := max(capAmps-m.sumFixed(limits.WorstBaseLoad), 0)
 	sumBesideFixed := func(getAmps func(index int) unit.Amps) int32 {
-		return int32(m.sumChargers(limits.BaseLoad, getAmps) - fixedAmps)
+		return int32(min(m.sumChargers(limits.BaseLoad, getAmps)-fixedAmps, usableAmps))
 	}
 	demand := &wire.DepotDemand{
 		StandbyAmps:  sumBesideFixed(func(index int) unit.Amps { return targets[index] }),
@@ -89,7 +80,7 @@ func (m demandModel) computeDemand(budgeted *policy.Policy, budgetIDs []string) 
 		if m.demands[index].MaxAmps == 0 || targets[index] == 0 {
 			return 0
 		}
-		lowerAmps := m.planner.getLowerAmps(index, m.demands)
+		lowerAmps := m.planner.getLowerAmps(index)
 		demand.AddVehicle(int32(lowerAmps), m.demands[index].EnergyWh)
 		// Admission gives each vehicle its floor before it admits the next.
 		return min(max(lowerAmps, limits.Chargers[index].FloorAmps), targets[index])

@@ -6,8 +6,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -21,97 +19,106 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	}
 	if scheduled := s.scheduled.GetRule(rule.GetId()); scheduled != nil && scheduled.Version == rule.Version {
 		result.Scheduled = true
-		result.Secured, result.UnconfirmedChargerIds = s.checkScheduledCaps(scheduled)
+		s.checkScheduledCaps(result, scheduled)
 	}
 	active := s.policy.GetRule(rule.GetId())
 	if active == nil || active.Version != rule.Version {
 		return result
 	}
-	excessAmps, overCap := s.findExcess(active, s.policy.BaseLoad, s.counterBounds, s.chargerBounds)
-	if excessAmps == 0 {
-		excessAmps, overCap = s.findWorstCaseExcess(active)
+	m := s.measureRule(active, present)
+	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
+	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
+		result.Blockers = s.findBlockers(s.listExceedingChargers(active, present), func(index int) unit.Amps { return s.chargers[index].excessAmps })
 	}
-	result.Applied, result.Enforced, result.ExcessAmps = true, excessAmps == 0, int32(excessAmps)
-	result.Blockers = s.findBlockers(overCap, func(index int) unit.Amps { return min(s.chargers[index].shareAmps, s.chargers[index].targetAmps) })
 	return result
 }
 
-// findExcess returns by how much the given currents exceed the rule's caps, and the chargers under those caps.
-func (s *Snapshot) findExcess(rule *wire.Rule, baseLoad, counters layout.Counters, chargers []unit.Amps) (excessAmps unit.Amps, overCap []int) {
-	coverage := s.policy.GetCoverage(rule)
-	for _, index := range coverage.Chargers {
-		if amps := chargers[index] - policy.GetChargerCap(rule, s.layout.Chargers[index].MaxAmps, s.layout.Voltage); amps > 0 {
-			excessAmps += amps
-			overCap = append(overCap, index)
-		}
+func (s *Snapshot) reportBaseLoadExcess(m measurement) *wire.BaseLoadExcess {
+	if m.BaseLoadAmps <= m.capAmps {
+		return nil
 	}
-	if circuit := coverage.Circuit; circuit != layout.NoCircuit {
-		if amps := getCircuitExcess(s.layout, circuit, baseLoad, counters, policy.GetSumCap(rule, s.layout.Circuits[circuit].RatingAmps, s.layout.Voltage)); amps > 0 {
-			excessAmps, overCap = max(excessAmps, amps), coverage.Chargers
-		}
+	return &wire.BaseLoadExcess{
+		CircuitId: s.layout.Circuits[m.circuit].ID, CapAmps: int32(m.capAmps),
+		BaseLoadAmps: int32(m.BaseLoadAmps), Source: s.getBaseLoadSource(m.circuit, m.BaseLoadAmps),
 	}
-	return excessAmps, overCap
 }
 
-// getCircuitExcess returns the most by which counters exceeds what baseLoad leaves of capAmps on any phase.
-func getCircuitExcess(depot *layout.Layout, circuit int, baseLoad, counters layout.Counters, capAmps unit.Amps) (excessAmps unit.Amps) {
-	for phase, amps := range depot.GetPhases(counters, circuit) {
-		excessAmps = max(excessAmps, amps-policy.SubtractBaseLoad(capAmps, depot.GetPhases(baseLoad, circuit)[phase]))
+func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule) {
+	startsAt, h, isPlanned := s.findHorizon(rule, s.horizons, s.calendar, s.storeTime)
+	if !isPlanned {
+		return
 	}
-	return excessAmps
-}
-
-func (s *Snapshot) checkScheduledCaps(rule *wire.Rule) (isSecured bool, unconfirmedIDs []string) {
-	startsAt, exists := s.calendar.FindStart(rule, s.storeTime)
-	if !exists || unit.Revision(rule.Version) > s.plannedRevision {
-		return false, nil
+	start := period{startsAt, unit.DistantFuture}
+	m := s.measureRule(rule, start)
+	if result.Secured, result.BaseLoadExcess = m.ChargerAmps == 0, s.reportBaseLoadExcess(m); result.Secured {
+		return
 	}
-	// The latest horizon up to the start has the rule's caps, or lower ones.
-	count, _ := slices.BinarySearchFunc(s.horizons, startsAt+1, func(h horizonView, t unit.StoreTime) int { return cmp.Compare(h.startsAt, t) })
-	if count == 0 || startsAt.Sub(s.storeTime) > schedule.Lookahead {
-		// A rule at or above the ratings needs no steps, but a lowered rating may still be pending.
-		excessAmps, _ := s.findExcess(rule, s.policy.BaseLoad, s.counterBounds, s.chargerBounds)
-		return excessAmps == 0 && !schedule.IsBinding(s.layout, s.policy, rule), nil
-	}
-	h := &s.horizons[count-1]
-	excessAmps, overCap := s.findExcess(rule, s.layout.SumMaxBaseLoad(), h.sums, h.ceilings)
-	for _, index := range overCap {
-		cannotStep := s.loads[index].condition == silent || s.chargers[index].lacksSteps
-		if h.ceilings[index] > h.budgets[index] || cannotStep && h.ceilings[index] > 0 {
-			unconfirmedIDs = append(unconfirmedIDs, s.layout.Chargers[index].ID)
+	for _, index := range s.listExceedingChargers(rule, start) {
+		allowedAmps := h.Targets[index]
+		if s.loads[index].condition == silent || s.chargers[index].lacksSteps {
+			allowedAmps = 0
+		}
+		if s.measureCap(s.layout.GetChargerCounter(index), allowedAmps, start).Amps > 0 {
+			result.UnconfirmedChargerIds = append(result.UnconfirmedChargerIds, s.layout.Chargers[index].ID)
 		}
 	}
-	return excessAmps == 0, unconfirmedIDs
+}
+
+// findHorizon returns a scheduled rule's start and the latest horizon up to it. Only if that has
+// the rule's caps or lower ones does it keep the step ceilings from rising above them.
+func (v *depotView) findHorizon(rule *wire.Rule, horizons []*schedule.Horizon, calendar schedule.Calendar, storeTime unit.StoreTime) (startsAt unit.StoreTime, latest *schedule.Horizon, isPlanned bool) {
+	startsAt, exists := calendar.FindStart(rule, storeTime)
+	if !exists || startsAt.Sub(storeTime) > schedule.Lookahead {
+		return 0, nil, false
+	}
+	for _, h := range horizons {
+		if h.From.Nominal <= startsAt {
+			latest = h
+		}
+	}
+	for counter, capAmps := range v.policy.IterateCaps(rule) {
+		if latest == nil || latest.Caps[counter] > capAmps {
+			return startsAt, nil, false
+		}
+	}
+	return startsAt, latest, true
+}
+
+// getExcessAmps returns how much the charger may draw above its target, now or after the readings.
+func (r *Reconciler) getExcessAmps(index int) unit.Amps {
+	amps := r.ledger.GetAccount(index).GetSteppedExposure() - r.targets[index]
+	if h := r.meters.horizon; h != nil && amps <= 0 {
+		return r.getWorstCaseExposure(index) - h.Targets[index]
+	}
+	return amps
 }
 
 // getBlockerReason returns the wire.Blocker.Reason of a charger whose exposure is above its target.
 func (r *Reconciler) getBlockerReason(index int) string {
 	c := &r.chargers[index]
-	switch description := r.describeCharger(index); {
-	case !c.progress.IsConnected || c.progress.State == delivery.Silent && description.Fault == "":
+	switch {
+	case !c.progress.IsConnected || c.progress.GetState() == delivery.Silent && c.progress.IsAwaiting():
 		return "unreachable"
 	case c.condition == silent:
 		return "uncontrolled"
-	case r.authority.GetStandingLimit(index) <= r.targets[index]:
+	case r.layout.Chargers[index].Settle > 0 && r.ledger.GetAccount(index).GetStandingLimit() <= r.targets[index]:
 		return "settling"
 	default:
 		return "unacknowledged"
 	}
 }
 
-// findBlockers returns those of the chargers whose exposure exceeds their share,
-// the one with the latest expiry first.
-func (s *Snapshot) findBlockers(chargers []int, getShare func(index int) unit.Amps) []*wire.Blocker {
+// findBlockers returns those of the chargers that have an excess, the one with the latest expiry first.
+func (s *Snapshot) findBlockers(chargers []int, getExcess func(index int) unit.Amps) []*wire.Blocker {
 	var blockers []*wire.Blocker
 	for _, index := range chargers {
-		exposureAmps := s.loads[index].exposureAmps
-		if excessAmps := exposureAmps - getShare(index); excessAmps > 0 {
+		if account, excessAmps := s.ledger.GetAccount(index), getExcess(index); excessAmps > 0 {
 			blockers = append(blockers, &wire.Blocker{
 				ChargerId:        s.layout.Chargers[index].ID,
-				ExposureAmps:     int32(exposureAmps),
+				ExposureAmps:     int32(account.GetExposure()),
 				ExcessAmps:       int32(excessAmps),
 				LeaseRemainingMs: s.chargers[index].holdRemaining.Milliseconds(),
-				FallbackAmps:     int32(s.chargers[index].fallbackExposureAmps),
+				FallbackAmps:     int32(account.GetFallbackExposure()),
 				Reason:           s.chargers[index].blockerReason,
 			})
 		}

@@ -2,10 +2,9 @@ package reconciler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -15,223 +14,257 @@ import (
 )
 
 const (
-	// searchIntervalPerRule is about twenty times what a search costs for each rule, so
-	// that very many rules take little of the depot's time.
-	searchIntervalPerRule = 5 * time.Microsecond
-	// minBlameDuration leaves out the chargers of an excess that an ordinary round trip ends.
-	minBlameDuration = 500 * time.Millisecond
-	maxBlamedCount   = 16
+	// measurementIntervalPerCap is about twenty times what the measurement of one cap
+	// costs, so that very many open excesses take little of the depot's time.
+	measurementIntervalPerCap = 500 * time.Nanosecond
+	// minNamingDuration leaves out the chargers of an excess that an ordinary round trip ends.
+	minNamingDuration = 500 * time.Millisecond
+	maxNamedCount     = 16
 )
 
-// watchedRules has the active safety and utility rules of one layout.
-type watchedRules struct {
-	// own may keep a rule that an operator's has replaced, which spares most changes a lookup.
-	own btree.Map[string, watchedRule]
-	// wide has those of wideSelection. It is rebuilt only while a cap is pending.
-	wide          []watchedRule
-	wideSelection policy.WideSelection
-	nextSearchAt  unit.Instant
+// uncheckedChanges has what may have begun an excess. No grant does, so only a new rule, an edit,
+// a rise of the base load or the distrust of a charger makes the owner look for one.
+type uncheckedChanges struct {
+	// They all followed the confirmation with storeTime, which was requested at since.
+	storeTime   unit.StoreTime
+	since       unit.Instant
+	puts        []rulePuts
+	includesAll bool
 }
 
-type watchedRule struct {
-	rule       *wire.Rule
-	coverage   policy.Coverage
-	sumCapAmps unit.Amps
+// rulePuts has the rules that one update saved or started. Those with a version up to revision have started.
+type rulePuts struct {
+	revision uint64
+	own      []*wire.Rule
+	wide     *policy.WideRules
 }
 
-func (r *Reconciler) newWatchedRule(rule *wire.Rule) watchedRule {
-	watched := watchedRule{rule: rule, coverage: r.policy.GetCoverage(rule)}
-	if circuit := watched.coverage.Circuit; circuit != layout.NoCircuit {
-		watched.sumCapAmps = policy.GetSumCap(rule, r.layout.Circuits[circuit].RatingAmps, r.layout.Voltage)
+type openExcess struct {
+	record *wire.CapExcess
+	rule   *wire.Rule
+	// peak is what record has. current has been true since changedAt.
+	peak, current measurement
+	changedAt     unit.Instant
+	isNamed       bool
+}
+
+// checkChanges opens the excesses that have begun, and reports whether all of them fit into a report.
+func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete bool) {
+	u := &r.history.unchecked
+	recent := period{since: u.since}
+	isExceeded := func(rule *wire.Rule) bool {
+		return r.measureRule(rule, period{since: u.since.Add(-caphistory.MaxConfirmationInterval)}).Amps > 0
 	}
-	return watched
-}
-
-// watchRules follows Policy.Apply.
-func (r *Reconciler) watchRules(put []*wire.Rule, deletedIDs []string) {
-	for _, id := range deletedIDs {
-		r.watched.own.Delete(id)
-	}
-	for _, rule := range put {
-		if rule.HasCapHistory() {
-			r.watched.own.Set(rule.Id, r.newWatchedRule(rule))
+	for _, puts := range u.puts {
+		rules := slices.Values(puts.own)
+		if puts.wide != nil && slices.ContainsFunc(puts.wide.ListLowestPutRules(), isExceeded) {
+			rules = puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone)
 		}
-	}
-}
-
-// measurement is how far a rule is exceeded now. circuit is layout.NoCircuit if the
-// cap is that of each charger.
-type measurement struct {
-	excessAmps, capAmps unit.Amps
-	circuit             int
-}
-
-// measureExcess agrees with the rule's status.
-func (r *Reconciler) measureExcess(watched *watchedRule) measurement {
-	counterBounds, chargerBounds := r.authority.GetBounds()
-	result := measurement{circuit: layout.NoCircuit}
-	if watched.rule.ChargerMaxAmps != nil || watched.coverage.Circuit == layout.NoCircuit {
-		for _, index := range watched.coverage.Chargers {
-			if capAmps := r.getChargerCap(watched.rule, index); chargerBounds[index] > capAmps {
-				result.excessAmps, result.capAmps = result.excessAmps+chargerBounds[index]-capAmps, capAmps
+		for rule := range rules {
+			if rule.HasCapHistory() && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
+				return false
 			}
 		}
 	}
-	if circuit := watched.coverage.Circuit; circuit != layout.NoCircuit {
-		if amps := getCircuitExcess(r.layout, circuit, r.policy.BaseLoad, counterBounds, watched.sumCapAmps); amps > result.excessAmps {
-			result = measurement{amps, watched.sumCapAmps, circuit}
+	if u.includesAll {
+		raised = make([]int32, r.layout.GetCounterCount())
+		for counter := range raised {
+			raised[counter] = int32(counter)
 		}
 	}
-	return result
-}
-
-func (r *Reconciler) getChargerCap(rule *wire.Rule, index int) unit.Amps {
-	return policy.GetChargerCap(rule, r.layout.Chargers[index].MaxAmps, r.layout.Voltage)
-}
-
-// updateExcesses reports whether every excess fits into the next report.
-func (r *Reconciler) updateExcesses(now unit.Instant) (isComplete bool) {
-	h, w := &r.history, &r.watched
-	if len(h.open) == 0 && !r.authority.HasPendingCap() {
+	if len(raised) == 0 {
 		return true
 	}
-	if r.authority.HasPendingCap() && now < w.nextSearchAt && !h.isNewObservation {
-		r.scanAt = min(r.scanAt, w.nextSearchAt)
+	for rule := range r.policy.IterateExceededRules(raised, func(counter int32) unit.Amps { return r.getHighestLoad(counter, recent) }) {
+		if m, _ := r.measureRecentExcess(rule, u.since); !r.observeExcess(now, rule, m, u.storeTime, false) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkPutRule counts from before the rule's arrival, because the chargers may have been cut while it was on its way.
+func (r *Reconciler) checkPutRule(now unit.Instant, rule *wire.Rule, isNewVersion bool) (fits bool) {
+	u := &r.history.unchecked
+	if isNewVersion {
+		return r.observeExcess(now, rule, r.measureRule(rule, period{since: u.since}), u.storeTime, true)
+	}
+	// The store may confirm the owner after a start and before it activates the rule.
+	m, startsAt := r.measureRecentExcess(rule, u.since.Add(-caphistory.MaxConfirmationInterval))
+	return r.observeExcess(now, rule, m, min(u.storeTime, startsAt), false)
+}
+
+// measureRecentExcess returns the rule's peak from since on, and its start if that has only just passed.
+// The step ceilings then tell a peak after the start from one that a step ended in time.
+func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m measurement, startsAt unit.StoreTime) {
+	if m = r.measureRule(rule, period{since: since}); m.Amps == 0 || rule.StartUnixMicros == nil && rule.Daily == nil {
+		return m, math.MaxInt64
+	}
+	startsAt, exists := r.schedule.calendar.FindStart(rule, r.clock.GetPassedTime())
+	if !exists || startsAt > r.clock.GetPassedTime() {
+		return m, math.MaxInt64
+	}
+	if bound := r.measureRule(rule, period{startsAt, unit.DistantFuture}); bound.Amps < m.Amps {
+		bound.IsEstimate = m.IsEstimate
+		return bound, startsAt
+	}
+	return m, startsAt
+}
+
+// observeExcess records that a rule may have been exceeded by m at some time from start on.
+func (r *Reconciler) observeExcess(now unit.Instant, rule *wire.Rule, m measurement, start unit.StoreTime, startsWithVersion bool) (fits bool) {
+	h := &r.history
+	if m.Amps == 0 {
 		return true
 	}
-	// An end that is dated too early would show an exceeded cap as enforced.
-	storeTime := int64(r.authority.GetClock().GetLatestStoreTime(now))
-	for position, excess := range h.open {
-		h.open[position] = r.continueExcess(excess, storeTime)
-	}
-	h.open = slices.DeleteFunc(h.open, func(excess *wire.CapExcess) bool { return excess == nil })
-	if h.isNewObservation {
-		// Without confirmations the owner can only overestimate the store's clock, which
-		// would leave a time between the gap and the excess that looks enforced.
-		storeTime = int64(h.observedFrom)
-		for position, excess := range h.open {
-			if excess.IsContinuation {
-				continue // Its earlier part, which may be larger, lasts until its start.
-			}
-			h.open[position] = excess.CloneVT()
-			h.open[position].Start = min(excess.Start, storeTime)
+	e := h.latest[rule.Id]
+	if e != nil && e.continues(rule, m, start) {
+		if e.rule, e.record.Version = rule, rule.Version; m.Amps > e.peak.Amps {
+			r.setPeak(e, m)
 		}
+		e.setCurrent(now, m)
+		return true
 	}
-	if h.isInterrupted {
-		// An excess may end before the late confirmations that close the gap arrive.
-		storeTime = int64(h.observedUntil)
+	if len(h.open) == maxOpenExcessCount {
+		return false
 	}
-	isComplete = !r.authority.HasPendingCap() || r.searchExcesses(now, storeTime)
-	if droppedCount := len(h.ended) - maxEndedExcessCount; droppedCount > 0 {
-		h.ended, isComplete = slices.Delete(h.ended, 0, droppedCount), false
+	added := r.openExcess(rule, m, start)
+	added.changedAt, *added.record.StartsWithVersion = now, startsWithVersion
+	if e != nil {
+		added.record.IsContinuation = e.current.Amps > 0 && e.isLasting(start)
+		e.setCurrent(now, measurement{})
 	}
-	return isComplete
+	return true
 }
 
-// searchExcesses opens an excess for each exceeded rule that has none.
-func (r *Reconciler) searchExcesses(now unit.Instant, storeTime int64) (isComplete bool) {
-	h, w := &r.history, &r.watched
-	if !w.wideSelection.IsEqual(r.selection) {
-		w.wide, w.wideSelection = w.wide[:0], r.selection
-		for _, rule := range r.selection.ListRulesWithHistory() {
-			w.wide = append(w.wide, r.newWatchedRule(rule))
-		}
+// continues reports whether e's record can stand for the excess m too. A brief excess goes on through later
+// versions, or a rule that changes often would split a long one into many brief ones.
+func (e *openExcess) continues(rule *wire.Rule, m measurement, storeTime unit.StoreTime) bool {
+	if rule.Version == e.rule.Version {
+		return m.Amps <= e.peak.Amps || !e.isSplitDue(m, storeTime)
 	}
-	// Below a millisecond the pause would cost more timers than it saves searches.
-	w.nextSearchAt = now.Add((time.Duration(w.own.Len()+len(w.wide)) * searchIntervalPerRule).Truncate(time.Millisecond))
-	isComplete = true
-	visitRule := func(id string, watched watchedRule) bool {
-		measured := r.measureExcess(&watched)
-		if measured.excessAmps == 0 || !r.policy.GetRule(id).HasCapHistory() {
-			return true
-		}
-		position, isOpen := slices.BinarySearchFunc(h.open, id, func(e *wire.CapExcess, id string) int { return cmp.Compare(e.RuleId, id) })
-		if !isOpen && len(h.open) == maxOpenExcessCount {
-			isComplete = false
-		} else if !isOpen {
-			h.open = slices.Insert(h.open, position, r.newExcess(watched.rule, measured, storeTime))
-		}
-		return isComplete
-	}
-	w.own.Scan(visitRule)
-	for _, watched := range w.wide {
-		visitRule(watched.rule.Id, watched)
-	}
-	return isComplete
+	return rule.IsSafety() == e.record.IsSafety && !e.isLasting(storeTime) && (e.current.Amps > 0 || unit.StoreTime(e.record.Start) >= storeTime)
 }
 
-func (r *Reconciler) newExcess(rule *wire.Rule, measured measurement, storeTime int64) *wire.CapExcess {
-	excess := &wire.CapExcess{
-		RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(),
-		Start: storeTime, ExcessAmps: int32(measured.excessAmps), CapAmps: int32(measured.capAmps),
-	}
-	if measured.circuit != layout.NoCircuit {
-		excess.CircuitId = r.layout.Circuits[measured.circuit].ID
-	}
-	if rule.MaxWatts != nil {
-		excess.Voltage = r.layout.Voltage
-	}
-	return excess
+func (e *openExcess) isLasting(storeTime unit.StoreTime) bool {
+	return storeTime.Sub(unit.StoreTime(e.record.Start)) >= caphistory.MinLastingExcess
 }
 
-// continueExcess returns what replaces an open excess, or nil if the rule is no longer
-// exceeded. An excess goes on through later versions, or a rule that changes often
-// would split a long one into many brief ones.
-func (r *Reconciler) continueExcess(excess *wire.CapExcess, storeTime int64) *wire.CapExcess {
-	var watched watchedRule
-	var measured measurement
-	if rule := r.policy.GetRule(excess.RuleId); rule.HasCapHistory() && rule.IsSafety() == excess.IsSafety {
-		watched = r.newWatchedRule(rule)
-		measured = r.measureExcess(&watched)
-	}
-	if measured.excessAmps == 0 {
-		r.history.endExcess(excess, storeTime)
-		return nil
-	}
-	duration := time.Duration(storeTime-excess.Start) * time.Microsecond
-	hasNewVersion := watched.rule.Version != excess.Version
+// isSplitDue reports whether m should get a record of its own. An excess of the base load alone
+// changes with every reading and may last for hours, so it gets one for each metering interval.
+func (e *openExcess) isSplitDue(m measurement, storeTime unit.StoreTime) bool {
 	switch {
-	case hasNewVersion && duration >= caphistory.MinLastingExcess, measured.excessAmps != unit.Amps(excess.ExcessAmps) && caphistory.IsSplitDue(excess, storeTime):
-		r.history.endExcess(excess, storeTime)
-		excess = r.newExcess(watched.rule, measured, storeTime)
-		excess.IsContinuation = true
-		r.blameChargers(excess, &watched, measured)
-	case hasNewVersion || measured.excessAmps > unit.Amps(excess.ExcessAmps):
-		excess = excess.CloneVT()
-		if excess.Version = watched.rule.Version; measured.excessAmps > unit.Amps(excess.ExcessAmps) {
-			peak := r.newExcess(watched.rule, measured, storeTime)
-			excess.ExcessAmps, excess.CapAmps, excess.CircuitId = peak.ExcessAmps, peak.CapAmps, peak.CircuitId
-		}
-	case duration >= minBlameDuration && len(excess.Chargers) == 0, r.history.isHeartbeatDue && len(excess.Chargers) > 0:
-		excess = excess.CloneVT()
-		r.blameChargers(excess, &watched, measured)
+	case m.IsEstimate != e.record.IsEstimate:
+		return true
+	case m.Amps == e.peak.Amps || m.IsEstimate:
+		return false
+	case m.ChargerAmps == 0 && e.peak.ChargerAmps == 0:
+		return storeTime.Sub(unit.StoreTime(e.record.Start)) >= caphistory.MinLastingPeriod
 	}
-	return excess
+	return caphistory.IsSplitDue(e.record, int64(storeTime))
 }
 
-func (h *capHistory) endExcess(excess *wire.CapExcess, storeTime int64) {
-	ended := excess.CloneVT()
-	ended.End = max(storeTime, ended.Start+1)
-	h.ended, h.endedCount = append(h.ended, ended), h.endedCount+1
+func (e *openExcess) setCurrent(now unit.Instant, m measurement) {
+	if m.Excess != e.current.Excess {
+		e.current, e.changedAt = m, now
+	}
 }
 
-// blameChargers lists the chargers that hold more than the rules leave for them.
-func (r *Reconciler) blameChargers(excess *wire.CapExcess, watched *watchedRule, measured measurement) {
-	var blamed []*wire.ExcessCharger
-	for _, index := range watched.coverage.Chargers {
-		allowedAmps := min(r.planner.shares[index], r.targets[index])
-		if measured.circuit == layout.NoCircuit {
-			allowedAmps = r.getChargerCap(watched.rule, index)
+func (r *Reconciler) openExcess(rule *wire.Rule, m measurement, start unit.StoreTime) *openExcess {
+	h := &r.history
+	e := &openExcess{rule: rule, current: m, changedAt: unit.DistantPast, record: &wire.CapExcess{
+		RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(), Start: int64(start), StartsWithVersion: new(false),
+	}}
+	if r.setPeak(e, m); h.latest == nil {
+		h.latest = map[string]*openExcess{}
+	}
+	h.open, h.latest[rule.Id] = append(h.open, e), e
+	return e
+}
+
+func (r *Reconciler) setPeak(e *openExcess, m measurement) {
+	record := e.record
+	e.peak, record.IsEstimate = m, record.IsEstimate || m.IsEstimate
+	record.ExcessAmps, record.CapAmps, record.BaseLoadAmps = int32(m.Amps), int32(m.capAmps), int32(m.BaseLoadAmps)
+	if record.CircuitId, record.BaseLoadSource = "", ""; m.circuit != layout.NoCircuit {
+		record.CircuitId = r.layout.Circuits[m.circuit].ID
+	}
+	if e.rule.MaxWatts != nil {
+		record.Voltage = r.layout.Voltage
+	}
+	if m.BaseLoadAmps > 0 {
+		record.BaseLoadSource = r.getBaseLoadSource(m.circuit, m.BaseLoadAmps)
+	}
+}
+
+func (r *Reconciler) measureOpenExcesses(now unit.Instant) {
+	h := &r.history
+	if len(h.open) > 0 && now < h.nextMeasurementAt && !h.unchecked.includesAll {
+		r.scanAt = min(r.scanAt, h.nextMeasurementAt)
+		return
+	}
+	capCount := 0
+	for _, e := range h.open {
+		var m measurement
+		if h.latest[e.rule.Id] == e && r.policy.GetRule(e.rule.Id).GetVersion() == e.rule.Version {
+			m = r.measureRule(e.rule, present)
 		}
-		if amps := r.authority.GetExposureAfterSteps(index); amps > allowedAmps {
-			c := &r.chargers[index]
-			blamed = append(blamed, &wire.ExcessCharger{
-				Id: r.layout.Chargers[index].ID, ExposureAmps: int32(amps), ExcessAmps: int32(amps - allowedAmps),
-				IsUnreachable: c.condition == silent || !c.progress.IsConnected,
+		if e.setCurrent(now, m); m.Amps > e.peak.Amps {
+			r.setPeak(e, m)
+		}
+		if capCount++; e.rule.ChargerMaxAmps != nil || !r.readings.IsEmpty() {
+			capCount += len(r.chargers)
+		}
+	}
+	// Below a millisecond the pause would cost more timers than it saves measurements.
+	h.nextMeasurementAt = now.Add((time.Duration(capCount) * measurementIntervalPerCap).Truncate(time.Millisecond))
+}
+
+// dateExcesses ends or splits each excess that changed before the latest confirmation was
+// requested. All changes up to that confirmation must have been checked.
+func (r *Reconciler) dateExcesses() {
+	h, storeTime, confirmedAt := &r.history, r.history.observedUntil, r.clock.GetConfirmedAt()
+	clear(h.unchecked.puts)
+	h.unchecked = uncheckedChanges{storeTime: storeTime, since: confirmedAt, puts: h.unchecked.puts[:0]}
+	for _, e := range h.open {
+		start := unit.StoreTime(e.record.Start)
+		switch {
+		case e.changedAt < confirmedAt && (e.current.Amps == 0 || e.isSplitDue(e.current, storeTime)), start > storeTime:
+			e.record.End = int64(max(storeTime, start+1))
+			if h.ended, h.endedCount = append(h.ended, e.record), h.endedCount+1; h.latest[e.rule.Id] == e {
+				delete(h.latest, e.rule.Id)
+			}
+			if e.current.Amps > 0 {
+				next := r.openExcess(e.rule, e.current, storeTime)
+				if next.record.IsContinuation = !e.record.IsEstimate; next.record.IsContinuation {
+					r.nameChargers(next)
+				}
+			}
+		case e.current.ChargerAmps > 0 && storeTime.Sub(start) >= minNamingDuration && (!e.isNamed || h.isHeartbeatDue):
+			r.nameChargers(e)
+		}
+	}
+	h.open = slices.DeleteFunc(h.open, func(e *openExcess) bool { return e.record.End != 0 })
+	if droppedCount := len(h.ended) - maxEndedExcessCount; droppedCount > 0 {
+		h.ended, h.observedFrom, h.gapCause = slices.Delete(h.ended, 0, droppedCount), storeTime, wire.CapGap_CAUSE_DISPLACED
+	}
+}
+
+// nameChargers lists the chargers that may draw more than the rules leave for them.
+func (r *Reconciler) nameChargers(e *openExcess) {
+	var named []*wire.ExcessCharger
+	for _, index := range r.listExceedingChargers(e.rule, present) {
+		exposureAmps, excessAmps := r.ledger.GetAccount(index).GetSteppedExposure(), r.getExcessAmps(index)
+		if e.current.circuit == layout.NoCircuit {
+			excessAmps = exposureAmps - e.current.capAmps
+		}
+		if reason := r.getBlockerReason(index); excessAmps > 0 {
+			named = append(named, &wire.ExcessCharger{
+				Id: r.layout.Chargers[index].ID, ExposureAmps: int32(exposureAmps), ExcessAmps: int32(excessAmps), Reason: reason, IsUnreachable: reason == "unreachable",
 			})
 		}
 	}
-	slices.SortStableFunc(blamed, func(a, b *wire.ExcessCharger) int { return cmp.Compare(b.ExcessAmps, a.ExcessAmps) })
-	excess.Chargers = slices.Clone(blamed[:min(len(blamed), maxBlamedCount)])
-	excess.OmittedChargerCount = uint32(len(blamed) - len(excess.Chargers))
+	slices.SortStableFunc(named, func(a, b *wire.ExcessCharger) int { return cmp.Compare(b.ExcessAmps, a.ExcessAmps) })
+	e.record.Chargers, e.isNamed = slices.Clone(named[:min(len(named), maxNamedCount)]), true
+	e.record.OmittedChargerCount = uint32(len(named) - len(e.record.Chargers))
 }

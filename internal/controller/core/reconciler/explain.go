@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -8,8 +9,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// maxBlockersPerCharger keeps a depot's report linear in its size.
-const maxBlockersPerCharger = 20
+// These keep a depot's report linear in its size.
+const (
+	maxBlockersPerCharger = 20
+	maxEqualRuleCount     = 8
+)
 
 // explainer finds out why chargers have the targets and limits that they have.
 type explainer struct {
@@ -36,7 +40,7 @@ func (s *Snapshot) newExplainer(circuits []*wire.CircuitReport) *explainer {
 func (e *explainer) findConstraint(index int) *wire.Constraint {
 	config, demand, targetAmps := &e.layout.Chargers[index], &e.chargers[index].demand, e.chargers[index].targetAmps
 	capAmps, vehicleAmps := e.policy.Chargers[index].CapAmps, demand.GetUpperAmps(config.MinAmps)
-	upperAmps, restraint := min(capAmps, vehicleAmps), e.chargers[index].restraint
+	upperAmps, demandLimit := min(capAmps, vehicleAmps), e.chargers[index].demandLimit
 	switch {
 	case config.Draining:
 		return &wire.Constraint{Kind: "draining"}
@@ -44,16 +48,17 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
 	case e.loads[index].condition == silent && demand.MaxAmps > 0:
 		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.loads[index].exposureAmps)}
-	case restraint.Kind != "" && targetAmps >= restraint.Amps && restraint.Amps < min(upperAmps, demand.MaxAmps):
-		return &wire.Constraint{Kind: restraint.Kind, Amps: int32(restraint.Amps), RemainingMs: restraint.Remaining.Milliseconds()}
+	case demandLimit.Kind != "" && targetAmps >= demandLimit.Amps && demandLimit.Amps < min(upperAmps, demand.MaxAmps):
+		return &wire.Constraint{Kind: demandLimit.Kind, Amps: int32(demandLimit.Amps), RemainingMs: demandLimit.Remaining.Milliseconds()}
 	case demand.MaxAmps == 0:
-		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps)}
+		return &wire.Constraint{Kind: "idle", Amps: int32(config.FallbackAmps), RuleId: e.findStoppingRule(index)}
 	case targetAmps < upperAmps && upperAmps >= demand.GetLowerAmps(config.MinAmps):
 		return e.explainCircuit(index)
 	case vehicleAmps < capAmps:
 		return &wire.Constraint{Kind: "vehicle", Amps: int32(demand.MaxAmps)}
 	case capAmps < config.MaxAmps:
-		return &wire.Constraint{Kind: "charger_rule", Amps: int32(capAmps), RuleId: e.policy.FindChargerCapRule(index)}
+		ids := e.policy.ListBindingRules(e.layout.GetChargerCounter(index), 1+maxEqualRuleCount)
+		return &wire.Constraint{Kind: "charger_rule", Amps: int32(capAmps), RuleId: ids[0], EqualRuleIds: ids[1:]}
 	default:
 		return &wire.Constraint{Kind: "charger", Amps: int32(capAmps)}
 	}
@@ -61,7 +66,7 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 
 func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 	switch c := &e.chargers[index]; {
-	case c.targetAmps <= c.standingAmps:
+	case c.targetAmps <= e.ledger.GetAccount(index).GetStandingLimit():
 		return nil
 	case e.isUnconfirmed:
 		return &wire.PendingIncrease{WaitingFor: "admin"}
@@ -70,14 +75,15 @@ func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 	case c.isWaitingForStore:
 		return &wire.PendingIncrease{WaitingFor: "store"}
 	}
-	circuit := e.findTightestCircuit(index, func(counter int32) unit.Amps { return e.policy.Caps[counter] - e.sums[counter] })
+	circuit := e.layout.GetCircuit(e.findTightestCounter(index, func(counter int32) unit.Amps { return e.policy.Caps[counter] - e.ledger.GetReserved(counter) }))
 	blockers, isKnown := e.blockers[circuit]
 	if !isKnown {
 		blockers = e.findBlockers(e.layout.Circuits[circuit].Chargers, func(other int) unit.Amps {
+			exposureAmps := e.ledger.GetAccount(other).GetExposure()
 			if l := &e.loads[other]; l.condition == silent {
-				return l.fixedAmps // The targets already leave room for it.
+				return exposureAmps - l.fixedAmps // The targets already leave room for that.
 			}
-			return e.chargers[other].targetAmps
+			return exposureAmps - e.chargers[other].targetAmps
 		})
 		blockers = blockers[:min(len(blockers), maxBlockersPerCharger)]
 		e.blockers[circuit] = blockers
@@ -85,10 +91,49 @@ func (e *explainer) findPendingIncrease(index int) *wire.PendingIncrease {
 	return &wire.PendingIncrease{WaitingFor: "cuts", CircuitId: e.layout.Circuits[circuit].ID, Blockers: blockers}
 }
 
-// findTightestCircuit returns the charger's ancestor with the least free
-// current, and the innermost of those.
-func (e *explainer) findTightestCircuit(index int, getFreeAmps func(counter int32) unit.Amps) int {
-	return e.layout.GetCircuit(slices.MinFunc(e.layout.Chargers[index].Counters, func(a, b int32) int {
-		return int(getFreeAmps(a) - getFreeAmps(b))
-	}))
+// findStoppingRule returns the id of a rule whose cap is below the charger's minimum, or "". A budget follows demand, and so is none.
+func (e *explainer) findStoppingRule(index int) string {
+	config := &e.layout.Chargers[index]
+	for _, counter := range config.AllCounters {
+		if capAmps, _ := e.policy.GetCaps(counter); capAmps >= max(config.MinAmps, 1) {
+			continue
+		}
+		for _, id := range e.policy.ListBindingRules(counter, maxEqualRuleCount) {
+			if _, isBudget := wire.ParseBudgetID(id); !isBudget {
+				return id
+			}
+		}
+	}
+	return ""
+}
+
+// explainCircuit returns the constraint of a charger whose circuits leave it less than it could take.
+func (e *explainer) explainCircuit(index int) *wire.Constraint {
+	counter := e.findTightestCounter(index, e.spare.Get)
+	if c := &e.chargers[index]; !e.isFast[index] && c.targetAmps == c.worstCaseAmps && e.spare[counter] > 0 && e.policy.ExceedsWorstCase() {
+		return &wire.Constraint{Kind: "worst_case", Amps: int32(c.worstCaseAmps)}
+	}
+	circuit := e.circuits[e.layout.GetCircuit(counter)]
+	capAmps, _ := e.policy.GetCaps(counter)
+	constraint := &wire.Constraint{
+		Kind: "circuit", Amps: int32(capAmps), CircuitId: circuit.Id, RuleId: circuit.CapRuleId, CapScope: circuit.CapScope,
+		BaseLoadAmps: int32(e.policy.BaseLoad[counter]), BaseLoadSource: circuit.BaseLoad.GetSource(),
+	}
+	// Lifting the named rule alone would not help if others leave as little.
+	for _, other := range e.layout.Chargers[index].Counters {
+		if e.spare[other] > max(e.spare[counter], 0) {
+			continue
+		}
+		for _, id := range e.policy.ListBindingRules(other, 1+maxEqualRuleCount) {
+			if id, _ = wire.ParseBudgetID(id); id != constraint.RuleId && len(constraint.EqualRuleIds) < maxEqualRuleCount {
+				constraint.EqualRuleIds = append(constraint.EqualRuleIds, id)
+			}
+		}
+	}
+	return constraint
+}
+
+// findTightestCounter returns the counter above the charger with the least free current, and the innermost of those.
+func (e *explainer) findTightestCounter(index int, getFreeAmps func(counter int32) unit.Amps) int32 {
+	return slices.MinFunc(e.layout.Chargers[index].Counters, func(a, b int32) int { return cmp.Compare(getFreeAmps(a), getFreeAmps(b)) })
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
@@ -26,32 +25,29 @@ var (
 	slacklessConfig = reconciler.Config{Delivery: delivery.Config{AcknowledgementTimeout: time.Second, ResendDelay: time.Second}}
 )
 
-// fixture connects a reconciler to reference chargers and to a model of the
-// store. Messages take one step unless a link is delayed, and each link can be switched off.
+// fixture connects a reconciler to reference chargers and to the store's state
+// machine. Messages take one step unless a link is delayed, and each link can be switched off.
 type fixture struct {
 	// usesFleetRules gives every rule the fleet as its scope.
 	usesFleetRules bool
-	wide           *policy.WideRules
 
-	t          *testing.T
-	config     reconciler.Config
-	now        unit.Instant
-	revision   uint64
-	assignment *wire.Assignment
-	rules      []*wire.Rule
-	// scheduled has the rules whose start is ahead.
-	scheduled []*wire.Rule
-	owner     *reconciler.Reconciler
-	devices   map[string]*device
-	inFlight  []message
-	meterFixture
+	t        *testing.T
+	config   reconciler.Config
+	now      unit.Instant
+	owner    *reconciler.Reconciler
+	devices  map[string]*device
+	inFlight []message
+	// loadAmps is the most that each circuit carried at the latest step.
+	loadAmps map[string]int32
+	storeFixture
 
+	// isOwnerDead also stops the store and the meters.
+	isOwnerDead        bool
 	dropsConfirmations bool
 	dropsWrites        bool
 	writeCount         int
 	deliveries         []delivery.Delivery
 
-	storeClockError time.Duration
 	// These are the latest that were committed.
 	capReport    *wire.CapReport
 	budgetReport *wire.BudgetReport
@@ -64,6 +60,7 @@ type message struct {
 
 type device struct {
 	*charger.Charger
+	config     *wire.Charger
 	handle     reconciler.Handle
 	route      delivery.Route
 	stored     charger.Persistent
@@ -93,16 +90,13 @@ func newFixture(t *testing.T, config reconciler.Config, ratingAmps int32, charge
 }
 
 func newEmptyFixture(t *testing.T, config reconciler.Config, ratingAmps int32) *fixture {
-	return &fixture{t: t, config: config, devices: map[string]*device{}, assignment: &wire.Assignment{
-		Depot: &wire.Depot{Id: "north", TimeZone: "UTC", Circuits: []*wire.Circuit{{Id: "main", RatingAmps: ratingAmps}}},
-	}}
+	return &fixture{t: t, config: config, devices: map[string]*device{}, loadAmps: map[string]int32{}, storeFixture: newStoreFixture(ratingAmps)}
 }
 
 func (f *fixture) addCharger(id string) *wire.Charger {
 	config := &wire.Charger{Id: id, Circuit: "main", MinAmps: 6, MaxAmps: 32, FallbackAmps: 6, PhaseMask: 7}
-	f.assignment.Depot.Chargers = append(f.assignment.Depot.Chargers, config)
-	f.assignment.Records = append(f.assignment.Records, &wire.ChargerRecord{})
-	f.devices[id] = &device{Charger: charger.Boot(charger.Persistent{}), route: delivery.Route{ConnectionID: uint64(len(f.devices) + 1)}}
+	f.depot.Chargers = append(f.depot.Chargers, config)
+	f.devices[id] = &device{config: config, Charger: charger.Boot(charger.Persistent{}), route: delivery.Route{ConnectionID: uint64(len(f.devices) + 1)}}
 	return config
 }
 
@@ -111,102 +105,17 @@ func (f *fixture) readClock() int64 {
 	return time.Duration(f.now).Microseconds()
 }
 
-func (f *fixture) readStoreClock() unit.StoreTime {
-	return unit.StoreTime(startTime.UnixMicro() + f.readClock()).Add(f.storeClockError)
-}
-
-func (f *fixture) buildAssignmentUpdate(epoch uint64) *wire.DepotUpdate {
-	update := &wire.DepotUpdate{DepotId: "north", Epoch: epoch, Revision: f.revision, Assignment: f.assignment.CloneVT(), ReplaceRules: true, Readings: f.readings}
-	if !f.usesFleetRules {
-		update.PutRules, update.ScheduledRules = f.rules, f.scheduled
-	}
-	return update
-}
-
-func (f *fixture) publishRules(update *wire.DepotUpdate) {
-	if f.usesFleetRules {
-		f.wide = f.wide.Apply(&wire.WideRuleUpdate{
-			Revision: f.revision, UnixMicros: int64(f.readStoreClock()),
-			PutRules: slices.Concat(update.PutRules, update.ScheduledRules), DeletedRuleIds: update.DeletedRuleIds,
-		})
-		update = &wire.DepotUpdate{}
-	}
-	f.owner.HandleUpdate(f.now, update, f.wide)
-}
-
-// takeOver starts a new epoch from the stored records.
-func (f *fixture) takeOver() {
-	f.revision++
-	f.owner = reconciler.New(f.config, f.now, f.buildAssignmentUpdate(f.revision), f.wide)
-	f.owner.HandleReadings(f.now, f.timeline.DateReadings(f.readings))
-	f.attachDevices()
-}
-
-// publishEdit tells the owner of a change of f.assignment.
-func (f *fixture) publishEdit() {
-	f.revision++
-	f.assignment.EditRevision = f.revision
-	claim := f.owner.GetClaim()
-	f.owner.HandleUpdate(f.now, f.buildAssignmentUpdate(uint64(f.owner.GetEpoch())), f.wide)
-	if f.owner.GetClaim() != claim {
-		f.attachDevices()
-	}
-}
-
 func (f *fixture) listIDs() []string {
 	return slices.Sorted(maps.Keys(f.devices))
 }
 
 func (f *fixture) attachDevices() {
-	for _, id := range f.listIDs() {
+	for _, id := range f.owner.GetClaim().ChargerIds {
 		var err error
 		d := f.devices[id]
 		d.handle, err = f.owner.Attach(id, []byte(id))
 		require.NoError(f.t, err)
 		f.perform(d, d.HandleConnect(f.readClock()))
-	}
-}
-
-func (f *fixture) putCap(tier string, amps int32) *wire.Rule {
-	return f.putRule(&wire.Rule{Id: "cap", Tier: tier, Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps})
-}
-
-func (f *fixture) putRule(rule *wire.Rule) *wire.Rule {
-	f.removeRule(rule.Id)
-	f.revision++
-	rule.Version = f.revision
-	if f.usesFleetRules {
-		rule.Scope = &wire.Scope{Fleet: true}
-	}
-	if rule.GetStartUnixMicros() > int64(f.readStoreClock()) {
-		f.scheduled = append(f.scheduled, rule)
-		f.publishRules(&wire.DepotUpdate{Revision: f.revision, ScheduledRules: []*wire.Rule{rule}})
-	} else {
-		f.rules = append(f.rules, rule)
-		f.publishRules(&wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{rule}})
-	}
-	return rule
-}
-
-func (f *fixture) deleteRule(id string) {
-	f.removeRule(id)
-	f.revision++
-	f.publishRules(&wire.DepotUpdate{Revision: f.revision, DeletedRuleIds: []string{id}})
-}
-
-func (f *fixture) removeRule(id string) {
-	hasID := func(rule *wire.Rule) bool { return rule.Id == id }
-	f.rules, f.scheduled = slices.DeleteFunc(slices.Clone(f.rules), hasID), slices.DeleteFunc(slices.Clone(f.scheduled), hasID)
-}
-
-func (f *fixture) startDueRules() {
-	for _, rule := range f.scheduled {
-		if *rule.StartUnixMicros <= int64(f.readStoreClock()) {
-			f.removeRule(rule.Id)
-			f.revision++
-			f.rules = append(f.rules, rule)
-			f.publishRules(&wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{rule}})
-		}
 	}
 }
 
@@ -253,14 +162,15 @@ func (f *fixture) run(duration time.Duration) {
 	}
 }
 
-func (f *fixture) advance(duration time.Duration) {
-	f.now = f.now.Add(duration)
+func (f *fixture) stepServers() {
 	if !f.dropsConfirmations {
-		f.startDueRules()
-		f.timeline.RecordConfirmation(f.now, unit.Revision(f.revision))
+		if f.state.IsScheduleDue(int64(f.readStoreClock())) {
+			f.commit(&wire.Entry{})
+		}
+		f.timeline.RecordConfirmation(f.now, unit.Revision(f.state.GetRevision()))
 		f.owner.HandleConfirmation(f.now, f.now, f.readStoreClock())
 	}
-	f.repeatReading()
+	f.repeatReadings()
 	output := f.owner.Step(f.now)
 	if output.Failure != nil {
 		f.t.Fatalf("%s\n%s", output.Failure.Message, output.Failure.Stack)
@@ -270,7 +180,13 @@ func (f *fixture) advance(duration time.Duration) {
 		f.deliver(f.devices[sent.ChargerID], sent.Frame)
 	}
 	if output.Write != nil && !f.dropsWrites {
-		f.commit(output.Write)
+		f.commitDepotWrite(output.Write)
+	}
+}
+
+func (f *fixture) advance(duration time.Duration) {
+	if f.now = f.now.Add(duration); !f.isOwnerDead {
+		f.stepServers()
 	}
 	messages := f.inFlight
 	f.inFlight = nil
@@ -285,17 +201,29 @@ func (f *fixture) advance(duration time.Duration) {
 		d := f.devices[id]
 		f.perform(d, d.Advance(f.readClock()))
 	}
-	if sumAmps, ratingAmps := f.sumLimits(), f.assignment.Depot.Circuits[0].RatingAmps; sumAmps > ratingAmps {
-		f.t.Fatalf("at %v the chargers hold %d A on a rating of %d A", time.Duration(f.now), sumAmps, ratingAmps)
+	for _, circuit := range f.depot.Circuits {
+		f.checkRating(circuit)
 	}
-	f.checkWorstCase()
 }
 
-func (f *fixture) sumLimits() (amps int32) {
+// checkRating lets the chargers stay above a lowered rating, but not rise.
+func (f *fixture) checkRating(circuit *wire.Circuit) {
+	var sums [3]int32
 	for _, d := range f.devices {
-		amps += d.GetLimit().ActiveAmps
+		for phase := range sums {
+			if d.config.PhaseMask>>phase&1 != 0 && (circuit.Parent == "" || d.config.Circuit == circuit.Id) {
+				sums[phase] += d.GetLimit().ActiveAmps
+			}
+		}
 	}
-	return amps
+	amps := slices.Max(sums[:])
+	if savedAt, exists := f.savedAt[circuit.Id]; !exists || f.now.Sub(savedAt) >= wire.ReadingDuration {
+		amps += circuit.MaxBaseLoadAmps
+	}
+	if amps > max(circuit.RatingAmps, f.loadAmps[circuit.Id]) {
+		f.t.Fatalf("at %v circuit %s may carry %d A on a rating of %d A", time.Duration(f.now), circuit.Id, amps, circuit.RatingAmps)
+	}
+	f.loadAmps[circuit.Id] = amps
 }
 
 func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
@@ -311,20 +239,12 @@ func (f *fixture) deliver(d *device, frame *chargerpb.Downlink) {
 	})
 }
 
-func (f *fixture) commit(write *wire.DepotWrite) {
+func (f *fixture) commitDepotWrite(write *wire.DepotWrite) {
 	f.capReport, f.budgetReport = cmp.Or(write.CapReport, f.capReport), cmp.Or(write.BudgetReport, f.budgetReport)
 	if isHeartbeat := write.CapReport != nil && len(write.Records) == 0; !isHeartbeat {
 		f.writeCount++
 	}
-	for _, record := range write.Records {
-		if len(record.DeviceId) == 0 {
-			record.DeviceId = f.assignment.Records[record.Index].DeviceId
-		}
-		f.assignment.Records[record.Index] = record
-	}
-	f.assignment.EnforcedRevision = write.EnforcedRevision
-	f.expireReadings(write.ExpiredReadingRevision)
-	f.owner.HandleUpdate(f.now, &wire.DepotUpdate{CommittedWriteNumber: write.Number}, f.wide)
+	f.commit(&wire.Entry{DepotWrites: []*wire.DepotWrite{write}})
 }
 
 // requireLimits checks the limits in force, in the order of the chargers' ids.

@@ -9,16 +9,15 @@ import (
 func (r *Reconciler) serveDirty(now unit.Instant) {
 	for _, index := range r.dirty.Indexes {
 		c := &r.chargers[index]
-		r.authority.SetGoal(now, index, authority.Goal{
-			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, LacksSteps: c.lacksSteps,
-			MayBeMetered: r.mayBeMetered(index), WorstCaseAmps: r.getWorstCaseShare(index), VehicleState: r.getVehicleState(now, index),
+		c.progress.Authority.SetGoal(now, authority.Goal{
+			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, VehicleState: r.getVehicleState(now, index),
 		})
 		isWaiting := r.isBelowTarget(index)
-		if isWaiting {
+		if c.needsService = true; isWaiting {
 			r.waiting.Add(index)
 		}
 		// In a large depot the next pass over the waiting chargers may be far off for a fence or a renewal.
-		if !isWaiting || now < r.nextPassAt && !r.authority.IsFenced(index) {
+		if !isWaiting || now < r.nextPassAt && !c.progress.Authority.IsFenced() {
 			r.serveCharger(now, index, 0)
 		}
 	}
@@ -26,7 +25,7 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 }
 
 func (r *Reconciler) isBelowTarget(index int) bool {
-	return r.targets[index] > r.authority.GetStandingLimit(index)
+	return r.targets[index] > r.ledger.GetAccount(index).GetStandingLimit()
 }
 
 // serveWaiting gives free headroom to the chargers below their target, the
@@ -35,8 +34,11 @@ func (r *Reconciler) isBelowTarget(index int) bool {
 func (r *Reconciler) serveWaiting(now unit.Instant) {
 	clear(r.isCounterHeld)
 	r.waiting.Retain(func(index int) bool {
-		neededAmps := min(r.targets[index], r.authority.GetCeiling(index)) - r.authority.GetExposure(index)
-		r.serveCharger(now, index, r.claimHeadroom(index, neededAmps))
+		c, exposureAmps := &r.chargers[index], r.ledger.GetAccount(index).GetExposure()
+		headroomAmps := r.claimHeadroom(index, min(r.targets[index], c.progress.Authority.GetCeiling())-exposureAmps)
+		if headroomAmps > 0 || c.needsService || c.progress.GrantedAmps != exposureAmps {
+			r.serveCharger(now, index, headroomAmps)
+		}
 		return r.isBelowTarget(index)
 	})
 }
@@ -44,12 +46,12 @@ func (r *Reconciler) serveWaiting(now unit.Instant) {
 // claimHeadroom returns the charger's turn at the headroom of its circuits, and holds
 // the counters on which that is less than neededAmps.
 func (r *Reconciler) claimHeadroom(index int, neededAmps unit.Amps) unit.Amps {
-	if neededAmps <= 0 || !r.authority.IsFenced(index) {
+	if neededAmps <= 0 || !r.authority.GetCharger(index).IsFenced() {
 		return 0
 	}
-	headroomAmps, sums := neededAmps, r.authority.GetSums()
+	headroomAmps := neededAmps
 	for _, counter := range r.layout.Chargers[index].Counters {
-		freeAmps := r.policy.Caps[counter] - sums[counter]
+		freeAmps := r.authority.RequestHeadroom(counter, neededAmps)
 		if r.isCounterHeld[counter] {
 			freeAmps = 0
 		}
@@ -61,40 +63,37 @@ func (r *Reconciler) claimHeadroom(index int, neededAmps unit.Amps) unit.Amps {
 
 // serveCharger sends the charger whatever is due. Its exposure rises by at most headroomAmps.
 func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit.Amps) {
-	c := &r.chargers[index]
-	if !c.progress.IsConnected {
+	c, account := &r.chargers[index], r.ledger.GetAccount(index)
+	if c.needsService = false; !c.progress.IsConnected {
 		return
 	}
-	previousAmps, previousFallbackAmps := r.authority.GetExposure(index), r.authority.GetFallbackExposure(index)
+	previousAmps, previousFallbackAmps := account.GetExposure(), account.GetFallbackExposure()
 	limitAmps, grantedAmps := r.chooseLimit(index, headroomAmps), c.progress.GrantedAmps
-	if r.delaysGrant(now, index, limitAmps) {
-		return
-	}
 	c.machine.Serve(now, limitAmps)
 	if c.vehicle != nil && c.progress.GrantedAmps != grantedAmps {
 		r.recordGrant(now, index, grantedAmps)
 	}
 	r.deadlines[index] = c.getDeadline()
 	r.scheduleScan(now, index)
-	if r.authority.GetExposure(index) != previousAmps || r.authority.GetFallbackExposure(index) != previousFallbackAmps {
-		r.authority.Review(now, index)
+	if account.GetExposure() != previousAmps || account.GetFallbackExposure() != previousFallbackAmps {
+		c.progress.Authority.Review(now)
 	}
 }
 
 // chooseLimit returns the limit nearest to the target that can be granted now.
 func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	progress, targetAmps := r.chargers[index].progress, r.targets[index]
-	limitAmps := r.authority.ClampLimit(index, min(targetAmps, r.authority.GetExposure(index)+headroomAmps))
+	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps))
 	if limitAmps == targetAmps {
 		return limitAmps
 	}
 	// While a grant is in flight a partial increase waits, or each acknowledged 1 A cut would
 	// cause a grant. So does one that the write of a higher ceiling is about to supersede, and one
 	// that would use up the charger's increase for a whole interval.
-	currentAmps := min(progress.GrantedAmps, r.authority.GetStandingLimit(index))
+	currentAmps := min(progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
 	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
-	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > r.authority.GetCeiling(index) || isPaced) {
+	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > progress.Authority.GetCeiling() || isPaced) {
 		limitAmps = min(limitAmps, currentAmps)
 	}
-	return r.authority.RoundToMinimum(index, limitAmps)
+	return progress.Authority.RoundToMinimum(limitAmps)
 }

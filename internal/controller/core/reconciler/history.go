@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,19 +19,22 @@ const (
 )
 
 // capHistory is what the owner adds to the store's cap history. It outlasts edits.
+//
+// Its only dates are the store's times in confirmations, because the owner's clock may stall. An excess
+// starts at the last one that arrived before it, and ends at the first that was requested after it.
 type capHistory struct {
-	// The confirmations from observedFrom to observedUntil had no interruption. gapCause
-	// is that of the one before.
+	// The confirmations from observedFrom to observedUntil had no interruption. gapCause is that
+	// of the one before, and interruption that of a gap which the next confirmation will end.
 	observedFrom, observedUntil unit.StoreTime
-	gapCause                    wire.CapGap_Cause
-	// isNewObservation and isHeartbeatDue are set until the next Step.
-	isNewObservation, isHeartbeatDue bool
-	// isInterrupted is set from when a confirmation is overdue until the next. A stalled
-	// stream delivers them late with consecutive times, and the rules with them.
-	isInterrupted bool
+	gapCause, interruption      wire.CapGap_Cause
+	isHeartbeatDue              bool
 
-	// open is in rule id order. Its values are replaced, never modified, since writes share them.
-	open []*wire.CapExcess
+	unchecked uncheckedChanges
+	// open has the excesses whose end is not dated yet, and latest the newest of each rule among them.
+	open   []*openExcess
+	latest map[string]*openExcess
+	// nextMeasurementAt spaces the measurements of very many open excesses.
+	nextMeasurementAt unit.Instant
 	// ended has the latest of the epoch's endedCount excesses, which no committed write has carried.
 	ended      []*wire.CapExcess
 	endedCount uint64
@@ -43,69 +47,68 @@ type capHistory struct {
 	isReportDue         bool
 }
 
-// observeConfirmation reports whether a heartbeat is due. All depots have theirs at the
-// same multiples of the store's clock, so they share log entries.
-// jump is how far that clock has gained on the owner's since the previous confirmation.
-func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime, jump time.Duration) (needsStep bool) {
+// observeConfirmation reports whether a Step is due. All depots have their heartbeats at
+// the same multiples of the store's clock, so they share log entries.
+func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bool) {
 	h := &r.history
 	if r.failure != nil {
 		return false
 	}
-	// An owner whose clock missed most of the interval may have dated the end of an excess too early.
-	h.isInterrupted = h.isInterrupted || jump > 0 && 2*jump > storeTime.Sub(h.observedUntil)
-	if h.observedUntil == 0 {
-		h.restartObservation(storeTime, wire.CapGap_CAUSE_NO_OWNER)
-	} else if h.isInterrupted || storeTime.Sub(h.observedUntil).Abs() > caphistory.MaxConfirmationInterval {
-		h.restartObservation(storeTime, wire.CapGap_CAUSE_NO_STORE)
+	if storeTime.Sub(h.observedUntil).Abs() > caphistory.MaxConfirmationInterval {
+		h.interrupt(wire.CapGap_CAUSE_NO_STORE)
 	}
-	h.isInterrupted = false
-	period := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
-	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/period > h.observedUntil/period
+	if h.interruption != wire.CapGap_CAUSE_UNSPECIFIED {
+		h.observedFrom, h.observedUntil, h.gapCause, h.interruption = storeTime, storeTime, h.interruption, wire.CapGap_CAUSE_UNSPECIFIED
+		h.unchecked = uncheckedChanges{storeTime: storeTime, since: r.clock.GetConfirmedAt(), includesAll: true}
+	}
+	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
+	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/heartbeatPeriod > h.observedUntil/heartbeatPeriod
 	h.observedUntil = max(h.observedUntil, storeTime)
-	return h.isHeartbeatDue || h.isNewObservation
+	if u := &h.unchecked; u.includesAll || len(u.puts) > 0 || r.meters.hasNewReading || r.authority.HasRaisedCounters() {
+		return true
+	}
+	r.dateExcesses()
+	return h.isHeartbeatDue
 }
 
-func (h *capHistory) restartObservation(storeTime unit.StoreTime, cause wire.CapGap_Cause) {
-	h.observedFrom, h.observedUntil, h.gapCause, h.isNewObservation = storeTime, storeTime, cause, true
+func (h *capHistory) interrupt(cause wire.CapGap_Cause) {
+	h.interruption = cmp.Or(h.interruption, cause)
 }
 
-// updateHistory follows every Step.
+// updateHistory precedes the grants and the plan of a Step.
 func (r *Reconciler) updateHistory(now unit.Instant) {
-	h := &r.history
+	h, raised := &r.history, r.authority.TakeRaisedCounters()
 	if h.observedUntil == 0 {
 		return
 	}
-	h.isInterrupted = now.Sub(r.authority.GetClock().ConfirmedAt) > caphistory.MaxConfirmationInterval
-	if h.isNewObservation {
-		h.observedFrom = h.observedUntil // No Step has followed the confirmations before.
+	if !r.checkChanges(now, raised) {
+		h.observedFrom, h.gapCause = h.observedUntil, wire.CapGap_CAUSE_DISPLACED
+		h.interrupt(h.gapCause)
 	}
-	if !r.updateExcesses(now) {
-		h.restartObservation(h.observedUntil, wire.CapGap_CAUSE_DISPLACED)
-	}
-	if h.isHeartbeatDue {
-		r.sampleShortfalls()
-		// A busy depot's reports travel with its other writes.
-		if h.observedUntil.Sub(h.reportedUntil) >= caphistory.HeartbeatPeriod/2 {
-			h.isReportDue = true
-			r.authority.RequestWrite()
-		}
-	}
-	h.isNewObservation, h.isHeartbeatDue = false, false
-}
-
-// attachCapReport accepts a nil write.
-func (r *Reconciler) attachCapReport(write *wire.DepotWrite) {
-	h := &r.history
-	if write == nil || h.observedUntil == 0 {
+	r.measureOpenExcesses(now)
+	r.dateExcesses()
+	if !h.isHeartbeatDue {
 		return
 	}
+	r.sampleShortfalls()
+	// A busy depot's reports travel with its other writes.
+	if h.isHeartbeatDue = false; h.observedUntil.Sub(h.reportedUntil).Abs() >= caphistory.HeartbeatPeriod/2 {
+		h.isReportDue = true
+		r.authority.RequestWrite()
+	}
+}
+
+func (h *capHistory) attachReport(write *wire.DepotWrite) {
 	if !h.isReportDue && h.observedUntil.Sub(h.reportedUntil).Abs() < minReportInterval {
 		return
 	}
 	write.CapReport = &wire.CapReport{
 		ObservedFrom: int64(h.observedFrom), ObservedUntil: int64(h.observedUntil), GapCause: h.gapCause,
-		OpenExcesses: slices.Clone(h.open), EndedExcesses: slices.Clone(h.ended), EndedCount: h.endedCount,
+		EndedExcesses: slices.Clone(h.ended), EndedCount: h.endedCount,
 		Nights: h.shortfalls.buildTotals(h.observedUntil, write.Number),
+	}
+	for _, e := range h.open {
+		write.CapReport.OpenExcesses = append(write.CapReport.OpenExcesses, e.record.CloneVT())
 	}
 	h.reportedUntil, h.reportedWriteNumber, h.reportedEndedCount, h.isReportDue = h.observedUntil, write.Number, h.endedCount, false
 }

@@ -15,11 +15,14 @@ import (
 func TestSetupIsRepeatedOnlyAfterTheStoreHasWithdrawnIt(t *testing.T) {
 	f := newEmptyFixture(t, slacklessConfig, 64)
 	f.addCharger("a")
-	f.assignment.Depot.Chargers = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
+	f.depot.Chargers = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
 		ID: "a", Circuit: "main", MaxAmps: 32, Protocol: topology.ProtocolOCPP,
 		OCPP: &topology.OCPPModel{Trust: topology.TrustLeased, FirmwareVersion: "1.0"},
 	}}}).Chargers
-	f.assignment.Records[0] = &wire.ChargerRecord{DeviceId: []byte("a"), IsConfigured: true}
+	f.putTopology()
+	f.changeStoredDepot(func(stored *wire.StoredDepot) {
+		stored.Records[0] = &wire.ChargerRecord{DeviceId: []byte("a"), IsConfigured: true}
+	})
 	d := f.devices["a"]
 	d.dropsUplink, d.dropsDownlink, f.dropsWrites = true, true, true
 	f.takeOver()
@@ -41,6 +44,6 @@ func TestSetupIsRepeatedOnlyAfterTheStoreHasWithdrawnIt(t *testing.T) {
 
 	f.dropsWrites = false
 	f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
-	require.False(t, f.assignment.Records[0].IsConfigured)
+	require.False(t, f.getRecord(0).IsConfigured)
 	require.True(t, hasSentSetup())
 }

@@ -5,16 +5,17 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 )
 
 // Preview returns the targets that a change would alter. wide is nil unless the change
 // includes other wide rules.
 func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []*wire.TargetChange {
-	p := newPlanner(s.layout)
-	s.allocatePreview(p, s.policy)
+	p := newPlanner(s.layout, s.demands, s.isFast)
+	p.allocate(&s.policy.Limits, s.loads)
 	oldTargets := slices.Clone(p.targets)
-	s.allocatePreview(p, s.previewPolicy(change, wide))
+	p.allocate(&s.previewPolicy(change, wide).Limits, s.loads)
 	var changes []*wire.TargetChange
 	for index, amps := range p.targets {
 		if amps != oldTargets[index] {
@@ -31,8 +32,8 @@ func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []
 func (s *Snapshot) PreviewDemand(change *wire.DepotPreview, wide *policy.WideRules) *wire.DemandPreview {
 	preview := &wire.DemandPreview{DepotId: s.summary.DepotId}
 	if s.layout.Root != layout.NoCircuit {
-		model, limits := demandModel{newPlanner(s.layout), s.demands, s.silentAmps}, s.previewPolicy(change, wide)
-		preview.Demand, preview.FixedAmps = model.computeDemand(limits, s.budgetIDs), int32(model.sumHighestFixed(limits.BaseLoad))
+		model, limits := demandModel{newPlanner(s.layout, s.demands, s.isFast), s.demands, s.silentAmps}, s.previewPolicy(change, wide)
+		preview.Demand, preview.FixedAmps = model.computeDemand(limits, s.budgetIDs), int32(model.sumFixed(limits.WorstBaseLoad))
 	}
 	return preview
 }
@@ -44,7 +45,9 @@ func (s *Snapshot) previewPolicy(change *wire.DepotPreview, wide *policy.WideRul
 	}
 	limits.Apply(change.PutRules, change.DeletedRuleIds)
 	if change.Reading != nil {
-		limits.SetBaseLoad(s.previewReading(change.Reading))
+		readings := s.readings.Clone()
+		readings.Add(0, meter.Reading{Reading: change.Reading})
+		setBaseLoad(limits, readings)
 	}
 	return limits
 }

@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -19,8 +20,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -69,8 +70,9 @@ type Reconciler struct {
 	depotID   string
 	epoch     unit.Epoch
 	startedAt unit.Instant
-	// shared has the layout, the authority and the revision.
+	// shared has the layout, the clock and the revision.
 	shared delivery.Depot
+	clock  *storeclock.Clock
 	// handles maps each Handle to a charger index, or to authority.NewCharger once it is invalid.
 	handles []int
 	claim   *wire.Claim
@@ -92,24 +94,26 @@ type Reconciler struct {
 // layoutState is what an edit of the depot rebuilds.
 type layoutState struct {
 	labels map[string]string
-	layout *layout.Layout
-	policy *policy.Policy
+	depotView
 	// selection is the part of Reconciler.wide that covers the depot.
 	selection policy.WideSelection
 	authority *authority.Authority
 	planner   *planner
-	future    future
+	schedule  scheduleState
 	totals    totals
-	watched   watchedRules
 
 	// These are indexed like layout.Chargers.
 	chargers  []chargerState
 	demands   []allocator.Demand
+	isFast    []bool
 	targets   []unit.Amps
 	deadlines []unit.Instant
+	loads     []load // Scratch space of allocateWithExceptions.
 
 	needsAllocation  bool
 	hasNewSafetyRule bool
+	// The targets depend on the exposure of the lagging chargers, or with isFrozen on that of all.
+	dependsOnExposure, isFrozen bool
 	// passInterval spaces the passes over a large depot, and nextPassAt is when the next may start.
 	passInterval time.Duration
 	nextPassAt   unit.Instant
@@ -124,15 +128,13 @@ type layoutState struct {
 // after the update was received.
 func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) *Reconciler {
 	r := &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, probedAt: unit.DistantPast}
-	r.nextJumpReviewAt = now
+	r.clock, r.nextJumpReviewAt, r.meters.staleHoldEnd = storeclock.New(), now, unit.DistantPast
+	r.history.interrupt(wire.CapGap_CAUSE_NO_OWNER)
 	r.shared = delivery.Depot{
-		Config: config.Delivery, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
+		Config: config.Delivery, Clock: r.clock, Revision: unit.Revision(update.Revision), NeedsConfirmation: true,
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
-	if r.meters.graceEnd = unit.DistantPast; len(update.Readings) > 0 {
-		r.meters.graceEnd = now.Add(meter.TakeoverGrace)
-	}
 	r.applyAssignment(now, update, wide)
 	return r
 }
@@ -162,11 +164,13 @@ func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wi
 		return
 	}
 	if update.CommittedWriteNumber != 0 {
-		r.authority.ResolveWrite(update.CommittedWriteNumber, &r.dirty)
-		r.history.resolveWrite(update.CommittedWriteNumber)
+		r.resolveWrite(now, update.CommittedWriteNumber)
 	}
 	// An older update would make rule versions go backwards (S9).
 	if revision := unit.Revision(update.Revision); revision >= r.shared.Revision {
+		if slices.ContainsFunc(update.PutRules, (*wire.Rule).HasCapHistory) {
+			r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: uint64(r.shared.Revision), own: update.PutRules})
+		}
 		r.shared.Revision = revision
 		r.applyRules(now, update, wide)
 	} else if wide != r.wide {
@@ -178,16 +182,16 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 	haveWideCapsChanged := r.applyWideRules(now, wide)
 	deletedIDs := update.DeletedRuleIds
 	if update.ReplaceRules {
-		deletedIDs = listRuleIDs(nil, r.policy.ListRules())
+		deletedIDs = r.policy.ListOwnRuleIDs(func(*wire.Rule) bool { return true })
 	} else if len(update.ScheduledRules) > 0 {
-		deletedIDs = listRuleIDs(deletedIDs[:len(deletedIDs):len(deletedIDs)], update.ScheduledRules)
+		deletedIDs = slices.Clip(deletedIDs)
+		for _, rule := range update.ScheduledRules {
+			deletedIDs = append(deletedIDs, rule.Id)
+		}
 	}
-	r.updateFuture(now, update, deletedIDs)
-	r.totals.addBudgets(update)
-	hasChanged := r.policy.Apply(update.PutRules, deletedIDs) || haveWideCapsChanged
-	r.watchRules(update.PutRules, deletedIDs)
-	r.authority.HandleRuleChange(now, r.shared.Revision, hasChanged)
-	if !hasChanged {
+	r.updateSchedule(now, update, deletedIDs)
+	r.needsAllocation = r.totals.addBudgets(update) || r.needsAllocation
+	if !r.policy.Apply(update.PutRules, deletedIDs) && !haveWideCapsChanged {
 		return
 	}
 	r.needsAllocation = true
@@ -199,25 +203,13 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 	}
 }
 
-func listRuleIDs(ids []string, rules []*wire.Rule) []string {
-	for _, rule := range rules {
-		ids = append(ids, rule.Id)
-	}
-	return ids
-}
-
 // HandleConfirmation records that a confirmation requested at startedAt has succeeded by now,
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
 func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
-	clock := r.authority.GetClock()
-	isFirst, previousJumpSum := !clock.IsKnown(), clock.GetJumpSum()
-	r.authority.HandleConfirmation(now, startedAt, storeTime)
+	isFirst := !r.clock.IsKnown()
+	r.clock.HandleConfirmation(now, startedAt, storeTime)
 	r.reviewStepDelays(now)
-	// A step that a jump has delayed passes later than the start of its rule.
-	if isFirst || r.authority.HasDelayedSteps() {
-		r.authority.ApplyPassedSteps()
-	}
 	if isFirst {
 		r.inheritPauses()
 	}
@@ -225,13 +217,14 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 		r.dirty.Add(index)
 	}
 	r.shared.Unanchored.Clear()
-	isReportDue := r.observeConfirmation(storeTime, clock.GetJumpSum()-previousJumpSum)
-	// Waiting increases may need the current that a step or a settled vehicle has freed.
-	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || len(r.waiting.Indexes) > 0 && r.authority.HasExpiry()
+	isReportDue := r.observeConfirmation(storeTime)
+	// Waiting increases and caps may need the current that a step or a settled vehicle has freed.
+	return isFirst || isReportDue || len(r.dirty.Indexes) > 0 || (len(r.waiting.Indexes) > 0 || r.authority.HasPendingCap()) && r.authority.IsAdvanceDue()
 }
 
-// HandleStreamReset records that no write so far will be answered.
+// HandleStreamReset records that no write so far will be answered, and that rules may have come and gone unseen.
 func (r *Reconciler) HandleStreamReset() {
+	r.history.interrupt(wire.CapGap_CAUSE_NO_STORE)
 	r.authority.HandleStreamReset()
 }
 
@@ -259,19 +252,25 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	clear(r.shared.Deliveries)
 	r.shared.Deliveries = r.shared.Deliveries[:0]
 
-	lowered, expiryCount := r.authority.ExpireLeases()
+	hasNewHorizons := r.advanceReadings(now)
+	lowered, expiryCount := r.authority.Advance(now)
 	for _, index := range lowered {
 		r.observeVehicle(now, index)
 		r.observeProgress(index)
 		r.handleExposureChange(index)
 	}
-	r.advanceReadings(now)
-	r.authority.UpdateEnforcement()
+	var raisedSince unit.StoreTime
+	if r.authority.HasRaisedCounters() {
+		raisedSince = r.history.unchecked.storeTime
+	}
+	r.updateHistory(now)
 	if now >= r.scanAt {
 		r.scanTimers(now)
 	}
-	hasNewPlan := r.updatePlan(now)
-	isPassDue := now >= r.nextPassAt || r.hasNewSafetyRule || hasNewPlan
+	if hasNewHorizons = r.updatePlan(now) || hasNewHorizons; hasNewHorizons {
+		r.setHorizons()
+	}
+	isPassDue := now >= r.nextPassAt || r.hasNewSafetyRule || hasNewHorizons
 	if isPassDue && r.needsAllocation {
 		r.reallocate()
 		r.nextPassAt = now.Add(r.passInterval)
@@ -282,15 +281,16 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 		r.nextPassAt = now.Add(r.passInterval)
 	}
 	r.scheduleStep(now, isPassDue)
-	r.reportBudgets(now)
-	r.updateHistory(now)
+	r.reportBudgets(now, raisedSince)
 
 	output = Output{Deliveries: r.shared.Deliveries, NeedsConfirmation: r.shared.NeedsConfirmation, ExpiryCount: expiryCount}
 	r.shared.NeedsConfirmation = false
 	// Until the horizons are known, a write would drop the stored step ceilings.
-	if r.future.plan != nil {
+	if r.schedule.plan != nil {
 		output.Write = r.authority.BuildWrite(now)
-		r.attachCapReport(output.Write)
+	}
+	if output.Write != nil {
+		r.completeWrite(output.Write)
 	}
 	return output
 }

@@ -133,7 +133,7 @@ func TestWithoutConfirmationsLeasesRunOutAndOnlyAReportReleasesThem(t *testing.T
 func TestAReportFromALaterEpochReleasesNothing(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
 	f.dropsConfirmations = true
-	f.deliver(f.devices["a"], &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: f.revision + 1}})
+	f.deliver(f.devices["a"], &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: f.state.GetRevision() + 1}})
 	f.run(time.Minute)
 	f.requireLimits(6, 6)
 	require.Equal(t, int32(20), f.getReport("a").ExposureAmps, "the successor may grant 20 A again at any time")
@@ -252,12 +252,12 @@ func TestChangesBetweenStepsAreMerged(t *testing.T) {
 	}
 	f.run(settleDuration)
 	require.Equal(t, []int32{32, 10}, f.devices["a"].limits)
-	require.Equal(t, f.revision, f.devices["a"].GetLimit().RuleVersion)
+	require.Equal(t, f.state.GetRevision(), f.devices["a"].GetLimit().RuleVersion)
 }
 
 func TestOnlyTheBoundDeviceAttaches(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
-	f.assignment.Records[0].RetiredDeviceIds = [][]byte{[]byte("retired")}
+	f.changeStoredDepot(func(stored *wire.StoredDepot) { stored.Records[0].RetiredDeviceIds = [][]byte{[]byte("retired")} })
 	f.takeOver()
 	_, err := f.owner.Attach("a", []byte("replacement"))
 	require.ErrorIs(t, err, authority.ErrOtherDevice)
@@ -278,20 +278,18 @@ func TestAnAcknowledgementOfAnUnsentGrantReleasesNothing(t *testing.T) {
 
 func TestADrainingChargerCountsUntilItAcknowledgesZero(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 32, "a", "b")
-	depot := f.assignment.Depot
-	f.assignment.Draining = []*wire.DrainingCharger{{Charger: depot.Chargers[1], CircuitIds: []string{"renamed"}}}
-	depot.Chargers = depot.Chargers[:1]
+	f.depot.Circuits[0].Id, f.depot.Chargers[0].Circuit, f.depot.Chargers = "renamed", "renamed", f.depot.Chargers[:1]
 	f.devices["b"].dropsDownlink = true
+	f.putTopology()
 	f.takeOver()
 	f.run(time.Minute)
 	f.requireLimits(26, 6)
-	require.Equal(t, int32(6), f.assignment.Records[1].FallbackCeilingAmps)
+	require.Equal(t, int32(6), f.getRecord(1).FallbackCeilingAmps)
 
 	f.devices["b"].dropsDownlink = false
 	f.run(3 * time.Second)
 	f.requireLimits(32, 0)
-	require.Zero(t, f.assignment.Records[1].LimitCeilingAmps)
-	require.Zero(t, f.assignment.Records[1].FallbackCeilingAmps)
+	require.Empty(t, f.takeSnapshot().Depots[0].Draining)
 }
 
 func TestReportsNameTheConstraint(t *testing.T) {

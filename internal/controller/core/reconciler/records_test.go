@@ -15,9 +15,9 @@ func TestUrgentWriteLeavesOtherCeilingsUntilTheyAreDue(t *testing.T) {
 	f.run(config.Authority.WriteBehindDelay / 4)
 	f.setDemand("a", 16)
 	f.run(config.Authority.WriteBehindDelay / 4)
-	assert.EqualValues(t, 16, f.assignment.Records[0].DemandMaxAmps)
-	assert.EqualValues(t, 20+config.Authority.CeilingSlackAmps, f.assignment.Records[1].LimitCeilingAmps)
+	assert.EqualValues(t, 16, f.getRecord(0).DemandMaxAmps)
+	assert.EqualValues(t, 20+config.Authority.CeilingSlackAmps, f.getRecord(1).LimitCeilingAmps)
 
 	f.run(config.Authority.WriteBehindDelay)
-	assert.EqualValues(t, 10+config.Authority.CeilingSlackAmps, f.assignment.Records[1].LimitCeilingAmps)
+	assert.EqualValues(t, 10+config.Authority.CeilingSlackAmps, f.getRecord(1).LimitCeilingAmps)
 }

@@ -99,44 +99,27 @@ func TestNewOwnerDoesNotReportAnUnknownFallbackAsZero(t *testing.T) {
 	require.EqualValues(t, 6, f.getReport("a").FallbackAmps)
 }
 
-// An owner whose clock stands still dates the end of an excess by its latest confirmation.
-func TestHistoryHasAGapWhileTheOwnersClockStalls(t *testing.T) {
-	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
-	f.addCharger("a")
-	f.takeOver()
-	f.run(2 * time.Second)
+func TestEndOfAnExcessDoesNotDependOnTheOwnersClock(t *testing.T) {
+	const trueDuration = 900 * time.Millisecond
+	for name, elapsed := range map[string]time.Duration{"slow": trueDuration / 100 * 99, "stalled": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+			f.devices["a"].dropsDownlink = true
+			f.putCap("safety", 10)
+			f.run(100 * time.Millisecond)
 
-	f.storeClockError += caphistory.MaxConfirmationInterval / 2
-	expectedFrom := f.readStoreClock()
-	f.owner.HandleConfirmation(f.now, f.now, expectedFrom)
-	f.owner.Step(f.now)
-	f.run(2 * caphistory.HeartbeatPeriod)
-	require.EqualValues(t, expectedFrom, f.capReport.GetObservedFrom())
-}
-
-func TestEndOfAnExcessAllowsForASlowClock(t *testing.T) {
-	const elapsed = 990 * time.Millisecond
-	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
-	f.addCharger("a")
-	f.takeOver()
-	f.setDemand("a", 32)
-	f.run(2 * time.Second)
-	f.devices["a"].dropsDownlink = true
-	f.putRule(&wire.Rule{Id: "cap", Tier: "safety", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(10))})
-	f.run(100 * time.Millisecond)
-
-	// The owner's clock counts elapsed in one true second, and no confirmation corrects it.
-	trueEnd := f.readStoreClock().Add(time.Second)
-	f.now = f.now.Add(elapsed)
-	f.deleteRule("cap")
-	f.owner.Step(f.now)
-	for range 2 * caphistory.HeartbeatPeriod / stepDuration {
-		if f.advance(stepDuration); len(f.capReport.GetEndedExcesses()) > 0 {
-			break
-		}
+			f.now, f.storeClockError = f.now.Add(elapsed), trueDuration-elapsed
+			trueEnd := f.readStoreClock()
+			f.devices["a"].dropsDownlink = false
+			f.deliver(f.devices["a"], f.deliveries[len(f.deliveries)-1].Frame)
+			f.owner.Step(f.now)
+			f.run(2 * caphistory.HeartbeatPeriod)
+			intervals := f.readHistory("cap")
+			require.Len(t, intervals, 2)
+			require.EqualValues(t, 22, intervals[0].Excess.GetExcessAmps())
+			require.GreaterOrEqual(t, intervals[0].End, int64(trueEnd))
+		})
 	}
-	require.Len(t, f.capReport.GetEndedExcesses(), 1)
-	require.GreaterOrEqual(t, f.capReport.EndedExcesses[0].End, int64(trueEnd))
 }
 
 func TestSmallerExcessAfterAGapDoesNotOverlapItsEarlierPart(t *testing.T) {
@@ -159,8 +142,12 @@ func TestSmallerExcessAfterAGapDoesNotOverlapItsEarlierPart(t *testing.T) {
 	saveCap(20)
 	f.owner.Step(f.now)
 	f.run(2 * caphistory.HeartbeatPeriod)
-	require.Len(t, f.capReport.GetOpenExcesses(), 1)
-	require.GreaterOrEqual(t, f.capReport.OpenExcesses[0].Start, int64(expectedStart))
+	intervals := f.readHistory("cap")
+	require.Len(t, intervals, 3)
+	require.NotNil(t, intervals[0].Gap)
+	require.EqualValues(t, 22, intervals[1].Excess.GetExcessAmps())
+	require.EqualValues(t, 12, intervals[2].Excess.GetExcessAmps())
+	require.EqualValues(t, expectedStart, intervals[2].Start)
 }
 
 func TestScheduledBudgetAboveAPendingRatingHoldsTheExposure(t *testing.T) {
@@ -170,11 +157,10 @@ func TestScheduledBudgetAboveAPendingRatingHoldsTheExposure(t *testing.T) {
 	f.setDemand("a", 32)
 	f.run(2 * time.Second)
 	f.devices["a"].dropsDownlink = true
-	f.assignment.Depot.Circuits[0].RatingAmps = 16
-	f.publishEdit()
-	f.assignment.Depot.Circuits[0].RatingAmps = 32 // The fixture fails above the rating, also a pending one.
+	f.depot.Circuits[0].RatingAmps = 16
+	f.putTopology()
 	f.putRule(&wire.Rule{
-		Id: wire.GetBudgetID("feeder"), Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(18)),
+		Id: "feeder", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(18)),
 		StartUnixMicros: new(int64(f.readStoreClock().Add(5 * time.Second))),
 	})
 	f.run(time.Second)

@@ -3,9 +3,11 @@ package reconciler
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -14,12 +16,29 @@ func (r *Reconciler) GetRootLoad() (capAmps, exposureAmps unit.Amps) {
 	if r.layout.Root == layout.NoCircuit {
 		return 0, 0
 	}
-	return getTightestPhase(r.layout, r.policy.Caps, r.authority.GetSums(), r.layout.Root)
+	return r.getTightestPhase(r.layout.Root)
+}
+
+// getTightestPhase returns the cap and the exposure of the circuit's phase with the least headroom,
+// among those that chargers use. Readings give the phases different caps.
+func (v *depotView) getTightestPhase(circuit int) (capAmps, exposureAmps unit.Amps) {
+	caps := v.policy.Caps
+	capAmps = slices.Min(v.layout.GetPhases(caps, circuit))
+	for counter := range v.layout.IterateCounters(circuit) {
+		if amps := v.ledger.GetBound(counter); amps > 0 && (exposureAmps == 0 || caps[counter]-amps < capAmps-exposureAmps) {
+			capAmps, exposureAmps = caps[counter], amps
+		}
+	}
+	return capAmps, exposureAmps
 }
 
 // Summarize counts the depot's chargers by condition, as of the latest Step.
 func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 	a := r.authority
+	// A rule's status must not go by the base load from before a reading that was saved ahead of the rule.
+	if r.meters.hasNewReading && r.failure == nil {
+		r.applyBaseLoad(now)
+	}
 	capAmps, exposureAmps := r.GetRootLoad()
 	summary := &wire.DepotSummary{
 		DepotId:            r.depotID,
@@ -29,7 +48,7 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		CapAmps:            int32(capAmps),
 		ExposureAmps:       int32(exposureAmps),
 		ChargerCount:       int32(len(r.chargers)),
-		ConfirmationAgeMs:  now.Sub(max(a.GetClock().ConfirmedAt, r.startedAt)).Milliseconds(),
+		ConfirmationAgeMs:  now.Sub(max(r.clock.GetConfirmedAt(), r.startedAt)).Milliseconds(),
 		OverCapMs:          a.GetLongestExcess(now).Milliseconds(),
 		UnsecuredRuleCount: r.countUnsecuredHorizons(),
 	}
@@ -44,19 +63,23 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 			*count++
 		}
 	}
-	counterBounds, chargerBounds := a.GetBounds()
+	isOverCap := func(counter int32) bool {
+		amps, _ := r.policy.GetCaps(counter)
+		return r.measureCap(counter, amps, present).ChargerAmps > 0
+	}
 	for circuit := range r.layout.Circuits {
-		countIf(&summary.OverCapCount, !slices.Equal(r.layout.GetPhases(counterBounds, circuit), r.layout.GetPhases(r.policy.Caps, circuit)))
+		countIf(&summary.OverCapCount, slices.ContainsFunc(slices.Collect(r.layout.IterateCounters(circuit)), isOverCap))
+		countIf(&summary.StaleHighReadingCount, r.readings.IsAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
 	}
 	for index := range r.chargers {
 		progress := r.chargers[index].progress
 		isPlugged := progress.Demand.MaxAmps > 0
 		// A charger whose lease has ended keeps its target, but its fallback may be below the vehicle's minimum.
 		isCharging := progress.IsConnected && r.getLimitInForce(index) >= max(progress.Demand.MinAmps, 1)
-		countIf(&summary.OverdrawingCount, a.IsOverdrawing(index))
-		countIf(&summary.BoundCount, a.IsBound(index))
+		countIf(&summary.OverdrawingCount, r.authority.GetCharger(index).IsOverdrawing())
+		countIf(&summary.BoundCount, r.authority.GetCharger(index).IsBound())
 		countIf(&summary.ConnectedCount, progress.IsConnected)
-		countIf(&summary.UnresponsiveCount, progress.State == delivery.Silent)
+		countIf(&summary.UnresponsiveCount, progress.GetState() == delivery.Silent)
 		description := r.describeCharger(index)
 		countIf(&summary.UncontrolledCount, description.UncontrolledReason != "")
 		countIf(&summary.FaultyCount, description.Fault != "")
@@ -66,25 +89,18 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		countIf(&summary.WaitingCount, r.isBelowTarget(index))
 		countIf(&summary.DrainingCount, r.layout.Chargers[index].Draining)
 		countIf(&summary.NoFallbackCount, r.getFallbackInForce(index) == 0)
-		countIf(&summary.OverCapCount, chargerBounds[index] > r.policy.Chargers[index].CapAmps)
+		countIf(&summary.OverCapCount, isOverCap(r.layout.GetChargerCounter(index)))
 	}
 	return summary
 }
 
 func (r *Reconciler) countUnsecuredHorizons() (count int32) {
-	if !r.future.hasHorizons() {
-		return 0
-	}
-	for position, h := range r.future.plan.Horizons {
-		isSecured := true
-		for counter, amps := range r.authority.GetHorizonSums(position) {
-			isSecured = isSecured && amps <= h.Caps[counter]
-		}
-		for index, capAmps := range h.ChargerCaps {
-			isSecured = isSecured && r.authority.GetStepCeiling(index, h.StartsAt) <= capAmps
-		}
-		if !isSecured {
-			count++
+	for _, h := range r.schedule.listHorizons() {
+		for counter, capAmps := range h.Caps {
+			if capAmps != unit.Unlimited && r.measureCap(int32(counter), capAmps, period{h.From.Nominal, unit.DistantFuture}).ChargerAmps > 0 {
+				count++
+				break
+			}
 		}
 	}
 	return count
@@ -94,11 +110,12 @@ func (r *Reconciler) countUnsecuredHorizons() (count int32) {
 // charger only, and leaves out the rules.
 func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 	result := &wire.DepotReport{Summary: s.summary}
-	maxBaseLoad := s.layout.SumMaxBaseLoad()
 	for index, circuit := range s.layout.Circuits {
-		_, ruleID := s.policy.GetCircuitCap(index)
-		ruleID, capScope := s.describeCapRule(ruleID)
-		capAmps, exposureAmps := getTightestPhase(s.layout, s.policy.Caps, s.sums, index)
+		var ruleID, capScope string
+		for _, id := range s.policy.ListBindingRules(s.layout.GetFirstCounter(index), 1) {
+			ruleID, capScope = s.describeCapRule(id)
+		}
+		capAmps, exposureAmps := s.getTightestPhase(index)
 		result.Circuits = append(result.Circuits, &wire.CircuitReport{
 			Id:           circuit.ID,
 			Parent:       circuit.ParentID,
@@ -107,7 +124,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 			CapRuleId:    ruleID,
 			CapScope:     capScope,
 			ExposureAmps: int32(exposureAmps),
-			BaseLoad:     s.reportBaseLoad(index, maxBaseLoad),
+			BaseLoad:     s.reportBaseLoad(index),
 		})
 	}
 	explainer := s.newExplainer(result.Circuits)
@@ -122,18 +139,50 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 	return result
 }
 
+// reportBaseLoad returns nil for a circuit with neither a base load nor a meter.
+func (s *Snapshot) reportBaseLoad(circuit int) *wire.BaseLoadReport {
+	phases, reading := s.layout.GetPhases(s.policy.BaseLoad, circuit), s.readings.Find(circuit)
+	report := &wire.BaseLoadReport{MaxAmps: int32(s.layout.GetHighestPhase(s.layout.MaxBaseLoad, circuit)), Source: "maximum", IsAboveMax: s.readings.IsAboveMax(circuit)}
+	if reading == nil && report.MaxAmps == 0 && slices.Max(phases) == 0 {
+		return nil
+	}
+	for phase := range topology.PhaseCount {
+		report.Amps = append(report.Amps, int32(phases[phase%len(phases)]))
+	}
+	if reading == nil {
+		return report
+	}
+	report.Source, report.AgeMs = "stale", max(s.storeTime.Sub(unit.StoreTime(reading.UnixMicros)).Milliseconds(), 0)
+	if reading.State == meter.Valid {
+		report.Source, report.Amps = "reading", reading.Amps
+	}
+	return report
+}
+
+func reportIfBelow(amps, usualAmps unit.Amps) *int32 {
+	if amps >= usualAmps {
+		return nil
+	}
+	return new(int32(amps))
+}
+
 func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerReport {
 	c, config, demand := &s.chargers[index], &s.layout.Chargers[index], &s.chargers[index].demand
+	account, rebootAmps := s.ledger.GetAccount(index), c.fallbackAmps
+	if config.OCPP == nil {
+		rebootAmps = account.GetRebootLimit()
+	}
 	return &wire.ChargerReport{
 		Id:                 config.ID,
 		Circuit:            config.CircuitID,
 		MaxAmps:            int32(config.MaxAmps),
 		TargetAmps:         int32(c.targetAmps),
-		WorstCaseAmps:      c.reportWorstCase(),
+		WorstCaseAmps:      reportIfBelow(c.worstCaseAmps, c.targetAmps),
+		RebootAmps:         reportIfBelow(rebootAmps, c.fallbackAmps),
 		LimitAmps:          int32(c.limitAmps),
 		FallbackAmps:       int32(c.fallbackAmps),
 		RuleVersion:        uint64(c.ruleVersion),
-		ExposureAmps:       int32(s.loads[index].exposureAmps),
+		ExposureAmps:       int32(account.GetExposure()),
 		Connected:          c.isConnected,
 		Responsive:         c.isResponsive,
 		Protocol:           c.description.Protocol,

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -24,7 +23,7 @@ var rewritesScenarios = flag.Bool("rewrite", false, "replace the output in the s
 // outputPrefix starts the lines of a scenario file that the commands produce.
 const outputPrefix = "  > "
 
-// TestScenarios runs the stories in testdata. testdata/README.md lists the commands.
+// TestScenarios runs the files in testdata. testdata/README.md lists the commands.
 func TestScenarios(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	require.NoError(t, err)
@@ -34,7 +33,7 @@ func TestScenarios(t *testing.T) {
 			t.Parallel()
 			expected, err := os.ReadFile(path)
 			require.NoError(t, err)
-			runStory := func(hasFleetScope bool) string {
+			runScenario := func(hasFleetScope bool) string {
 				s := &scenario{t: t, hasFleetScope: hasFleetScope}
 				for line := range strings.Lines(string(expected)) {
 					s.runLine(line)
@@ -42,11 +41,11 @@ func TestScenarios(t *testing.T) {
 				return s.output.String()
 			}
 			if *rewritesScenarios {
-				require.NoError(t, os.WriteFile(path, []byte(runStory(false)), 0o600))
+				require.NoError(t, os.WriteFile(path, []byte(runScenario(false)), 0o600))
 				return
 			}
-			require.Equal(t, string(expected), runStory(false))
-			require.Equal(t, string(expected), runStory(true), "with caps that all depots share")
+			require.Equal(t, string(expected), runScenario(false))
+			require.Equal(t, string(expected), runScenario(true), "with caps that all depots share")
 		})
 	}
 }
@@ -106,7 +105,11 @@ func (s *scenario) runCommand(c command) {
 	case "fuse":
 		s.fixture = newEmptyFixture(s.t, reconciler.DefaultConfig, s.parseAmps(c.arguments[0]))
 		s.usesFleetRules = s.hasFleetScope
-		s.assignment.Depot.Circuits[0].MaxBaseLoadAmps = s.parseAmps(cmp.Or(c.options["base"], "0"))
+		s.depot.Circuits[0].MaxBaseLoadAmps = s.parseAmps(cmp.Or(c.options["base"], "0"))
+	case "circuit":
+		s.depot.Circuits = append(s.depot.Circuits, &wire.Circuit{
+			Id: c.arguments[0], Parent: "main", RatingAmps: s.parseAmps(c.arguments[1]), MaxBaseLoadAmps: s.parseAmps(cmp.Or(c.options["base"], "0")),
+		})
 	case "chargers":
 		s.addChargers(c)
 	case "start":
@@ -117,25 +120,21 @@ func (s *scenario) runCommand(c command) {
 	case "meter":
 		s.runMeter(c)
 	case "restart":
-		s.timeline = meter.Timeline{}
+		s.timeline, s.isOwnerDead = meter.Timeline{}, false
 		s.takeOver()
 	case "kill-owner":
-		s.dropsConfirmations = true
-		for _, d := range s.devices {
-			d.dropsDownlink = true
-		}
+		s.isOwnerDead = true
 	case "rating":
-		s.assignment.Depot.Circuits[0].RatingAmps = s.parseAmps(c.arguments[0])
-		s.publishEdit()
+		s.depot.Circuits[0].RatingAmps = s.parseAmps(c.arguments[0])
+		s.putTopology()
 	case "jump":
 		s.storeClockError += s.parseDuration(c.arguments[0])
 	case "restore":
 		s.restore()
 	case "confirm":
-		s.assignment.IsUnconfirmed = false
-		s.takeOver()
+		s.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	case "edit":
-		s.publishEdit()
+		s.putTopology()
 	case "cap":
 		s.saveCap(c)
 	case "delete":
@@ -144,6 +143,12 @@ func (s *scenario) runCommand(c command) {
 		s.wait(c)
 	case "status":
 		s.printStatus(c.arguments[0])
+	case "history":
+		s.printHistory(c.arguments[0])
+	case "summary":
+		summary := s.owner.Summarize(s.now)
+		s.printf("%d of %d A, %d over cap, %d unsecured, %d stale high readings",
+			summary.ExposureAmps, summary.CapAmps, summary.OverCapCount, summary.UnsecuredRuleCount, summary.StaleHighReadingCount)
 	default:
 		for _, id := range c.arguments {
 			s.runChargerCommand(c, id, s.devices[id])
@@ -164,6 +169,12 @@ func (s *scenario) runChargerCommand(c command, id string, d *device) {
 		d.dropsDownlink, d.dropsUplink = true, true
 	case "cut-downlink":
 		d.dropsDownlink = true
+	case "cut-uplink":
+		d.dropsUplink = true
+	case "floor":
+		s.putRule(&wire.Rule{Id: "floor-" + id, Tier: "operator", Scope: &wire.Scope{Charger: id}, FloorAmps: new(s.parseAmps(c.options["amps"]))})
+	case "prefer":
+		s.putRule(&wire.Rule{Id: "prefer-" + id, Tier: "operator", Scope: &wire.Scope{Charger: id}, Priority: new(int32(1))})
 	case "reconnect":
 		d.dropsDownlink, d.dropsUplink = false, false
 		d.route.StreamID++
@@ -176,27 +187,44 @@ func (s *scenario) runChargerCommand(c command, id string, d *device) {
 	case "measure":
 		d.SetMeasurement(s.parseAmps(c.options["amps"]))
 	case "reset":
-		s.assignment.Records[slices.Index(s.listIDs(), id)].IsOverdrawing = false
-		s.publishEdit()
+		s.saveWrite(&wire.Write{Change: &wire.Write_ResetChargerId{ResetChargerId: id}})
 	case "explain":
 		report := s.getReport(id)
 		s.printf("%s: limit %d A, fallback %d A, exposure %d A, responsive %t, limited by %s%s", id, report.LimitAmps, report.FallbackAmps,
-			report.ExposureAmps, report.Responsive, report.Constraint.Kind, formatPendingIncrease(report.PendingIncrease))
+			report.ExposureAmps, report.Responsive, report.Constraint.Kind, formatRemarks(report))
 	default:
 		s.t.Fatalf("unknown command %q", c.name)
 	}
 }
 
-func formatPendingIncrease(pending *wire.PendingIncrease) string {
-	if pending == nil {
-		return ""
+func formatRemarks(report *wire.ChargerReport) (text string) {
+	if constraint := report.Constraint; constraint.RuleId != "" {
+		text += fmt.Sprintf(" %v", append([]string{constraint.RuleId}, constraint.EqualRuleIds...))
 	}
-	return ", waiting for " + pending.WaitingFor
+	if report.RebootAmps != nil {
+		text += fmt.Sprintf(", reboots at %d A", *report.RebootAmps)
+	}
+	if report.PendingIncrease != nil {
+		text += ", waiting for " + report.PendingIncrease.WaitingFor
+	}
+	return text
+}
+
+func (s *scenario) runMeter(c command) {
+	switch circuitID := cmp.Or(c.options["circuit"], "main"); c.arguments[0] {
+	case "off":
+		delete(s.meterAmps, circuitID)
+	case "reset":
+		s.saveWrite(&wire.Write{Change: &wire.Write_Reading{Reading: &wire.Reading{DepotId: "north", CircuitId: circuitID, IsStale: true}}})
+	default:
+		s.saveReading(circuitID, s.parseAmps(c.arguments[0]), s.parseAmps(c.arguments[1]), s.parseAmps(c.arguments[2]))
+	}
 }
 
 func (s *scenario) addChargers(c command) {
 	for _, id := range c.arguments {
 		config := s.addCharger(id)
+		config.Circuit = cmp.Or(c.options["circuit"], "main")
 		config.FallbackAmps = s.parseAmps(cmp.Or(c.options["fallback"], "6"))
 		config.SettleSeconds = int32(s.parseDuration(c.options["settle"]).Seconds())
 		config.PhaseMask = uint32(s.parseAmps(cmp.Or(c.options["phase-mask"], "7")))
@@ -206,19 +234,15 @@ func (s *scenario) addChargers(c command) {
 	}
 }
 
-func (s *scenario) restore() {
-	for index, record := range s.assignment.Records {
-		config := s.assignment.Depot.Chargers[index]
-		record.LimitCeilingAmps, record.FallbackCeilingAmps, record.HoldMs, record.StepCeilings = config.MaxAmps, config.FallbackAmps, 0, nil
-	}
-	s.assignment.IsUnconfirmed, s.assignment.EnforcedRevision = true, 0
-	s.takeOver()
-}
-
 func (s *scenario) saveCap(c command) {
 	rule := &wire.Rule{Id: c.arguments[0], Tier: c.arguments[1], Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(s.parseAmps(c.arguments[2]))}
-	if c.options["each"] == "yes" {
+	switch rule.Scope.Circuit = c.options["circuit"]; {
+	case c.options["each"] == "yes":
 		rule.MaxAmps, rule.ChargerMaxAmps = nil, rule.MaxAmps
+	case c.options["total"] == "yes":
+		rule.MaxAmps, rule.TotalMaxAmps, rule.Scope = nil, rule.MaxAmps, &wire.Scope{Fleet: true}
+	case c.options["charger"] != "":
+		rule.Scope = &wire.Scope{Charger: c.options["charger"]}
 	}
 	if delay := s.parseDuration(c.options["in"]); delay > 0 {
 		rule.StartUnixMicros = new(int64(s.readStoreClock().Add(delay)))
@@ -254,16 +278,44 @@ func (s *scenario) formatLimits() string {
 }
 
 func (s *scenario) printStatus(ruleID string) {
-	rules := slices.Concat(s.rules, s.scheduled)
-	rule := rules[slices.IndexFunc(rules, func(rule *wire.Rule) bool { return rule.Id == ruleID })]
-	switch status := s.owner.Snapshot(s.now).GetEnforcement(rule); {
-	case status.Secured:
+	read := s.read(&wire.Read{Query: &wire.Read_RuleId{RuleId: ruleID}})
+	status := s.owner.Snapshot(s.now).GetEnforcement(read.Rules[0])
+	switch total := read.Total; {
+	case status.Secured && (total == nil || total.IsSecured):
 		s.printf("secured")
 	case status.Scheduled:
 		s.printf("not secured, unconfirmed: %v", status.UnconfirmedChargerIds)
-	case status.Enforced:
+	case status.Enforced && (total == nil || total.IsEnforced):
 		s.printf("enforced")
+	case total != nil:
+		s.printf("blocked, holding %d A", total.Budgets[0].HeldAmps)
 	default:
 		s.printf("blocked by %d A", status.ExcessAmps)
+	}
+	for _, blocker := range status.Blockers {
+		s.printf("%s holds %d A too much: %s", blocker.ChargerId, blocker.ExcessAmps, blocker.Reason)
+	}
+	if excess := status.BaseLoadExcess; excess != nil {
+		s.printf("the base load alone is %d A (%s)", excess.BaseLoadAmps, excess.Source)
+	}
+}
+
+// printHistory counts the time from the rule's first interval.
+func (s *scenario) printHistory(ruleID string) {
+	intervals := s.readHistory(ruleID)
+	for _, interval := range intervals {
+		text := "enforced"
+		if interval.Gap != nil {
+			text = "gap: " + interval.Gap.Cause.String()
+		} else if excess := interval.Excess; excess != nil {
+			text = fmt.Sprintf("exceeded by %d A", int64(excess.ExcessAmps)+excess.Total.GetExcess())
+			if excess.BaseLoadAmps > 0 {
+				text += fmt.Sprintf(", base load %d A (%s)", excess.BaseLoadAmps, excess.BaseLoadSource)
+			}
+			for _, charger := range excess.Chargers {
+				text += fmt.Sprintf(", %s %s", charger.Id, charger.Reason)
+			}
+		}
+		s.printf("%7v  %s", time.Duration(interval.Start-intervals[0].Start)*time.Microsecond, text)
 	}
 }

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
@@ -13,8 +14,7 @@ const shortfallReportInterval = 10 * time.Second
 
 // shortfallCounter has this epoch's totals of the latest night.
 type shortfallCounter struct {
-	location *time.Location
-	date     string
+	date string
 	// chargers is by Handle, so it outlasts edits.
 	chargers  []shortfall
 	observed  time.Duration
@@ -32,16 +32,12 @@ type shortfall struct {
 	paused, limited time.Duration
 }
 
-func (c *shortfallCounter) setTimeZone(name string) {
-	c.location = caphistory.LoadLocation(name)
-}
-
 // sampleShortfalls counts each vehicle's present state for the time since the last sample.
 func (r *Reconciler) sampleShortfalls() {
 	h, c := &r.history, &r.history.shortfalls
 	elapsed := h.observedUntil.Sub(max(c.sampledAt, h.observedFrom))
 	c.sampledAt = h.observedUntil
-	date, isNight := caphistory.FindNight(h.observedUntil.ToTime().In(c.location))
+	date, isNight := caphistory.FindNight(h.observedUntil.ToTime().In(cmp.Or(r.schedule.calendar.Location, time.UTC)))
 	if !isNight || elapsed <= 0 {
 		return
 	}
@@ -57,9 +53,6 @@ func (r *Reconciler) sampleShortfalls() {
 			continue
 		}
 		limitAmps := r.getLimitInForce(index)
-		if !r.authority.IsFenced(index) {
-			limitAmps = r.authority.GetExposureAfterSteps(index)
-		}
 		total.chargerID = config.ID
 		if limitAmps < max(demand.MinAmps, 1) {
 			total.paused += elapsed

@@ -3,108 +3,135 @@ package reconciler
 import (
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
-// condition says how far the allocation can rely on a charger to follow its target.
-type condition uint8
-
-const (
-	prompt condition = iota
-	// lagging follows, but late: it is overdue, known to be slow, or its vehicle must settle.
-	lagging
-	silent
-)
-
-// load is what the planner needs to know of a charger while any is not prompt.
-type load struct {
-	condition condition
-	// exposureAmps is what the ledger holds, and so what limits the others' increases.
-	exposureAmps unit.Amps
-	// fixedAmps is what the others' targets leave for a silent charger.
-	fixedAmps unit.Amps
-	// worstCaseAmps is exposureAmps after all readings end.
-	worstCaseAmps unit.Amps
-	// isRunning is set if the charger was last granted any current.
-	isRunning               bool
-	isUnderPendingCap       bool
-	isUnderPendingSafetyCap bool
-}
-
-// planner computes targets. docs/rules.md describes the results.
-type planner struct {
-	layout    *layout.Layout
-	allocator *allocator.Allocator
-	// shares has the targets if all chargers were prompt.
-	shares []unit.Amps
-	// isCovering is set if the latest targets depend on the exposure of a lagging charger.
-	isCovering bool
-	worstCase  worstCase
-
-	loads                      []load
-	targets, fixed, cover, low []unit.Amps
-}
-
-func newPlanner(depot *layout.Layout) *planner {
-	count := len(depot.Chargers)
-	return &planner{layout: depot, allocator: allocator.New(depot), shares: make([]unit.Amps, count), targets: make([]unit.Amps, count)}
-}
-
-// reallocate recomputes the targets and budgets, and marks the chargers that it affects.
+// reallocate recomputes the targets for now and for each horizon, and marks the chargers that it affects.
 func (r *Reconciler) reallocate() {
 	p := r.planner
-	var loads []load
-	if r.exceptionCount > 0 {
-		p.loads = r.appendLoads(p.loads[:0])
-		loads = p.loads
+	if r.dependsOnExposure, r.isFrozen = false, false; r.exceptionCount == 0 && !r.authority.IsUnconfirmed() {
+		p.allocate(&r.policy.Limits, nil)
+	} else {
+		r.allocateWithExceptions()
 	}
-	limits := p.allocateWorstCase(r.policy, r.demands, loads, r.isFast)
-	p.allocate(limits, r.demands, loads)
-	if loads != nil {
-		p.coverForLagging(limits, r.demands, loads)
-	}
+	r.keepVehiclesUntilDivision()
 	for index, amps := range p.targets {
 		// A new safety rule may promote a cut that is still in a lower lane.
-		if amps != r.targets[index] || r.hasNewSafetyRule && amps < r.authority.GetExposure(index) {
+		if amps != r.targets[index] || r.hasNewSafetyRule && amps < r.ledger.GetAccount(index).GetExposure() {
+			r.targets[index] = amps
 			r.dirty.Add(index)
 		}
 	}
-	r.targets, p.targets = p.targets, r.targets
-	r.markWorstCaseChanges()
-	r.updateBudgets()
+	if h := r.meters.horizon; h != nil {
+		r.setStepTargets(h, p.getWorstCaseTargets(), nil)
+	}
+	r.updateStepTargets()
 	r.totals.demand = nil
 	r.needsAllocation, r.hasNewSafetyRule = false, false
 }
 
-func (r *Reconciler) appendLoads(loads []load) []load {
+// allocateWithExceptions never stops a running vehicle for an increase that the authority would refuse (P8).
+func (r *Reconciler) allocateWithExceptions() {
+	p, isUnconfirmed := r.planner, r.authority.IsUnconfirmed()
+	r.loads = r.appendLoads(r.loads[:0])
+	grantable, frozen := r.findGrantableLimits()
+	limits := p.allocate(grantable, r.loads)
+	if frozen != nil {
+		// Beside current that is reserved but not drawn, all keep what they have. They
+		// are lowered only if that admits a vehicle and stops none.
+		grantableTargets, admits, stops := slices.Clone(p.targets), false, false
+		limits = p.allocate(frozen, r.loads)
+		for index, amps := range grantableTargets {
+			l := &r.loads[index]
+			admits = admits || !l.isRunning && l.condition != silent && r.demands[index].MaxAmps > 0 && amps > 0
+			stops = stops || l.isRunning && amps == 0 && p.targets[index] > 0
+			// A target above the limit is never granted, but lets explain say that the increase waits for an admin.
+			if isUnconfirmed && p.targets[index] == frozen.Chargers[index].CapAmps {
+				p.targets[index] = max(p.targets[index], amps)
+			}
+		}
+		if admits && !stops && !isUnconfirmed {
+			limits = p.allocate(grantable, r.loads)
+		}
+	}
+	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads)
+	r.isFrozen = frozen != nil
+}
+
+// findGrantableLimits returns the limits within which the authority grants every increase once the
+// cuts are in force. frozen is nil unless it grants none on some circuit whose cap holds. It then has
+// no cap for those circuits, and the present limits as the caps of their chargers.
+func (r *Reconciler) findGrantableLimits() (grantable, frozen *policy.Limits) {
 	a := r.authority
-	hasPausedVehicle := slices.ContainsFunc(r.chargers, func(c chargerState) bool {
-		return c.condition != silent && c.progress.Demand.MaxAmps > 0 && c.progress.GrantedAmps == 0
-	})
+	grantable = &r.policy.Limits
+	var frozenCounters []int32
+	for index, l := range r.loads {
+		if l.condition != silent {
+			continue
+		}
+		// A step that has passed is released only later, and never if it was inherited.
+		unreleasedAmps := r.ledger.GetAccount(index).GetExposure() - l.exposureAmps
+		if unreleasedAmps > 0 && grantable == &r.policy.Limits {
+			grantable = grantable.Clone()
+		}
+		for _, counter := range r.layout.Chargers[index].Counters {
+			if a.NeedsCuts(counter) {
+				continue
+			}
+			if unreleasedAmps > 0 {
+				grantable.Caps[counter] -= unreleasedAmps
+			}
+			if r.ledger.GetReserved(counter) > r.policy.Caps[counter] {
+				frozenCounters = append(frozenCounters, counter)
+			}
+		}
+	}
+	if len(frozenCounters) == 0 && !a.IsUnconfirmed() {
+		return grantable, nil
+	}
+	frozen = grantable.Clone()
+	slices.Sort(frozenCounters)
+	for _, counter := range slices.Compact(frozenCounters) {
+		frozen.RemoveCap(counter)
+		for index := range r.layout.IterateChargers(counter) {
+			frozen.LowerChargerCap(index, r.getKeptLimit(index))
+		}
+	}
+	if a.IsUnconfirmed() {
+		for index := range r.chargers {
+			frozen.LowerChargerCap(index, r.getKeptLimit(index))
+		}
+	}
+	return grantable, frozen
+}
+
+// getKeptLimit returns the limit that the charger has as far as this owner knows. For one that has
+// not answered yet, that is its stored target, unless that comes from a backup.
+func (r *Reconciler) getKeptLimit(index int) unit.Amps {
+	progress := r.chargers[index].progress
+	if r.authority.IsUnconfirmed() && !progress.Authority.IsFenced() {
+		return 0
+	}
+	return min(max(progress.GrantedAmps, progress.Reported.LimitAmps), r.ledger.GetAccount(index).GetStandingLimit())
+}
+
+// appendLoads looks ahead to the end of the stale readings, because the policy has dropped those already.
+func (r *Reconciler) appendLoads(loads []load) []load {
 	for index := range r.chargers {
-		c := &r.chargers[index]
-		l := load{condition: c.condition, exposureAmps: a.GetExposure(index), worstCaseAmps: a.GetWorstCaseExposure(index), isRunning: c.progress.GrantedAmps > 0}
-		if l.isUnderPendingCap = a.IsUnderPendingCap(index); l.isUnderPendingCap {
-			l.isUnderPendingSafetyCap = a.IsUnderPendingSafetyCap(index)
+		c, account := &r.chargers[index], r.ledger.GetAccount(index)
+		l := load{condition: c.condition, exposureAmps: account.GetSteppedExposure(), isRunning: r.isRunning(index)}
+		if l.isUnderPendingCap = c.progress.Authority.IsUnderPendingCap(); l.isUnderPendingCap {
+			l.isUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap()
 		}
 		if c.condition == silent {
+			l.exposureAmps, l.worstCaseAmps = account.GetExposureAfter(r.meters.staleHoldEnd), r.getWorstCaseExposure(index)
 			// Current from which a vehicle is settling is certain to become free.
-			l.fixedAmps = a.GetStandingLimit(index)
-			if a.IsOverdrawing(index) {
-				l.fixedAmps = l.exposureAmps
-			}
-			// An unfenced charger's exposure is only a predecessor's ceiling. Under enforced caps the
-			// grants below it fitted, so it withholds increases and is no reason for a cut (P8).
-			if !a.IsFenced(index) && !l.isUnderPendingCap {
-				expectedAmps := a.GetFallbackExposure(index)
-				if hasPausedVehicle {
-					// Less than the stored target could admit that vehicle in place of a running one.
-					expectedAmps = max(expectedAmps, c.progress.GrantedAmps)
-				}
-				l.fixedAmps = min(l.fixedAmps, expectedAmps)
+			standingAmps, _ := account.GetStanding(r.meters.staleHoldEnd)
+			if l.fixedAmps = l.exposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() == 0 {
+				l.fixedAmps = min(l.fixedAmps, standingAmps)
 			}
 		}
 		loads = append(loads, l)
@@ -112,98 +139,24 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 	return loads
 }
 
-// allocate sets shares and targets. What silent chargers may really draw is a fixed
-// load. A silent charger's own target is its share, but at most its exposure.
-func (p *planner) allocate(limits *policy.Policy, demands []allocator.Demand, loads []load) {
-	p.allocator.Allocate(limits, demands, nil, p.shares)
-	copy(p.targets, p.shares)
-	p.isCovering = false
-	p.fixed = p.fixed[:0]
-	holdsOtherThanShare := false
-	for index, l := range loads {
-		amps := unit.Amps(allocator.NotFixed)
-		if l.condition == silent {
-			amps = l.fixedAmps
-			holdsOtherThanShare = holdsOtherThanShare || amps != p.shares[index]
-		}
-		p.fixed = append(p.fixed, amps)
-	}
-	if !holdsOtherThanShare {
-		return
-	}
-	p.allocator.Allocate(limits, demands, p.fixed, p.targets)
-	for index, l := range loads {
-		if l.condition != silent {
-			continue
-		}
-		if p.targets[index] = min(l.exposureAmps, p.shares[index]); p.targets[index] < p.getLowerAmps(index, demands) {
-			p.targets[index] = 0
-		}
-	}
+func (r *Reconciler) getWorstCaseExposure(index int) unit.Amps {
+	return r.ledger.GetAccount(index).GetExposureAt(ledger.Breakpoint{Nominal: r.clock.GetSteadyTime(), IsAfterReadings: true})
 }
 
-// coverForLagging lowers prompt chargers by what the ledger holds for others above their
-// targets, if a cap or a paused vehicle waits for that current. It pauses a vehicle only
-// where that enforces a safety cap sooner (P8).
-func (p *planner) coverForLagging(limits *policy.Policy, demands []allocator.Demand, loads []load) {
-	hasExcess, hasCandidate := false, false
-	for index, l := range loads {
-		allocatedAmps := p.targets[index]
-		if l.condition == silent {
-			allocatedAmps = l.fixedAmps
-		}
-		switch {
-		case l.condition == prompt && p.targets[index] > 0:
-			p.fixed[index], hasCandidate = allocator.NotFixed, true
-		case l.condition == prompt, l.condition == lagging && p.layout.Chargers[index].Draining:
-			// A draining charger also counts on circuits that it is most likely not wired to.
-			p.fixed[index] = 0
-		default:
-			p.fixed[index] = max(l.exposureAmps, allocatedAmps)
-			hasExcess = hasExcess || l.exposureAmps > allocatedAmps
-		}
-	}
-	if p.isCovering = hasExcess && hasCandidate; !p.isCovering {
-		return
-	}
-	p.cover = slices.Grow(p.cover[:0], len(loads))[:len(loads)]
-	p.allocator.Allocate(limits, demands, p.fixed, p.cover)
-
-	hasArrival, hasSafetyCut := false, false
-	for index, l := range loads {
-		isCandidate := p.fixed[index] == allocator.NotFixed
-		hasArrival = hasArrival || isCandidate && !l.isRunning && p.cover[index] > 0 && demands[index].MaxAmps > 0
-		hasSafetyCut = hasSafetyCut || isCandidate && l.isRunning && p.cover[index] == 0 && l.isUnderPendingSafetyCap
-	}
-	if hasSafetyCut {
-		p.allocateUnderSafetyCaps(limits, demands, loads)
-	}
-	for index, l := range loads {
-		if p.fixed[index] != allocator.NotFixed || !hasArrival && !l.isUnderPendingCap {
-			continue
-		}
-		amps := p.cover[index]
-		mustPause := hasSafetyCut && l.isUnderPendingSafetyCap && p.low[index] == 0
-		if l.isRunning && demands[index].MaxAmps > 0 && !mustPause {
-			amps = max(amps, p.getLowerAmps(index, demands))
-		}
-		p.targets[index] = min(p.targets[index], amps)
-	}
+func (r *Reconciler) isRunning(index int) bool {
+	progress := r.chargers[index].progress
+	return progress.Demand.MaxAmps > 0 && progress.GrantedAmps >= max(progress.Demand.MinAmps, 1)
 }
 
-// allocateUnderSafetyCaps sets low to what the running vehicles could keep if only
-// ratings and safety caps had to hold at once.
-func (p *planner) allocateUnderSafetyCaps(limits *policy.Policy, demands []allocator.Demand, loads []load) {
-	fixed := slices.Clone(p.fixed)
-	for index, l := range loads {
-		if fixed[index] == allocator.NotFixed && !l.isRunning {
-			fixed[index] = 0
+// setStepTargets accepts a nil previous. Steps only go down, so no target exceeds that of the horizon before.
+func (r *Reconciler) setStepTargets(h *authority.Horizon, targets, previous []unit.Amps) {
+	for index, amps := range targets {
+		if previous != nil {
+			amps = min(amps, previous[index])
+		}
+		if amps != h.Targets[index] {
+			h.Targets[index] = amps
+			r.dirty.Add(index)
 		}
 	}
-	p.low = make([]unit.Amps, len(loads))
-	p.allocator.Allocate(&policy.Policy{Caps: limits.SafetyCaps, Chargers: limits.Chargers}, demands, fixed, p.low)
-}
-
-func (p *planner) getLowerAmps(index int, demands []allocator.Demand) unit.Amps {
-	return demands[index].GetLowerAmps(p.layout.Chargers[index].MinAmps)
 }

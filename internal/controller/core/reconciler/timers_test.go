@@ -34,7 +34,7 @@ func TestResendRateWhileAllDownlinksStall(t *testing.T) {
 			}
 			f.run(3 * time.Second)
 			for id, d := range f.devices {
-				require.Equal(t, f.revision, d.GetLimit().RuleVersion, id)
+				require.Equal(t, f.state.GetRevision(), d.GetLimit().RuleVersion, id)
 				require.True(t, f.getReport(id).Responsive, id)
 			}
 		})
@@ -57,10 +57,7 @@ func TestLostSafetyCutOfOneDepotIsResentWithoutWaitingForARoundTrip(t *testing.T
 				d.dropsDownlink = true
 			}
 			f.clearLogs()
-			f.revision++
-			f.owner.HandleUpdate(f.now, &wire.DepotUpdate{Revision: f.revision, PutRules: []*wire.Rule{
-				{Id: "cap", Version: f.revision, Tier: test.tier, Scope: test.scope, MaxAmps: new(int32(100))},
-			}}, nil)
+			f.putRule(&wire.Rule{Id: "cap", Tier: test.tier, Scope: test.scope, MaxAmps: new(int32(100))})
 			f.run(4 * stepDuration)
 			require.Len(t, f.deliveries, test.expectedFramesPerCharger*len(f.devices))
 			f.run(300 * time.Millisecond)

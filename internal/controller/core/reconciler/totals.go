@@ -1,13 +1,14 @@
 package reconciler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -24,15 +25,18 @@ type totals struct {
 	demand         *wire.DepotDemand
 	demandRevision unit.Revision
 	nextReportAt   unit.Instant
+	// report goes with every write. It is nil for a depot without budgets.
+	report *wire.BudgetReport
+	rise   unsavedChange
 }
 
-func (t *totals) addBudgets(update *wire.DepotUpdate) {
+func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 	for _, list := range [...][]*wire.Rule{update.PutRules, update.ScheduledRules} {
 		for _, rule := range list {
 			if _, isBudget := wire.ParseBudgetID(rule.Id); !isBudget {
 				continue
 			}
-			if len(t.budgetIDs) == 0 {
+			if hasBudget = true; len(t.budgetIDs) == 0 {
 				t.nextReportAt = unit.DistantPast
 			}
 			if position, exists := slices.BinarySearch(t.budgetIDs, rule.Id); !exists {
@@ -40,22 +44,67 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) {
 			}
 		}
 	}
+	return hasBudget
 }
 
-// reportBudgets gives the authority the report for its next writes, or schedules a Step that will.
-func (r *Reconciler) reportBudgets(now unit.Instant) {
+// keepVehiclesUntilDivision replaces targets that stop a running vehicle for a budget that was meant to pause none.
+// That budget is still rising, or the store has divided the total by an earlier demand. The running vehicles
+// keep their minimums until the next division, which the depot's report of what it holds makes safe (P8, S16).
+func (r *Reconciler) keepVehiclesUntilDivision() {
+	p := r.planner
+	var ids []string
+	for _, id := range r.totals.budgetIDs {
+		if budget := r.policy.GetRule(id); budget.GetFitsMinimums() && !budget.IsSafety() {
+			ids = append(ids, id)
+		}
+	}
+	isStopped := func(index int) bool { return p.targets[index] == 0 && r.isRunning(index) }
+	if len(ids) == 0 || !containsIndex(len(r.chargers), isStopped) {
+		return
+	}
+	limits, minimal := r.policy.Clone(), newPlanner(r.layout, r.demands, r.isFast)
+	limits.Apply(nil, ids)
+	r.loads = r.appendLoads(r.loads[:0])
+	minimal.allocate(&limits.Limits, r.loads)
+	if !containsIndex(len(r.chargers), func(index int) bool {
+		return isStopped(index) && minimal.targets[index] > 0 && !r.loads[index].isUnderPendingSafetyCap
+	}) {
+		return
+	}
+	for _, targets := range [...][]unit.Amps{minimal.targets, minimal.worstCaseTargets} {
+		for index, amps := range targets {
+			if targets[index] = min(amps, p.getLowerAmps(index)); !r.isRunning(index) {
+				targets[index] = 0
+			}
+		}
+	}
+	p.targets, p.worstCaseTargets = minimal.targets, minimal.worstCaseTargets
+}
+
+func containsIndex(count int, isSelected func(index int) bool) bool {
+	for index := range count {
+		if isSelected(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// reportBudgets updates the report, or schedules a Step that will. raisedSince is 0 unless a load
+// has risen since then other than by a grant, which a total's status must show at once.
+func (r *Reconciler) reportBudgets(now unit.Instant, raisedSince unit.StoreTime) {
 	t := &r.totals
 	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit {
 		return
 	}
-	if now < t.nextReportAt {
+	if now < t.nextReportAt && raisedSince == 0 {
 		r.scanAt = min(r.scanAt, t.nextReportAt)
 		return
 	}
 	t.nextReportAt = now.Add(max(budgetReportInterval, r.passInterval))
-	t.budgetIDs = slices.DeleteFunc(t.budgetIDs, func(id string) bool { return r.policy.GetRule(id) == nil && r.future.rules.GetRule(id) == nil })
+	t.budgetIDs = slices.DeleteFunc(t.budgetIDs, func(id string) bool { return r.policy.GetRule(id) == nil && r.schedule.rules.GetRule(id) == nil })
 	if len(t.budgetIDs) == 0 {
-		r.authority.SetBudgetReport(nil)
+		t.report = nil
 		return
 	}
 	if t.demand == nil || t.demandRevision != r.shared.Revision {
@@ -65,48 +114,57 @@ func (r *Reconciler) reportBudgets(now unit.Instant) {
 	for _, id := range t.budgetIDs {
 		if usage := r.measureUsage(id); usage != nil {
 			usage.RuleId, _ = wire.ParseBudgetID(id)
+			t.keepPeak(usage, raisedSince)
 			report.Usages = append(report.Usages, usage)
 		}
 	}
-	r.authority.SetBudgetReport(report)
+	if !t.report.EqualVT(report) {
+		t.report = report
+		r.authority.RequestWrite()
+	}
+}
+
+// keepPeak dates a rise of what the depot holds, and repeats it until the store has it. since is a time before the rise.
+func (t *totals) keepPeak(usage *wire.BudgetUsage, since unit.StoreTime) {
+	index := slices.IndexFunc(t.report.GetUsages(), func(previous *wire.BudgetUsage) bool { return previous.RuleId == usage.RuleId })
+	if index < 0 || usage.HeldFromUnixMicros != 0 {
+		return
+	}
+	previous := t.report.Usages[index]
+	if t.rise.exists && previous.RaisedUnixMicros != 0 {
+		usage.RaisedUnixMicros, usage.HeldAmps = previous.RaisedUnixMicros, max(usage.HeldAmps, previous.HeldAmps)
+	}
+	if since != 0 && usage.HeldAmps > previous.HeldAmps {
+		usage.RaisedUnixMicros, t.rise = cmp.Or(usage.RaisedUnixMicros, int64(since)), unsavedChange{exists: true}
+	}
 }
 
 // measureUsage returns nil for a scheduled budget that the horizons do not reflect yet.
 func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
-	a, f := r.authority, &r.future
-	maxBaseLoad := r.layout.SumMaxBaseLoad()
-	maxBaseLoadAmps := int32(slices.Max(r.layout.GetPhases(maxBaseLoad, r.layout.Root)))
-	if budget := r.policy.GetRule(budgetID); budget != nil {
-		bounds, _ := a.GetBounds()
-		baseLoad := r.policy.BaseLoad
-		return &wire.BudgetUsage{
-			Version: budget.Version, HeldAmps: int32(max(unit.Amps(*budget.MaxAmps), getRootAmps(r.layout, baseLoad, bounds), r.getWorstCaseHold())),
-			FixedAmps:    int32(r.newDemandModel().sumHighestFixed(baseLoad)),
-			BaseLoadAmps: int32(slices.Max(r.layout.GetPhases(baseLoad, r.layout.Root))), MaxBaseLoadAmps: maxBaseLoadAmps,
+	root, p := r.layout.Root, present
+	budget, model := r.policy.GetRule(budgetID), r.newDemandModel()
+	if budget == nil {
+		budget = r.schedule.rules.GetRule(budgetID)
+		startsAt, _, isPlanned := r.findHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
+		switch {
+		case startsAt == 0 && r.clock.IsKnown():
+			return &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps, HeldFromUnixMicros: rules.Never}
+		case !isPlanned:
+			return nil
 		}
+		p.from = startsAt
+		model.fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
 	}
-	budget, storeTime := f.rules.GetRule(budgetID), a.GetClock().GetPassedTime()
-	if f.plan == nil || f.isStale {
-		return nil
+	usage := &wire.BudgetUsage{
+		Version: budget.Version, HeldFromUnixMicros: int64(p.from), FixedAmps: int32(model.sumFixed(r.policy.WorstBaseLoad)), IsConfirmed: true,
+		BaseLoadAmps: int32(r.layout.GetHighestPhase(r.policy.BaseLoad, root)), MaxBaseLoadAmps: int32(r.layout.GetHighestPhase(r.policy.WorstBaseLoad, root)),
 	}
-	usage := &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps, HeldFromUnixMicros: rules.Never}
-	startsAt, exists := f.getCalendar().FindStart(budget, storeTime)
-	if !exists || startsAt.Sub(storeTime) > schedule.Lookahead {
-		return usage
+	// No other depot may get what a reading frees, because its grants would not end with that reading.
+	usage.HeldAmps = max(*budget.MaxAmps, usage.MaxBaseLoadAmps)
+	for counter := range r.layout.IterateCounters(root) {
+		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
+		usage.IsConfirmed = usage.IsConfirmed && !r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
 	}
-	usage.HeldFromUnixMicros, usage.BaseLoadAmps, usage.MaxBaseLoadAmps = int64(startsAt), maxBaseLoadAmps, maxBaseLoadAmps
-	model := demandModel{planner: r.planner, fixed: r.listSilentAmps(func(index int) unit.Amps { return a.GetExposureAt(index, startsAt) })}
-	usage.FixedAmps = int32(model.sumFixed(maxBaseLoad))
-	// The latest horizon up to the start has the budget's cap, or a lower one. Without any, the rating
-	// is within the budget, but a lowered rating may still be pending.
-	bounds, _ := a.GetBounds()
-	boundAmps := max(r.layout.Circuits[r.layout.Root].RatingAmps, getRootAmps(r.layout, r.policy.BaseLoad, bounds))
-	for position, h := range f.plan.Horizons {
-		if h.StartsAt <= startsAt {
-			boundAmps = getRootAmps(r.layout, maxBaseLoad, a.GetHorizonSums(position))
-		}
-	}
-	usage.HeldAmps = max(usage.HeldAmps, int32(boundAmps))
 	return usage
 }
 

@@ -5,18 +5,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// newUpgradeFixture has three chargers at 16 A on 48 A, as an owner of version 1 stores
-// them: with ceilings above the grants, and without an enforced revision. Two are silent.
+// newUpgradeFixture has three chargers at 16 A on 48 A, as an owner of version 1 or 2 stores
+// them: with ceilings above the grants, and without sum ceilings. Two are silent.
 func newUpgradeFixture(t *testing.T) *fixture {
 	f := newFixture(t, slacklessConfig, 48, "a", "b", "c")
 	f.run(5 * time.Second)
 	f.requireLimits(16, 16, 16)
-	f.assignment.EnforcedRevision = 0
-	for _, record := range f.assignment.Records {
-		record.LimitCeilingAmps = 24
-	}
+	f.changeStoredDepot(func(stored *wire.StoredDepot) {
+		stored.SumCeilings = nil
+		for _, record := range stored.Records {
+			record.LimitCeilingAmps = 24
+		}
+	})
 	f.devices["b"].dropsUplink, f.devices["c"].dropsUplink = true, true
 	f.clearLogs()
 	return f

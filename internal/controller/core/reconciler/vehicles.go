@@ -13,7 +13,7 @@ import (
 // assignVehicle gives the charger a history if its settings or its stored record call for one.
 // Any other charger gets one with its first measurement, so that it costs nothing until then.
 func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
-	c, config, usageAmps := &r.chargers[index], &r.layout.Chargers[index], r.authority.GetGoal(index).UsageAmps
+	c, config, usageAmps := &r.chargers[index], &r.layout.Chargers[index], r.authority.GetCharger(index).GetGoal().UsageAmps
 	if c.vehicle == nil && (config.MinPause > 0 || config.MinIncreaseInterval > 0 || usageAmps > 0) {
 		c.vehicle = vehicle.New(now)
 		c.vehicle.UsageAmps = usageAmps
@@ -22,48 +22,56 @@ func (r *Reconciler) assignVehicle(now unit.Instant, index int) {
 }
 
 // inheritPauses runs once the store's clock is known. That clock may be wrong, so no
-// pause lasts longer than a new one would.
+// pause or increase interval lasts longer than a new one would.
 func (r *Reconciler) inheritPauses() {
-	clock := r.authority.GetClock()
+	confirmedAt := r.clock.GetConfirmedAt()
 	for index := range r.chargers {
-		if v, until := r.chargers[index].vehicle, r.authority.GetGoal(index).PausedUntil; v != nil && until != 0 {
-			v.PausedUntil = max(v.PausedUntil, min(clock.GetEarliest(until), clock.ConfirmedAt.Add(r.layout.Chargers[index].MinPause)))
-			r.observeVehicle(clock.ConfirmedAt, index)
-			r.observeProgress(index)
+		v, config, stored := r.chargers[index].vehicle, &r.layout.Chargers[index], r.authority.GetCharger(index).GetGoal()
+		if v == nil {
+			continue
 		}
+		v.PausedUntil = max(v.PausedUntil, min(r.clock.GetEarliest(stored.PausedUntil), confirmedAt.Add(config.MinPause)))
+		v.PacedUntil = min(r.clock.GetEarliest(stored.PacedUntil), confirmedAt.Add(config.MinIncreaseInterval))
+		v.GrantedAmps = r.chargers[index].progress.GrantedAmps
+		r.observeVehicle(confirmedAt, index)
+		r.observeProgress(index)
 	}
 }
 
 // getVehicleState returns what a successor needs to know of the charger's history.
-func (r *Reconciler) getVehicleState(now unit.Instant, index int) authority.VehicleState {
-	v, clock := r.chargers[index].vehicle, r.authority.GetClock()
+func (r *Reconciler) getVehicleState(now unit.Instant, index int) (state authority.VehicleState) {
+	v := r.chargers[index].vehicle
 	if v == nil {
-		return authority.VehicleState{}
+		return state
 	}
-	state := authority.VehicleState{PausedUntil: r.authority.GetGoal(index).PausedUntil, UsageAmps: v.UsageAmps}
 	// The estimate varies with each confirmation, which is no reason for a write.
-	if until := clock.GetStoreTime(v.PausedUntil); clock.IsKnown() && now < v.PausedUntil && until.Sub(state.PausedUntil).Abs() > time.Second/10 {
-		state.PausedUntil = until
+	update := func(stored unit.StoreTime, until unit.Instant) unit.StoreTime {
+		if estimate := r.clock.GetStoreTime(until); r.clock.IsKnown() && now < until && estimate.Sub(stored).Abs() > time.Second/10 {
+			return estimate
+		}
+		return stored
 	}
-	return state
+	state = r.authority.GetCharger(index).GetGoal().VehicleState
+	return authority.VehicleState{PausedUntil: update(state.PausedUntil, v.PausedUntil), PacedUntil: update(state.PacedUntil, v.PacedUntil), UsageAmps: v.UsageAmps}
 }
 
 // recordGrant follows a grant that has changed the charger's limit from previousAmps.
 func (r *Reconciler) recordGrant(now unit.Instant, index int, previousAmps unit.Amps) {
 	c := &r.chargers[index]
 	c.vehicle.RecordGrant(now, &r.layout.Chargers[index], c.progress.Demand, previousAmps, c.progress.GrantedAmps)
-	// The restraint applies from the next Step, since this one is serving its lists.
-	c.restraintDeadline, r.scanAt = now, min(r.scanAt, now)
+	// The demand limit applies from the next Step, since this one is serving its lists.
+	c.demandLimitDeadline, r.scanAt = now, min(r.scanAt, now)
 }
 
-// observeVehicle updates the charger's restraint. observeProgress must follow.
+// observeVehicle updates the charger's demand limit. observeProgress must follow.
 func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 	c := &r.chargers[index]
 	if c.vehicle == nil {
 		return
 	}
-	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, r.getLimitInForce(index), r.authority.GetExposure(index))
-	c.restraint, c.restraintDeadline = c.vehicle.GetRestraint(now), c.vehicle.GetDeadline(now)
+	limitAmps := min(c.progress.Reported.LimitAmps, r.getLimitInForce(index))
+	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.IsAwaiting())
+	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), c.vehicle.GetDeadline(now)
 }
 
 // readMeasurement acts on the metered current in a Status, if it has a new one.
@@ -73,21 +81,22 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	if status.Ocpp != nil {
 		amps, sampleClock = status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt
 	}
-	if amps == nil || sampleClock == c.sampleClock || !r.authority.IsFenced(index) {
+	if amps == nil || sampleClock == c.sampleClock || !r.authority.GetCharger(index).IsFenced() {
 		return
 	}
 	if c.vehicle == nil {
 		c.vehicle = vehicle.New(now)
 		r.observeVehicle(now, index)
 	}
-	c.sampleClock, c.measuredAmps = sampleClock, new(max(*amps, 0))
-	m := vehicle.Measurement{
-		Amps:      unit.Amps(*c.measuredAmps),
-		SampledAt: now.Add(-time.Duration(max(status.Clock-sampleClock, 0)) * time.Microsecond),
-		LimitAmps: unit.Amps(status.LimitAmps),
+	sampledAt := now.Add(-time.Duration(max(status.Clock-sampleClock, 0)) * time.Microsecond)
+	// A Status that was delayed may be from before a cut, and the charger's clock shows that. The two clocks may differ by 2%.
+	if elapsed := time.Duration(sampleClock-c.sampleClock) * time.Microsecond; status.Ocpp == nil && status.BootId == c.sampleBootID {
+		sampledAt = min(sampledAt, c.sampledAt.Add(elapsed+elapsed.Abs()/40))
 	}
+	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
+	m := vehicle.Measurement{Amps: unit.Amps(*c.measuredAmps), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
 	if c.vehicle.IsOverdrawing(now, m) {
-		r.authority.RecordOverdraw(now, index)
+		r.authority.GetCharger(index).RecordOverdraw(now)
 	}
 	if status.Ocpp.GetIsMeasurementLowerBound() {
 		m.Amps = max(m.Amps, m.LimitAmps) // The vehicle may use all of its limit.
@@ -96,16 +105,16 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	r.observeVehicle(now, index)
 }
 
-func (r *Reconciler) getRestraint(now unit.Instant, index int) vehicle.Restraint {
+func (r *Reconciler) getDemandLimit(now unit.Instant, index int) vehicle.DemandLimit {
 	if v := r.chargers[index].vehicle; v != nil {
-		return v.GetRestraint(now)
+		return v.GetDemandLimit(now)
 	}
-	return vehicle.Restraint{}
+	return vehicle.DemandLimit{}
 }
 
 func (r *Reconciler) describeCharger(index int) delivery.Description {
 	description := r.chargers[index].machine.Describe()
-	if r.authority.IsOverdrawing(index) && !description.ExplainsOverdraw {
+	if r.authority.GetCharger(index).IsOverdrawing() && !description.ExplainsOverdraw {
 		description.Fault = "draws more than its limit"
 		description.UncontrolledReason = "its meter has shown that, and no admin has reset it since"
 	}

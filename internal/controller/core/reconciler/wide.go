@@ -15,8 +15,10 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 	if wide == r.wide {
 		return false
 	}
+	r.history.unchecked.puts = append(r.history.unchecked.puts, rulePuts{revision: r.wide.GetRevision(), wide: wide})
+	r.clock.HandleActivation(now, wide.GetStoreTime())
 	r.wide, r.shared.Revision = wide, max(r.shared.Revision, unit.Revision(wide.GetRevision()))
-	previous, selection := r.selection, wide.Select(r.labels, r.future.timeZone)
+	previous, selection := r.selection, wide.Select(r.labels, r.schedule.timeZone)
 	if selection.IsEqual(previous) {
 		return false
 	}
@@ -25,18 +27,13 @@ func (r *Reconciler) applyWideRules(now unit.Instant, wide *policy.WideRules) (h
 		r.hasNewSafetyRule, r.shared.IsSafetyRuleLocal = true, false
 	}
 
-	f := &r.future
-	f.rules = f.rules.WithWideRules(selection)
+	s := &r.schedule
+	s.rules = s.rules.WithWideRules(selection)
 	// A near horizon holds a copy of the active rules.
-	if !selection.HasSameScheduledRules(previous) || f.hasHorizons() && f.plan.IsNear() {
-		f.isStale = true
+	if !selection.HasSameScheduledRules(previous) || s.hasHorizons() && s.plan.IsNear() {
+		s.isStale = true
 	}
-	f.hasNewSafetyRule = f.hasNewSafetyRule || selection.GetScheduledSafetyVersion() > previous.GetScheduledSafetyVersion()
-	if f.hasHorizons() {
-		if started := selection.FindStartedRule(previous); started != nil {
-			r.handleRuleStart(now, started)
-		}
-	}
+	s.hasNewSafetyRule = s.hasNewSafetyRule || selection.GetScheduledSafetyVersion() > previous.GetScheduledSafetyVersion()
 	return hasChanged
 }
 

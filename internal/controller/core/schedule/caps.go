@@ -17,24 +17,12 @@ type capBuilder struct {
 	// sumCaps and coveringCaps are by circuit. The second bounds each charger below it.
 	sumCaps, coveringCaps []unit.Amps
 	chargerCaps           []unit.Amps
-	highestMaxAmps        unit.Amps
 }
 
+// newCapBuilder starts without the ratings. One that was lowered may still be pending, and so implies no cap.
 func newCapBuilder(depot *layout.Layout, scopes *policy.Policy) *capBuilder {
-	b := &capBuilder{layout: depot, scopes: scopes, coveringCaps: slices.Repeat([]unit.Amps{unit.Unlimited}, len(depot.Circuits))}
-	for index := range depot.Circuits {
-		b.sumCaps = append(b.sumCaps, depot.Circuits[index].RatingAmps)
-	}
-	for index := range depot.Chargers {
-		b.chargerCaps = append(b.chargerCaps, depot.Chargers[index].MaxAmps)
-		b.highestMaxAmps = max(b.highestMaxAmps, depot.Chargers[index].MaxAmps)
-	}
-	return b
-}
-
-// IsBinding reports whether the rule caps anything below its rating or maximum.
-func IsBinding(depot *layout.Layout, scopes *policy.Policy, rule *wire.Rule) bool {
-	return newCapBuilder(depot, scopes).add(rule)
+	newCaps := func(count int) []unit.Amps { return slices.Repeat([]unit.Amps{unit.Unlimited}, count) }
+	return &capBuilder{depot, scopes, newCaps(len(depot.Circuits)), newCaps(len(depot.Circuits)), newCaps(len(depot.Chargers))}
 }
 
 // add reports whether the rule lowers any cap so far.
@@ -46,9 +34,7 @@ func (b *capBuilder) add(rule *wire.Rule) (isBinding bool) {
 	switch coverage := b.scopes.GetCoverage(rule); {
 	case coverage.Circuit != layout.NoCircuit:
 		lower(&b.sumCaps[coverage.Circuit], policy.GetSumCap(rule, b.layout.Circuits[coverage.Circuit].RatingAmps, b.layout.Voltage))
-		if amps := policy.GetChargerCap(rule, b.highestMaxAmps, b.layout.Voltage); amps < b.highestMaxAmps {
-			lower(&b.coveringCaps[coverage.Circuit], amps)
-		}
+		lower(&b.coveringCaps[coverage.Circuit], policy.GetChargerCap(rule, 0, b.layout.Voltage))
 	case len(coverage.Chargers) > 0:
 		index := coverage.Chargers[0]
 		lower(&b.chargerCaps[index], policy.GetChargerCap(rule, b.layout.Chargers[index].MaxAmps, b.layout.Voltage))
@@ -56,19 +42,17 @@ func (b *capBuilder) add(rule *wire.Rule) (isBinding bool) {
 	return isBinding
 }
 
-func (b *capBuilder) build() (caps layout.Counters, chargerCaps []unit.Amps) {
-	caps, chargerCaps = b.layout.NewCounters(), slices.Clone(b.chargerCaps)
+// build returns the caps by counter.
+func (b *capBuilder) build() []unit.Amps {
+	caps := b.layout.NewCounters()
 	for circuit, amps := range b.sumCaps {
 		b.layout.SetPhases(caps, circuit, amps)
 	}
-	// No meter's reading is known to last until a start.
-	for counter, baseLoadAmps := range b.layout.SumMaxBaseLoad() {
-		caps[counter] = policy.SubtractBaseLoad(caps[counter], baseLoadAmps)
-	}
-	for index := range chargerCaps {
+	for index, amps := range b.chargerCaps {
 		for _, circuit := range b.layout.Chargers[index].Path {
-			chargerCaps[index] = min(chargerCaps[index], b.coveringCaps[circuit])
+			amps = min(amps, b.coveringCaps[circuit])
 		}
+		caps = append(caps, amps)
 	}
-	return caps, chargerCaps
+	return caps
 }

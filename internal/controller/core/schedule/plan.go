@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -21,7 +22,7 @@ const (
 	// MaxHorizonCount bounds the steps in a record. The caps of later starts are
 	// added to the last horizon, which is safe, and get their own as earlier ones pass.
 	MaxHorizonCount = 5
-	// nearDuration is the time before a start from which budgets follow demand. It
+	// nearDuration is the time before a start from which targets follow demand. It
 	// exceeds a lease, so before it only fallbacks can reach the start.
 	nearDuration = 45 * time.Second
 	// stepNotice extends it for OCPP chargers, which step down early. They would otherwise
@@ -47,11 +48,14 @@ func (c Calendar) FindStart(rule *wire.Rule, now unit.StoreTime) (startsAt unit.
 	return unit.StoreTime(start.UnixMicro()), exists
 }
 
-// Horizon adds to the authority's view what budgets are computed from.
+// Horizon adds to the authority's view what the targets are computed from.
 type Horizon struct {
 	authority.Horizon
-	// policy has the rules that will be active at the start, if that is near.
-	policy *policy.Policy
+	// AfterReadings is for the time when the readings have ended too. Until then, a metered
+	// circuit has what its reading leaves of the caps.
+	AfterReadings authority.Horizon
+	// Policy is nil unless the start is near. With Caps, it has the rules that will be active then.
+	Policy *policy.Policy
 }
 
 // Plan is the horizons of one set of scheduled rules.
@@ -69,7 +73,7 @@ type start struct {
 	rule     *wire.Rule
 }
 
-// NewPlan returns the plan at now, with budgets of 0 A.
+// NewPlan returns the plan at now, with targets of 0 A.
 func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calendar Calendar, now unit.StoreTime) *Plan {
 	p := &Plan{ValidFrom: now.Add(-activationTimeout), ValidUntil: math.MaxInt64, layout: depot}
 	var starts []start
@@ -84,14 +88,19 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 	}
 	slices.SortStableFunc(starts, func(a, b start) int { return cmp.Compare(a.startsAt, b.startsAt) })
 
+	if len(starts) == 0 {
+		return p
+	}
 	caps := newCapBuilder(depot, active)
 	var last *Horizon
 	var started []*wire.Rule
 	var includesUntil unit.StoreTime
 	for position, s := range starts {
-		started = append(started, s.rule)
+		if s.rule.Priority != nil || s.rule.FloorAmps != nil {
+			started = append(started, s.rule)
+		}
 		if isBinding := caps.add(s.rule); isBinding && (last == nil || s.startsAt > includesUntil) {
-			last = &Horizon{Horizon: authority.Horizon{StartsAt: s.startsAt, Budgets: make([]unit.Amps, len(depot.Chargers))}}
+			last = &Horizon{Horizon: authority.Horizon{From: ledger.Breakpoint{Nominal: s.startsAt}, Targets: make([]unit.Amps, len(depot.Chargers))}}
 			p.Horizons = append(p.Horizons, last)
 			includesUntil = p.getLatestIncludedStart(s.startsAt, starts[len(starts)-1].startsAt)
 		}
@@ -121,26 +130,23 @@ func (p *Plan) getNearDuration() time.Duration {
 }
 
 func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy, started []*wire.Rule, calendar Calendar, now unit.StoreTime) {
-	h.Caps, h.ChargerCaps = caps.build()
-	nearFrom := h.StartsAt.Add(-p.getNearDuration())
-	if h.IsNear = now >= nearFrom; !h.IsNear {
+	startsAt := h.From.Nominal
+	nearFrom := startsAt.Add(-p.getNearDuration())
+	h.Caps, h.IsNear = caps.build(), now >= nearFrom
+	h.AfterReadings = authority.Horizon{From: ledger.Breakpoint{Nominal: startsAt, IsAfterReadings: true}, Caps: h.Caps, Targets: slices.Clone(h.Targets)}
+	if !h.IsNear {
 		p.ValidUntil = min(p.ValidUntil, nearFrom)
 		return
 	}
-	p.ValidUntil = min(p.ValidUntil, h.StartsAt.Add(activationTimeout))
-	var endedIDs []string
-	for _, rule := range active.ListRules() {
+	p.ValidUntil = min(p.ValidUntil, startsAt.Add(activationTimeout))
+	h.Policy = active.CloneAt(startsAt, func(rule *wire.Rule) bool {
 		mayEnd := rule.EndUnixMicros != nil || rule.Daily != nil && calendar.Location != nil
-		if mayEnd && !rule.GetSchedule().IsActiveAt(h.StartsAt.ToTime(), cmp.Or(calendar.Location, time.UTC)) {
-			endedIDs = append(endedIDs, rule.Id)
-		}
-	}
-	h.policy = active.CloneUnshared()
-	h.policy.AssumeMaxBaseLoad()
-	h.policy.Apply(started, endedIDs)
+		return mayEnd && !rule.GetSchedule().IsActiveAt(startsAt.ToTime(), cmp.Or(calendar.Location, time.UTC))
+	})
+	h.Policy.Apply(started, nil)
 }
 
-// IsNear reports whether any budget follows demand.
+// IsNear reports whether any target follows demand.
 func (p *Plan) IsNear() bool {
 	return len(p.Horizons) > 0 && p.Horizons[0].IsNear
 }
@@ -149,7 +155,7 @@ func (p *Plan) IsNear() bool {
 func (p *Plan) ApplyActiveRules(put []*wire.Rule, deletedIDs []string) (changed bool) {
 	for _, h := range p.Horizons {
 		if h.IsNear {
-			changed = h.policy.Apply(put, deletedIDs) || changed
+			changed = h.Policy.Apply(put, deletedIDs) || changed
 		}
 	}
 	return changed

@@ -18,46 +18,51 @@ type Vehicle struct {
 	PausedUntil unit.Instant
 	// UsageAmps, unless it is 0, bounds a vehicle that keeps drawing far less than its limit.
 	UsageAmps unit.Amps
+	// Until PacedUntil, the limit does not rise above GrantedAmps again.
+	PacedUntil  unit.Instant
+	GrantedAmps unit.Amps
 
-	// Until pacedUntil, the limit does not rise above grantedAmps again.
-	pacedUntil  unit.Instant
-	grantedAmps unit.Amps
-	isOn        bool
-	usage       usageWindow
-	overdraw    overdrawDetector
+	isOn bool
+	// isWithdrawing is set until an idle charger has answered a grant of 0 A. A vehicle that
+	// arrives meanwhile has not really started, so its stop begins no pause.
+	isWithdrawing bool
+	usage         usageWindow
+	overdraw      overdrawDetector
 }
 
 // New returns the history of a charger that has none. An earlier owner may just have lowered it.
 func New(now unit.Instant) *Vehicle {
-	return &Vehicle{PausedUntil: unit.DistantPast, pacedUntil: unit.DistantPast, overdraw: overdrawDetector{loweredAt: now}}
+	return &Vehicle{PausedUntil: unit.DistantPast, PacedUntil: unit.DistantPast, overdraw: overdrawDetector{loweredAt: now}}
 }
 
 // RecordGrant follows a grant that changes the limit from previousAmps. A pause starts
 // here already, because a restart could otherwise overtake the stop's acknowledgement.
 func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand allocator.Demand, previousAmps, amps unit.Amps) {
 	if amps > previousAmps {
-		v.pacedUntil = now.Add(config.MinIncreaseInterval)
+		v.PacedUntil = now.Add(config.MinIncreaseInterval)
 	}
-	if amps == 0 && demand.MaxAmps > 0 {
+	if amps == 0 && demand.MaxAmps > 0 && previousAmps >= demand.MinAmps && !v.isWithdrawing {
 		v.PausedUntil = now.Add(config.MinPause)
 	}
-	v.grantedAmps = amps
+	v.isWithdrawing = v.isWithdrawing || amps == 0 && demand.MaxAmps == 0
+	v.GrantedAmps = amps
 }
 
 // RecordLimit follows the limit in force, which an expiry, a step or a reboot also lowers.
-func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand allocator.Demand, limitAmps, exposureAmps unit.Amps) {
+func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand allocator.Demand, limitAmps, exposureAmps unit.Amps, isAwaiting bool) {
 	isPlugged := demand.MaxAmps > 0
 	if v.isOn && isPlugged && limitAmps == 0 {
 		v.PausedUntil = now.Add(config.MinPause)
 	}
-	if v.isOn = isPlugged && limitAmps > 0; !isPlugged {
+	v.isWithdrawing = v.isWithdrawing && isAwaiting
+	if v.isOn = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
 		v.UsageAmps, v.usage = 0, usageWindow{}
 	}
 	v.overdraw.recordExposure(now, exposureAmps)
 }
 
-// Restraint is what lowers a demand.
-type Restraint struct {
+// DemandLimit is what lowers a demand.
+type DemandLimit struct {
 	// Kind is a wire.Constraint's, or empty if the demand is not lowered.
 	Kind string
 	Amps unit.Amps
@@ -65,43 +70,43 @@ type Restraint struct {
 	Remaining time.Duration
 }
 
-// GetRestraint returns the lowest bound on the charger's target at now.
-func (v *Vehicle) GetRestraint(now unit.Instant) Restraint {
+// GetDemandLimit returns the lowest bound on the charger's target at now.
+func (v *Vehicle) GetDemandLimit(now unit.Instant) DemandLimit {
 	switch {
 	case now < v.PausedUntil:
-		return Restraint{"min_pause", 0, v.PausedUntil.Sub(now)}
-	case now < v.pacedUntil && (v.UsageAmps == 0 || v.grantedAmps < v.UsageAmps):
-		return Restraint{"increase_interval", v.grantedAmps, v.pacedUntil.Sub(now)}
+		return DemandLimit{"min_pause", 0, v.PausedUntil.Sub(now)}
+	case now < v.PacedUntil && (v.UsageAmps == 0 || v.GrantedAmps < v.UsageAmps):
+		return DemandLimit{"increase_interval", v.GrantedAmps, v.PacedUntil.Sub(now)}
 	case v.UsageAmps > 0:
-		return Restraint{Kind: "usage", Amps: v.UsageAmps}
+		return DemandLimit{Kind: "usage", Amps: v.UsageAmps}
 	}
-	return Restraint{}
+	return DemandLimit{}
 }
 
-// GetDeadline returns when GetRestraint next changes by itself.
+// GetDeadline returns when GetDemandLimit next changes by itself.
 func (v *Vehicle) GetDeadline(now unit.Instant) unit.Instant {
 	switch {
 	case now < v.PausedUntil:
 		return v.PausedUntil
-	case now < v.pacedUntil:
-		return v.pacedUntil
+	case now < v.PacedUntil:
+		return v.PacedUntil
 	}
 	return unit.DistantFuture
 }
 
 // Apply returns the demand by which the charger is allocated.
-func (r Restraint) Apply(config *layout.Charger, demand allocator.Demand) allocator.Demand {
+func (l DemandLimit) Apply(config *layout.Charger, demand allocator.Demand) allocator.Demand {
 	neededAmps := demand.GetLowerAmps(config.MinAmps)
 	if demand.MaxAmps == 0 {
 		neededAmps = config.FallbackAmps
 	}
 	switch {
-	case r.Kind == "":
-	case r.Amps < neededAmps || r.Amps == 0 && demand.MaxAmps > 0:
+	case l.Kind == "":
+	case l.Amps < neededAmps || l.Amps == 0 && demand.MaxAmps > 0:
 		// It is neither admitted nor idle, so it gets no standby current either.
 		demand.MinAmps, demand.MaxAmps = unit.Unlimited, max(demand.MaxAmps, 1)
 	default:
-		demand.MaxAmps = min(demand.MaxAmps, r.Amps)
+		demand.MaxAmps = min(demand.MaxAmps, l.Amps)
 	}
 	return demand
 }

@@ -161,7 +161,9 @@ func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire
 		if isInRun {
 			period = open.Run
 		}
-		addBriefExcesses(period, 1, durationMicros, excess.ExcessAmps)
+		if addBriefExcesses(period, 1, durationMicros, 0); !excess.IsEstimate {
+			period.BriefExcessAmps = max(period.BriefExcessAmps, excess.ExcessAmps)
+		}
 		return true
 	case isBrief:
 		record.Class = briefExcess

@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-const maxBlamedDepotCount = 16
+const maxNamedDepotCount = 16
 
 // recordTotalExcesses follows each division. No owner can tell whether a total holds,
 // because budgets move while it does.
@@ -18,19 +18,21 @@ func (s *State) recordTotalExcesses() {
 		if open == nil {
 			continue
 		}
+		s.recordTotalPeak(open, total)
 		previous, measured := open.TotalExcess, s.measureTotalExcess(total)
+		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
+			return !budget.IsScheduled && (budget.IsEstimate || budget.ReportedVersion == 0)
+		})
 		switch {
 		case previous == nil && measured == nil:
 			continue
 		case measured == nil:
 			s.endTotalExcess(open)
-		case previous == nil || measured.Excess != previous.Total.Excess && caphistory.IsSplitDue(previous, s.clock.unixMicros):
+		case previous == nil || isEstimate != previous.IsEstimate ||
+			measured.Excess != previous.Total.Excess && caphistory.IsSplitDue(previous, s.clock.unixMicros):
 			s.endTotalExcess(open)
-			rule := total.rule
-			open.TotalExcess = &wire.CapExcess{
-				RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(),
-				Start: s.clock.unixMicros, IsContinuation: previous != nil, Total: measured,
-			}
+			open.TotalExcess = newTotalExcess(total, s.clock.unixMicros, measured)
+			open.TotalExcess.IsContinuation, open.TotalExcess.IsEstimate = previous != nil && !previous.IsEstimate, isEstimate
 		case measured.IsInWatts == previous.Total.IsInWatts && measured.Excess < previous.Total.Excess:
 			// Without further divisions the record would keep its first size for as long as it lasts.
 			previous.Total.Depots = measured.Depots
@@ -40,6 +42,23 @@ func (s *State) recordTotalExcesses() {
 		}
 		s.capHistory.saveOpenPeriod(open)
 	}
+}
+
+// recordTotalPeak records the time from a depot's rise until this division, by which its cuts may have ended the excess.
+func (s *State) recordTotalPeak(open *wire.OpenCapPeriod, total *total) {
+	excess := newTotalExcess(total, s.clock.unixMicros, s.measureTotalExcess(total))
+	for _, budget := range total.budgets {
+		excess.Start = min(excess.Start, cmp.Or(budget.RaisedUnixMicros, excess.Start))
+		budget.RaisedUnixMicros, budget.PeakHeldAmps = 0, 0
+	}
+	if excess.End, excess.StartsWithVersion = s.clock.unixMicros, new(false); excess.Total != nil && excess.Start < excess.End && s.addExcess(open, "", excess) {
+		s.capHistory.saveOpenPeriod(open)
+	}
+}
+
+func newTotalExcess(total *total, start int64, measured *wire.TotalExcess) *wire.CapExcess {
+	rule := total.rule
+	return &wire.CapExcess{RuleId: rule.Id, FirstVersion: rule.Version, Version: rule.Version, IsSafety: rule.IsSafety(), Start: start, Total: measured}
 }
 
 func (s *State) endTotalExcess(open *wire.OpenCapPeriod) {
@@ -53,14 +72,14 @@ func (s *State) endTotalExcess(open *wire.OpenCapPeriod) {
 func (s *State) measureTotalExcess(total *total) *wire.TotalExcess {
 	limits := appendLimits(nil, total.rule)
 	free := slices.Clone(limits)
-	var blamed []*wire.Budget
+	var exceeding []*wire.Budget
 	for _, budget := range total.budgets {
 		if budget.IsScheduled {
 			continue
 		}
-		free.Take(s.depots[budget.DepotId].listWeights(total.rule, 0), budget.HeldAmps)
+		free.Take(s.depots[budget.DepotId].listWeights(total.rule, 0), max(budget.HeldAmps, budget.PeakHeldAmps))
 		if budget.HeldAmps > budget.Amps {
-			blamed = append(blamed, budget)
+			exceeding = append(exceeding, budget)
 		}
 	}
 	index := slices.IndexFunc(free, func(units int64) bool { return units < 0 })
@@ -68,8 +87,8 @@ func (s *State) measureTotalExcess(total *total) *wire.TotalExcess {
 		return nil
 	}
 	excess := &wire.TotalExcess{IsInWatts: index > 0 || total.rule.TotalMaxAmps == nil, Cap: limits[index], Excess: -free[index]}
-	slices.SortStableFunc(blamed, func(a, b *wire.Budget) int { return cmp.Compare(b.HeldAmps-b.Amps, a.HeldAmps-a.Amps) })
-	for _, budget := range blamed[:min(len(blamed), maxBlamedDepotCount)] {
+	slices.SortStableFunc(exceeding, func(a, b *wire.Budget) int { return cmp.Compare(b.HeldAmps-b.Amps, a.HeldAmps-a.Amps) })
+	for _, budget := range exceeding[:min(len(exceeding), maxNamedDepotCount)] {
 		excess.Depots = append(excess.Depots, &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: budget.HeldAmps, BudgetAmps: budget.Amps})
 	}
 	return excess

@@ -31,9 +31,11 @@ type depot struct {
 	epoch       uint64
 	revision    uint64
 	writeNumber uint64
-	// These are as in a wire.Assignment.
-	editRevision, enforcedRevision, activationRevision uint64
-	loads                                              depotLoads
+	// These three are as in a wire.Assignment. sumCeilings is replaced, never modified.
+	editRevision           uint64
+	sumCeilings            []int32
+	areSumCeilingsOutdated bool
+	loads                  depotLoads
 	// demand is nil unless the owner has reported on a budget. It is replaced, never modified.
 	demand *wire.DepotDemand
 	// readings has the latest of each metered circuit, in revision order. It is never modified.
@@ -46,12 +48,12 @@ type depot struct {
 type record struct {
 	targetAmps, limitCeilingAmps, fallbackCeilingAmps int32
 	demandMinAmps, demandMaxAmps                      int32
-	isResponsive, isConfigured                        bool
+	isResponsive, isConfigured, isEstimate            bool
 	sessionEnergyWh                                   int64
 	binding                                           bindingSpan
 	isOverdrawing                                     bool
 	usageAmps                                         int32
-	pausedUntilUnixMicros                             int64
+	pausedUntilUnixMicros, pacedUntilUnixMicros       int64
 	holdMillis, stepDelayMillis                       uint32
 	steps                                             stepCeilings
 }
@@ -72,12 +74,14 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		demandMaxAmps:         encoded.DemandMaxAmps,
 		isResponsive:          encoded.Responsive,
 		isConfigured:          encoded.IsConfigured,
+		isEstimate:            encoded.IsEstimate,
 		sessionEnergyWh:       encoded.SessionEnergyWh,
 		holdMillis:            encoded.HoldMs,
 		stepDelayMillis:       encoded.StepDelayMs,
 		isOverdrawing:         encoded.IsOverdrawing,
 		usageAmps:             encoded.UsageAmps,
 		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
+		pacedUntilUnixMicros:  encoded.PacedUntilUnixMicros,
 		steps:                 decodeStepCeilings(encoded.StepCeilings),
 	}
 }
@@ -90,7 +94,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.DemandMinAmps, encoded.DemandMaxAmps = record.demandMinAmps, record.demandMaxAmps
 	encoded.Responsive, encoded.SessionEnergyWh = record.isResponsive, record.sessionEnergyWh
 	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
-	encoded.StepDelayMs = record.stepDelayMillis
+	encoded.StepDelayMs, encoded.IsEstimate, encoded.PacedUntilUnixMicros = record.stepDelayMillis, record.isEstimate, record.pacedUntilUnixMicros
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
 }
 
@@ -152,15 +156,21 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	if target == nil || !target.acceptsWrite(write) {
 		return
 	}
-	target.writeNumber, target.enforcedRevision = write.Number, write.EnforcedRevision
+	if target.writeNumber = write.Number; len(write.SumCeilings) > 0 {
+		target.sumCeilings, target.areSumCeilingsOutdated = write.SumCeilings, false
+	}
 	s.applyBudgetReport(target, write.BudgetReport)
-	target.expireReadings(write.ExpiredReadingRevision)
+	target.expireReadings(write)
 	s.applyCapReport(target, write.CapReport)
 	records := target.getWritableRecords()
 	endsDrain := false
+	var loweredIndexes []int
 	for _, written := range write.Records {
 		stored, next := &records[written.Index], decodeRecord(written)
 		next.binding = stored.binding
+		if int(written.Index) >= target.activeCount && next.limitCeilingAmps < stored.limitCeilingAmps && !next.isDrained() {
+			loweredIndexes = append(loweredIndexes, int(written.Index))
+		}
 		*stored = next
 		target.writeBinding(written)
 		endsDrain = endsDrain || stored.isDrained() && int(written.Index) >= target.activeCount
@@ -168,6 +178,9 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	update := target.newUpdate()
 	update.CommittedWriteNumber = write.Number
 	s.effects.addDepotUpdate(target.owner, update)
+	if len(loweredIndexes) > 0 && s.IsVersionAtLeast(Version3) {
+		s.lowerForeignRecords(target, loweredIndexes)
+	}
 	if endsDrain {
 		s.revision++
 		s.rebuildDepots(newLayoutSet(target.decodeLayout()))

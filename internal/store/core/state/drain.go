@@ -188,6 +188,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 			target.slots, records = append(target.slots, slot), append(records, rebuild.drainingRecords[index])
 		}
 	}
+	target.moveSumCeilings(records)
 	target.saveLayout()
 	target.depot.setRecords(records)
 }

@@ -203,3 +203,27 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 	f.displaceSlot(edit, &added.slot, circuits)
 	edit.layout.foreignAdditions = append(edit.layout.foreignAdditions, added)
 }
+
+// lowerForeignRecords copies the lowered ceilings of draining chargers to the depots that count them too.
+// A copy may date from just before a cut was stored, and would stop vehicles there for a lease (P8).
+func (s *State) lowerForeignRecords(home *depot, indexes []int) {
+	slots, changed := home.decodeLayout().slots, newLayoutSet()
+	for _, index := range indexes {
+		for _, depotID := range slots[index].displacement.GetDepotIds() {
+			other := s.depots[depotID]
+			if other == nil {
+				continue
+			}
+			changed.includeDepot(other)
+			if otherIndex := changed.byDepot[other].findSlot(slots[index].charger.Id + foreignSeparator + home.id); otherIndex >= 0 {
+				copied, source := &other.getWritableRecords()[otherIndex], &home.records[index]
+				copied.limitCeilingAmps = min(copied.limitCeilingAmps, source.limitCeilingAmps)
+				copied.fallbackCeilingAmps = min(copied.fallbackCeilingAmps, source.fallbackCeilingAmps)
+			}
+		}
+	}
+	if len(changed.list) > 0 {
+		s.revision++
+		s.rebuildDepots(changed)
+	}
+}

@@ -40,12 +40,12 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	s.revision = uint64(unixMicros)
 	clear(s.controllers)
 	for _, depot := range s.sortedDepots {
-		records := depot.getWritableRecords()
-		for index, slot := range depot.decodeLayout().slots {
+		records, layout := depot.getWritableRecords(), depot.decodeLayout()
+		for index, slot := range layout.slots {
 			records[index].assumeLostGrants(slot.charger)
 		}
-		depot.enforcedRevision = 0
-		depot.assumeLostReadings(s.revision)
+		depot.areSumCeilingsOutdated = true
+		depot.assumeLostReadings(layout.config, s.revision)
 		s.startEpoch(depot, nil)
 	}
 	s.recordAudit("", actionRestore, "")

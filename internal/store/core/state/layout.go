@@ -140,10 +140,10 @@ func (l *depotLayout) buildAssignment() *wire.Assignment {
 			Voltage:        l.config.GetVoltage(),
 			Circuits:       l.config.GetCircuits(),
 		},
-		Records:            l.depot.encodeRecords(),
-		EditRevision:       l.depot.editRevision,
-		EnforcedRevision:   l.depot.enforcedRevision,
-		ActivationRevision: l.depot.activationRevision,
+		Records:                l.depot.encodeRecords(),
+		EditRevision:           l.depot.editRevision,
+		SumCeilings:            l.depot.sumCeilings,
+		AreSumCeilingsOutdated: l.depot.areSumCeilingsOutdated,
 	}
 	for _, slot := range l.slots {
 		if slot.isDraining {

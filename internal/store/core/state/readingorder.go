@@ -38,10 +38,7 @@ func (s *State) orderReading(reading, latest *wire.Reading) *wire.WriteResult {
 // mergeOvertakenReading lets a reading whose call began before that of latest raise the
 // base load, but not lower it. It may be the newer one after all, from a host whose clock is behind.
 func mergeOvertakenReading(reading, latest *wire.Reading) *wire.WriteResult {
-	amps := slices.Clone(latest.Amps)
-	for phase := range amps {
-		amps[phase] = max(amps[phase], reading.Amps[phase])
-	}
+	amps := listHighestAmps(reading, latest)
 	if slices.Equal(amps, latest.Amps) {
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", reading.CallUnixMicros,
 			"is before %d, the call time of the latest reading, so this reading was discarded", latest.CallUnixMicros)}

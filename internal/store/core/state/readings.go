@@ -9,7 +9,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
+const actionResetReading = "reset_reading"
+
 func validateReading(reading *wire.Reading) error {
+	if reading.GetIsStale() && len(reading.Amps) == 0 {
+		return nil
+	}
 	if len(reading.GetAmps()) != topology.PhaseCount {
 		return invalid.Errorf("amps", reading.GetAmps(), "must have %d values, for L1, L2 and L3", topology.PhaseCount)
 	}
@@ -25,6 +30,8 @@ func (s *State) checkReading(caller *wire.Token, reading *wire.Reading) *wire.Re
 	switch summary := s.getSummary(reading.DepotId); {
 	case !token.CanReportBaseLoad(caller.Role):
 		return refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; a reading needs the role meter, safety or admin", caller.Role)
+	case reading.IsStale && !isAdmin(caller):
+		return refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; resetting a reading needs the role admin", caller.Role)
 	case !s.canAccessDepot(caller, reading.DepotId):
 		return refuse(wire.Refusal_CODE_FORBIDDEN, "id", reading.DepotId, "is outside the depots to which token %s is limited", caller.Id)
 	case !s.IsVersionAtLeast(Version2):
@@ -47,11 +54,15 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	saved := &wire.Reading{
 		CircuitId: reading.CircuitId, Amps: reading.Amps, Sequence: reading.Sequence,
 		Revision: s.revision + 1, UnixMicros: s.clock.unixMicros, CallUnixMicros: write.CallUnixMicros,
+		// A token from before a restore may have been revoked since, so its readings free nothing.
+		IsStale: reading.IsStale || s.recovery.Restricts(caller.Id),
 	}
+	var latest *wire.Reading
 	if index := slices.IndexFunc(target.readings, isReplaced); index >= 0 {
-		if result := s.orderReading(saved, target.readings[index]); result != nil {
-			return result
-		}
+		latest = target.readings[index]
+	}
+	if result := s.checkReplacement(caller, saved, latest); result != nil {
+		return result
 	}
 	if write.DryRun {
 		return &wire.WriteResult{Preview: s.newPreview(&wire.DepotPreview{DepotId: target.id, Reading: saved})}
@@ -61,7 +72,41 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	update := target.newUpdate()
 	update.Readings = []*wire.Reading{saved}
 	s.effects.addDepotUpdate(target.owner, update)
+	if reading.IsStale {
+		s.recordAudit(write.TokenId, actionResetReading, target.id+"/"+reading.CircuitId)
+	}
 	return &wire.WriteResult{Version: s.revision}
+}
+
+// checkReplacement returns nil if saved may replace latest, which is nil if the circuit has no reading.
+func (s *State) checkReplacement(caller *wire.Token, saved, latest *wire.Reading) *wire.WriteResult {
+	switch isReset := len(saved.Amps) == 0; {
+	case isReset && len(latest.GetAmps()) == 0:
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "circuit", saved.CircuitId, "has no reading, so there is nothing to reset")}
+	case isReset && s.clock.unixMicros-latest.UnixMicros < wire.ReadingDuration.Microseconds() && s.clock.unixMicros >= latest.UnixMicros:
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "circuit", saved.CircuitId,
+			"has a reading from the last %v; only that of a meter that has stopped can be reset", wire.ReadingDuration)}
+	case isReset, len(latest.GetAmps()) == 0:
+		return nil
+	}
+	if result := s.orderReading(saved, latest); result != nil || !saved.IsStale {
+		return result
+	}
+	highest := listHighestAmps(saved, latest)
+	if slices.Equal(highest, latest.Amps) && !slices.Equal(highest, saved.Amps) {
+		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "%s", s.recovery.ExplainRestriction())}
+	}
+	saved.Amps = highest
+	return nil
+}
+
+// listHighestAmps returns the higher of two readings on each phase.
+func listHighestAmps(a, b *wire.Reading) []int32 {
+	amps := slices.Clone(a.Amps)
+	for phase := range amps {
+		amps[phase] = max(amps[phase], b.Amps[phase])
+	}
+	return amps
 }
 
 // listReadingsExcept returns a copy, because snapshots and updates share d.readings.
@@ -70,9 +115,12 @@ func (d *depot) listReadingsExcept(isExcluded func(*wire.Reading) bool) []*wire.
 }
 
 // expireReadings follows the owner, so that no wall clock tells a successor that no grant depends on a reading (S17).
-func (d *depot) expireReadings(revision uint64) {
-	if len(d.readings) > 0 && d.readings[0].Revision <= revision {
-		d.readings = d.listReadingsExcept(func(stored *wire.Reading) bool { return stored.Revision <= revision })
+func (d *depot) expireReadings(write *wire.DepotWrite) {
+	if len(d.readings) > 0 && d.readings[0].Revision <= write.ExpiredReadingRevision {
+		d.readings = d.listReadingsExcept(func(stored *wire.Reading) bool {
+			_, isKept := slices.BinarySearch(write.KeptReadingRevisions, stored.Revision)
+			return stored.Revision <= write.ExpiredReadingRevision && !isKept
+		})
 	}
 }
 
@@ -81,11 +129,15 @@ func (c *configSummary) hasCircuit(id string) bool {
 	return exists
 }
 
-// assumeLostReadings replaces the readings of a restored depot that has a base load by a stale
-// one of no circuit. Its owners then know that a grant may still depend on a lost reading (S17).
-func (d *depot) assumeLostReadings(revision uint64) {
-	d.readings = nil
-	if slices.ContainsFunc(d.decodeLayout().config.GetCircuits(), func(circuit *wire.Circuit) bool { return circuit.MaxBaseLoadAmps > 0 }) {
-		d.readings = []*wire.Reading{{Revision: revision}}
+// assumeLostReadings ends the readings of a restored depot, so that only a high one still counts. A depot with
+// a base load also gets one of no circuit. Its owners then know that a grant may depend on a lost reading (S17).
+func (d *depot) assumeLostReadings(config *wire.Depot, revision uint64) {
+	d.readings = slices.Clone(d.readings)
+	for index, reading := range d.readings {
+		d.readings[index] = reading.CloneVT()
+		d.readings[index].IsStale = true
+	}
+	if slices.ContainsFunc(config.GetCircuits(), func(circuit *wire.Circuit) bool { return circuit.MaxBaseLoadAmps > 0 }) {
+		d.readings = append(d.readings, &wire.Reading{Revision: revision, IsStale: true})
 	}
 }

@@ -26,7 +26,8 @@ func (s *State) checkRecoveryAccess(write *wire.Write, caller *wire.Token) *wire
 	if write.GetRevokeTokenId() == s.recovery.TokenId {
 		return refuse(wire.Refusal_CODE_CONFLICT, "id", s.recovery.TokenId, "is the only token that can confirm the restore; confirm it first")
 	}
-	if !s.recovery.Restricts(caller.Id) {
+	// saveReading lets such a token's reading raise the base load only.
+	if reading := write.GetReading(); !s.recovery.Restricts(caller.Id) || reading != nil && !reading.IsStale && s.IsVersionAtLeast(Version3) {
 		return nil
 	}
 	operations := write.GetRules().GetOperations()
@@ -105,7 +106,7 @@ func (r *record) assumeLostGrants(config *wire.Charger) {
 	if config.Ocpp != nil && topology.Trust(config.Ocpp.Trust) != topology.TrustLeased {
 		r.fallbackCeilingAmps = r.limitCeilingAmps
 	}
-	r.holdMillis, r.steps = 0, stepCeilings{}
+	r.holdMillis, r.steps, r.isEstimate = 0, stepCeilings{}, true
 }
 
 // mayHoldLostGrants reports whether an edit may repeat a lost one that added the

@@ -49,7 +49,7 @@ func (s *State) restoreDepot(stored *wire.StoredDepot) {
 	s.configureDepot(depot, stored.Config, nil)
 	depot.owner = s.controllers[stored.Owner]
 	depot.epoch, depot.revision, depot.writeNumber = stored.Epoch, stored.Revision, stored.WriteNumber
-	depot.editRevision, depot.enforcedRevision, depot.activationRevision = stored.EditRevision, stored.EnforcedRevision, stored.ActivationRevision
+	depot.editRevision, depot.sumCeilings, depot.areSumCeilingsOutdated = stored.EditRevision, stored.SumCeilings, stored.AreSumCeilingsOutdated
 	depot.demand = stored.Demand
 	depot.readings = stored.Readings
 	layout := newLayout(depot, stored)

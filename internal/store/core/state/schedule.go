@@ -133,7 +133,7 @@ func (t *ruleTimers) listDueRules(unixMicros int64) []*wire.Rule {
 		due = append(due, timer.rule)
 		return true
 	})
-	return sortRules(due)
+	return wire.SortRules(due)
 }
 
 // scheduleRule sets the timer of a rule that has a schedule.
@@ -184,20 +184,15 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	if hasNewOffsets || s.clock.unixMicros < previous.unixMicros {
 		dueMicros = never
 	}
-	activationRevision, hasWideChange := s.revision+1, false
+	activationRevision := s.revision + 1
 	for _, rule := range s.timers.listDueRules(dueMicros) {
 		if !s.isKeptOnce(rule) {
 			s.switchRuleInDepots(rule, &previous, activationRevision)
 		} else if s.clock.hasWidePhaseChanged(rule, &previous) {
-			s.revision, hasWideChange = activationRevision, true
+			s.revision = activationRevision
 			s.recordWideChange(rule, !s.clock.hasRuleEnded(rule))
 		}
 		s.scheduleRule(rule)
-	}
-	if hasWideChange {
-		for _, depot := range s.sortedDepots {
-			depot.activationRevision = activationRevision
-		}
 	}
 }
 
@@ -211,9 +206,6 @@ func (s *State) switchRuleInDepots(rule *wire.Rule, previous *clock, activationR
 			continue
 		}
 		s.revision = activationRevision
-		if phase == phaseActive && s.IsVersionAtLeast(Version2) {
-			depot.activationRevision = activationRevision
-		}
 		addRuleToUpdate(s.recordRuleChange(depot), rule, phase)
 	}
 }

@@ -2,16 +2,10 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
-
-func sortRules(list []*wire.Rule) []*wire.Rule {
-	slices.SortFunc(list, func(a, b *wire.Rule) int { return strings.Compare(a.Id, b.Id) })
-	return list
-}
 
 // resolvedRule is a rule with the charger that it names. Its zero value is an absent rule.
 type resolvedRule struct {
@@ -92,7 +86,7 @@ func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*
 
 // listDepotRules is the inverse of appendTargetDepots, in rule id order.
 func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
-	return sortRules(s.appendWideRules(s.listOwnRules(layout, classAny), layout.depot.summary))
+	return wire.SortRules(s.appendWideRules(s.listOwnRules(layout, classAny), layout.depot.summary))
 }
 
 // listOwnRules returns a depot's rules of a class, without the wide ones.

@@ -147,7 +147,7 @@ func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, record
 func (d *depot) appendStoredDepot(data []byte) []byte {
 	data = appendMessage(data, &wire.StoredDepot{
 		Id: d.id, Owner: d.owner.getName(), Epoch: d.epoch, Revision: d.revision, WriteNumber: d.writeNumber,
-		EditRevision: d.editRevision, EnforcedRevision: d.enforcedRevision, ActivationRevision: d.activationRevision,
+		EditRevision: d.editRevision, SumCeilings: d.sumCeilings, AreSumCeilingsOutdated: d.areSumCeilingsOutdated,
 		Demand: d.demand, Readings: d.readings,
 	})
 	data = append(data, d.layout...)

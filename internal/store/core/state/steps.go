@@ -7,25 +7,28 @@ import (
 )
 
 const (
-	// maxStepCeilingCount allows for an owner's horizons, one step that has passed, and two that it is replacing.
-	maxStepCeilingCount = 8
-	stepAmpsBits        = 11
+	stepAmpsBits     = 11
+	afterReadingsBit = 1 << stepAmpsBits
+	stepStartShift   = stepAmpsBits + 1
 )
 
-// stepCeilings holds a record's steps without pointers: the start in the high bits and
-// the current in the low ones. Unused elements are 0.
-type stepCeilings [maxStepCeilingCount]uint64
+// stepCeilings holds a record's steps without pointers: the start in the high bits, then
+// afterReadingsBit, and the current in the low ones. Unused elements are 0.
+type stepCeilings [wire.MaxStepCeilingCount]uint64
 
 func canStoreStepCeilings(steps []*wire.StepCeiling) bool {
-	return len(steps) <= maxStepCeilingCount && !slices.ContainsFunc(steps, func(step *wire.StepCeiling) bool {
-		return step.Amps < 0 || step.Amps >= 1<<stepAmpsBits || step.StartUnixMicros <= 0 || step.StartUnixMicros >= 1<<(64-stepAmpsBits)
+	return len(steps) <= wire.MaxStepCeilingCount && !slices.ContainsFunc(steps, func(step *wire.StepCeiling) bool {
+		start := step.StartUnixMicros
+		return step.Amps < 0 || step.Amps >= afterReadingsBit || start < 0 || start == 0 && !step.IsAfterReadings || start >= 1<<(64-stepStartShift)
 	})
 }
 
 // decodeStepCeilings needs steps that canStoreStepCeilings accepts.
 func decodeStepCeilings(steps []*wire.StepCeiling) (packed stepCeilings) {
 	for index, step := range steps {
-		packed[index] = uint64(step.StartUnixMicros)<<stepAmpsBits | uint64(step.Amps)
+		if packed[index] = uint64(step.StartUnixMicros)<<stepStartShift | uint64(step.Amps); step.IsAfterReadings {
+			packed[index] |= afterReadingsBit
+		}
 	}
 	return packed
 }
@@ -35,7 +38,9 @@ func (s *stepCeilings) encode() (steps []*wire.StepCeiling) {
 		if packed == 0 {
 			break
 		}
-		steps = append(steps, &wire.StepCeiling{StartUnixMicros: int64(packed >> stepAmpsBits), Amps: int32(packed & (1<<stepAmpsBits - 1))})
+		steps = append(steps, &wire.StepCeiling{
+			StartUnixMicros: int64(packed >> stepStartShift), IsAfterReadings: packed&afterReadingsBit != 0, Amps: int32(packed % afterReadingsBit),
+		})
 	}
 	return steps
 }

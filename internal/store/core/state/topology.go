@@ -217,7 +217,7 @@ func (s *State) listRulesLosingTarget(plan *topologyPlan, edit *depotEdit) []*wi
 			losing = s.rules.appendTargetRules(losing, getChargerTarget(charger.Id), classGuarded)
 		}
 	}
-	return sortRules(losing)
+	return wire.SortRules(losing)
 }
 
 // measureTopologyChange counts each depot at the greater of its stored and its new

@@ -80,8 +80,7 @@ func (t *totalTable) isDivisionDue(unixMicros int64) bool {
 	return len(t.list) > 0 && (unixMicros >= t.dueMicros || unixMicros < t.dividedMicros-divisionInterval.Microseconds())
 }
 
-// updateTotals ends each entry. Its changes get revisions of their own, so that no owner
-// can report a revision as enforced of which it has seen only a part.
+// updateTotals ends each entry. Its changes get revisions of their own.
 func (s *State) updateTotals(entryMicros int64) {
 	if !s.totals.isOutdated && !s.totals.isDivisionDue(entryMicros) {
 		return
@@ -118,7 +117,6 @@ func (s *State) rebuildTotals() {
 			case after.Version == before.Version && before.IsScheduled && !after.IsScheduled:
 				// An owner recognizes the start of a cap by its unchanged version.
 				s.sendBudget(revision, current, after, phaseActive)
-				s.depots[after.DepotId].activationRevision = revision
 			}
 		}
 	}
@@ -242,18 +240,25 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 		return false
 	}
 	heldAmps := max(usage.HeldAmps, budget.Amps)
-	// A new owner reports its inherited ceilings, though the grants below them have fitted.
+	// A new owner may report its inherited ceilings, though the grants below them have fitted.
 	// Only a restore, chargers of another depot on these wires, or a base load can add to them.
-	mayHoldMore := budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
+	mayHoldMore := usage.IsConfirmed || budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
 	// A scheduled budget counted as held from its start, which a jump of the clock may have brought forward.
 	if !mayHoldMore && heldAmps > budget.HeldAmps {
-		mayHoldMore = slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
+		mayHoldMore = budget.HeldFromUnixMicros != 0 && s.IsVersionAtLeast(Version3) ||
+			slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
 	}
 	if !mayHoldMore {
 		addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
 		heldAmps = min(heldAmps, budget.HeldAmps+addedAmps)
 	}
-	hasChanged = heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion
+	isEstimate := !usage.IsConfirmed && !budget.IsScheduled && heldAmps > budget.Amps && s.IsVersionAtLeast(Version3)
+	hasChanged = heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion || isEstimate != budget.IsEstimate
+	// The first report after a start that a jump has brought forward is about the time from that start.
+	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros)
+	if budget.IsEstimate = isEstimate; raisedMicros != 0 && !budget.IsScheduled && heldAmps > budget.HeldAmps && s.IsVersionAtLeast(Version3) {
+		budget.RaisedUnixMicros, budget.PeakHeldAmps = cmp.Or(budget.RaisedUnixMicros, raisedMicros), max(budget.PeakHeldAmps, heldAmps)
+	}
 	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
 	budget.ReportedVersion, budget.BaseLoadAmps, budget.MaxBaseLoadAmps = usage.Version, usage.BaseLoadAmps, usage.MaxBaseLoadAmps
 	return hasChanged

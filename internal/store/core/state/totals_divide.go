@@ -146,9 +146,11 @@ func (s *State) divideTotals() {
 	for index, entry := range plan.entries {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
-		if budget.Amps == previousAmps[index] && budget.Version != 0 {
+		fitsMinimums := entry.goalAmps >= entry.claim.StageAmps[division.StageMinimum] && s.IsVersionAtLeast(Version3)
+		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums {
 			continue
 		}
+		budget.FitsMinimums = fitsMinimums
 		if budget.Amps > previousAmps[index] || budget.RaisedVersion == 0 {
 			budget.RaisedVersion = revision
 		}

@@ -90,7 +90,7 @@ func (s *State) isTotalHeld(total *total, isSelected func(*wire.Budget) bool) bo
 		if !isSelected(budget) {
 			continue
 		}
-		if !budget.IsReported() {
+		if !budget.HasCurrentReport() {
 			return false
 		}
 		free.Take(s.depots[budget.DepotId].listWeights(total.rule, 0), budget.HeldAmps)

@@ -1,0 +1,115 @@
+package authority
+
+import (
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// This file has what S17 adds to the horizon at ledger.ReadingsEnd: its time, and the
+// chargers whose worst-case share the store does not have.
+
+type readingState struct {
+	// end is when the first of the readings in the policy ends.
+	end unit.Instant
+	// staleEnd is when a reading ends that the policy no longer has. staleSums is nil without such
+	// a reading, and otherwise has what the chargers may hold from then on, by counter.
+	staleEnd  unit.Instant
+	staleSums []unit.Amps
+}
+
+// shareState says what is known of the part of a charger's limit that outlasts the readings.
+type shareState uint8
+
+const (
+	// shareReserved is in the ledger only, because the depot had no reading until just now.
+	shareReserved shareState = iota
+	// shareUnknown follows a restore or an upgrade. The limit may fall as far as the fallback, or not at all.
+	shareUnknown
+	// shareStored has a step ceiling.
+	shareStored
+)
+
+func hasShare(ceiling *ledger.Profile) bool {
+	return len(ceiling.Steps) > 0 && ceiling.Steps[0].From == ledger.ReadingsEnd
+}
+
+// SetReadingsEnd records that the policy's base load is valid until end. staleEnd is the
+// end of a reading that only the ledger still counts, or unit.DistantFuture.
+func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant) {
+	if a.readings = (readingState{end: end, staleEnd: staleEnd}); staleEnd >= end {
+		return
+	}
+	a.readings.staleSums = make([]unit.Amps, a.layout.GetCounterCount())
+	for index := range a.chargers {
+		c := &a.chargers[index]
+		amps := c.account.GetExposure()
+		if !c.goal.IsResponsive {
+			amps = c.account.GetExposureAfter(staleEnd)
+		}
+		for _, counter := range c.config.AllCounters {
+			a.readings.staleSums[counter] += amps
+		}
+	}
+}
+
+// GetReadingsEnd returns when the charger must be within its worst-case share at the latest. If one of
+// two meters fails, a grant may run to the other's end only once the sums fit without the first.
+func (c *Charger) GetReadingsEnd() unit.Instant {
+	a, s := c.authority, &c.authority.readings
+	end, own := s.end, a.layout.GetChargerCounter(c.index)
+	if s.staleSums == nil && c.share != shareUnknown {
+		return end
+	}
+	for _, counter := range c.config.Counters {
+		switch capAmps := a.policy.Caps[counter]; {
+		case a.ledger.GetBound(counter) <= capAmps:
+		case c.share == shareUnknown:
+			return unit.DistantPast // Its limit may rest on a reading that a restore has lost.
+		case s.staleSums[counter] > capAmps || s.staleSums[own] < c.account.GetExposure():
+			end = s.staleEnd
+		}
+	}
+	return end
+}
+
+// GetWorstCaseShare returns the most that a grant may allow after the readings end.
+func (c *Charger) GetWorstCaseShare() unit.Amps {
+	h := c.findHorizon(ledger.ReadingsEnd)
+	if h == nil {
+		return unit.Unlimited
+	}
+	return min(h.Targets[c.index], c.getAllowedAmps(h, h.From), c.usable.GetAmpsAt(h.From, unit.DistantPast))
+}
+
+// getKnownShare returns a share for which this owner or a predecessor has found headroom. The
+// limit ceiling is none, because its slack may be current that others have.
+func (c *Charger) getKnownShare() unit.Amps {
+	if c.share == shareUnknown {
+		_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
+		return fallbackAmps
+	}
+	return c.account.GetExposureAt(ledger.ReadingsEnd)
+}
+
+// canStoreShare is false while only an upper bound is known. A successor would take that for granted.
+func (c *Charger) canStoreShare() bool {
+	return c.share == shareStored || c.share == shareReserved && c.isFenced && !c.account.IsEstimate()
+}
+
+func (c *Charger) recordKnownShare() {
+	if c.share == shareUnknown {
+		c.share = shareReserved
+	}
+}
+
+// AwaitsShare reports whether the charger's share is unknown, and no safety cap needs a cut before the charger
+// has shown it. Any grant above its fallback could be an increase of that share.
+func (c *Charger) AwaitsShare() bool {
+	return c.share == shareUnknown && !c.ExceedsSafetyCap()
+}
+
+// AcceptShare is AcceptFence for a report from after the end of every predecessor's readings.
+func (c *Charger) AcceptShare(now unit.Instant, report Report) Report {
+	c.recordKnownShare()
+	return c.AcceptFence(now, report)
+}

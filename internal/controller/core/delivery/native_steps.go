@@ -1,0 +1,193 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// This file times the steps of a native charger's grants, for scheduled caps (S14) and for readings (S17).
+
+const (
+	// stepLead is the time before a step from which a grant has the step's current as
+	// its limit. The charger may have stepped already, and must not be raised for a moment.
+	stepLead = 500 * time.Millisecond
+	// truncationLead is the same for a charger without steps. Its lease ends at the
+	// step, so the lower limit must arrive before that.
+	truncationLead = 2 * time.Second
+	// meteredRenewalLead is the time before its reading ends from which a grant moves to a later
+	// reading. It outlasts a takeover, and costs a grant every 4 to 5 s and not one for each reading.
+	meteredRenewalLead = 5 * time.Second
+)
+
+func (n *native) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) ledger.Profile {
+	if from == (anchor{}) {
+		from.receivedAt = now
+	}
+	terms := n.Authority.Offer(limitAmps, n.getHoldEnd(from), n.mayBeMetered(now))
+	if len(terms.Steps) == 0 {
+		return terms
+	}
+	terms.TakeSteps(n.getImminentTime(now), unit.DistantPast)
+	if n.LacksSteps {
+		// Its only step is the end of its lease, so its fallback must fit all of them.
+		for _, step := range terms.Steps {
+			terms.FallbackAmps = min(terms.FallbackAmps, step.Amps)
+		}
+		for index := range terms.Steps {
+			terms.Steps[index].Amps = terms.FallbackAmps
+		}
+		terms.Steps = slices.DeleteFunc(ledger.SortSteps(terms.Steps), func(step ledger.Step) bool {
+			return terms.HeldUntil <= n.depot.Clock.GetEarliest(step.From.Nominal)
+		})
+	}
+	return terms
+}
+
+// getImminentTime returns the breakpoint up to which steps count as taken.
+func (n *native) getImminentTime(now unit.Instant) ledger.Breakpoint {
+	lead := stepLead
+	if n.LacksSteps {
+		lead = truncationLead
+	}
+	return ledger.Breakpoint{Nominal: n.depot.Clock.GetStoreTime(now.Add(lead + n.usualAnswerTime + n.getConfig().Settle))}
+}
+
+// needsNewTerms reports whether offered terms are worth a grant. A higher worst-case share
+// waits for the next grant, unless the end of the readings would stop the vehicle meanwhile.
+func (n *native) needsNewTerms(now unit.Instant, offered *ledger.Profile) bool {
+	granted := n.lease.terms
+	if len(granted.Steps) > 0 && !n.LacksSteps {
+		granted.TakeSteps(n.getImminentTime(now), unit.DistantPast) // The charger takes these by itself.
+	}
+	differs := func(step ledger.Step) bool {
+		amps, grantedAmps := offered.GetAmpsAt(step.From, unit.DistantPast), granted.GetAmpsAt(step.From, unit.DistantPast)
+		return amps < grantedAmps || amps > grantedAmps && (step.From != ledger.ReadingsEnd || grantedAmps == 0)
+	}
+	if offered.LimitAmps != granted.LimitAmps || offered.FallbackAmps != granted.FallbackAmps ||
+		slices.ContainsFunc(offered.Steps, differs) || slices.ContainsFunc(granted.Steps, differs) {
+		return true
+	}
+	if len(granted.Steps) == 0 {
+		return false
+	}
+	// A jump of the store's clock has made the steps late.
+	if n.lease.jumpSum != n.depot.Clock.GetJumpSum() && n.lease.sequence == n.acknowledgedSequence && now.Sub(n.lease.issuedAt) >= stepLead {
+		return true
+	}
+	if now < n.getMeteredRenewalTime() {
+		return false
+	}
+	// The end of one reading varies a little with each confirmation and anchor.
+	from := n.chooseAnchor(now, offered.LimitAmps)
+	return !offered.IsMetered() || from.clock+(n.getReadingsDelay(from)-stepLead).Microseconds() > n.lease.readingsClock
+}
+
+// timeSteps puts the steps of terms on the charger's clock in grant, and returns them with their release times.
+func (n *native) timeSteps(grant *chargerpb.Grant, terms *ledger.Profile, from anchor) (timed []ledger.Step) {
+	settle := n.getConfig().Settle
+	for _, step := range terms.Steps {
+		delay := shortenStepDelay(n.depot.Clock.GetTimeUntil(from.receivedAt, step.From.Nominal) - settle)
+		// A step that waits for both a start and the end of the readings is at the later of the two.
+		if step.From.IsAfterReadings && delay <= n.getReadingsDelay(from) {
+			step.From, delay = ledger.ReadingsEnd, n.getReadingsDelay(from)
+		} else {
+			step.From.IsAfterReadings = false
+		}
+		step.Latest = from.receivedAt.Add(lengthenStepDelay(delay) + settle)
+		timed = append(timed, step)
+		if clock := from.clock + delay.Microseconds(); n.LacksSteps {
+			grant.ExpiresAt = min(grant.ExpiresAt, clock)
+		} else {
+			grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: clock, MaxAmps: int32(step.Amps)})
+		}
+	}
+	grant.Steps = mergeGrantSteps(grant.Steps)
+	return timed
+}
+
+// mergeGrantSteps returns well-formed steps that allow no more than steps.
+func mergeGrantSteps(steps []*chargerpb.Step) []*chargerpb.Step {
+	slices.SortFunc(steps, func(a, b *chargerpb.Step) int {
+		return cmp.Or(cmp.Compare(a.Clock, b.Clock), cmp.Compare(a.MaxAmps, b.MaxAmps))
+	})
+	merged := steps[:0]
+	for _, step := range steps {
+		switch count := len(merged); {
+		case count > 0 && step.MaxAmps >= merged[count-1].MaxAmps:
+		case count == charger.MaxStepCount:
+			merged[count-1].MaxAmps = step.MaxAmps
+		default:
+			merged = append(merged, step)
+		}
+	}
+	return merged
+}
+
+// shortenStepDelay allows for a charger's clock that is 1% slow (S14). Within a lease it
+// takes as much again, so that the ledger has released the current when the cap starts.
+func shortenStepDelay(delay time.Duration) time.Duration {
+	delay = max(delay, 0)
+	return delay - delay/100 - min(delay/100, charger.DriftMargin)
+}
+
+// lengthenStepDelay returns the most that an owner's clock that is 1% fast counts
+// while a charger's clock that is 1% slow counts delay.
+func lengthenStepDelay(delay time.Duration) time.Duration {
+	return delay + delay/99*2 + time.Microsecond
+}
+
+func (n *native) hasTruncatedLease() bool {
+	return n.LacksSteps && n.IsConnected && slices.ContainsFunc(n.lease.terms.Steps, func(step ledger.Step) bool { return step.From != ledger.ReadingsEnd })
+}
+
+// getReadingsEnd gives a silent charger no later end, so that a dead downlink cannot hold the current for ever.
+func (n *native) getReadingsEnd() unit.Instant {
+	switch {
+	case !n.IsFast() || n.state == Silent && !n.lease.terms.IsMetered():
+		return unit.DistantPast
+	case n.state == Silent:
+		return min(n.Authority.GetReadingsEnd(), n.lease.readingsEnd)
+	}
+	return n.Authority.GetReadingsEnd()
+}
+
+// mayBeMetered reports whether a grant may exceed the charger's worst-case share.
+func (n *native) mayBeMetered(now unit.Instant) bool {
+	return n.getReadingsEnd().Sub(now) >= stepLead
+}
+
+// getReadingsDelay returns the time from an anchor to the step. The owner's clock may be 1% fast.
+func (n *native) getReadingsDelay(from anchor) time.Duration {
+	return shortenStepDelay(n.getReadingsEnd().Sub(from.receivedAt) / 100 * 99)
+}
+
+// getMeteredRenewalTime goes by the newest Status, because the anchor that a gateway hands
+// to a new owner may be seconds old, which makes the step that much earlier.
+func (n *native) getMeteredRenewalTime() unit.Instant {
+	if !n.lease.terms.IsMetered() {
+		return unit.DistantFuture
+	}
+	newest := n.anchors.newest
+	return newest.receivedAt.Add(time.Duration(n.lease.readingsClock-newest.clock)*time.Microsecond - meteredRenewalLead)
+}
+
+func (n *native) awaitsShare() bool {
+	return n.lease.isHeldBack && n.lease.sequence == 0
+}
+
+// keepsInheritedGrant reports whether the charger is better left with the predecessor's grant, which ends
+// with its reading. A grant would lower it below limitAmps only until the next reading, or until the other
+// chargers have answered their fences.
+func (n *native) keepsInheritedGrant(now unit.Instant, limitAmps unit.Amps) bool {
+	if n.lease.sequence != 0 || n.mayBeMetered(now) {
+		return false
+	}
+	heldAmps := min(n.Reported.LimitAmps, n.Authority.GetAccount().GetStandingLimit())
+	return n.Authority.GetWorstCaseShare() < min(limitAmps, heldAmps) && (limitAmps >= heldAmps || n.Authority.AwaitsShare())
+}

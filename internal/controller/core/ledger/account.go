@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// Reservation is a limit that a charger may have in force.
+type Reservation struct {
+	Profile
+	// Sequence is 0 for a reservation that comes from a stored ceiling or a report.
+	Sequence unit.Sequence
+	// IsEstimate is set for a stored ceiling that may be above all that was granted.
+	IsEstimate bool
+}
+
+type entry struct {
+	Reservation
+	// jumpSum is the clock's from when the steps were timed. Each later jump delays them.
+	jumpSum time.Duration
+	// settledAt is set once a later limit is in force at the charger. Until then
+	// the vehicle may still be following this one.
+	settledAt unit.Instant
+}
+
+func (e *entry) isSuperseded() bool {
+	return e.settledAt != unit.DistantFuture
+}
+
+// Account is what one charger may draw. Only its Ledger changes it.
+type Account struct {
+	exposureAmps, fallbackAmps unit.Amps
+	// steppedAmps is the exposure less the steps that have passed but are not released.
+	steppedAmps unit.Amps
+	// floorAmps is what the charger may draw whatever it is granted.
+	floorAmps  unit.Amps
+	isEstimate bool
+	entries    []entry // In the order of their reservation.
+	// ceiling is the highest that a successor may find in the store.
+	ceiling Profile
+	// isShareStored is set if every such ceiling has a step at ReadingsEnd.
+	isShareStored bool
+	clock         *storeclock.Clock
+}
+
+// GetExposure returns the current that is reserved for the charger.
+func (a *Account) GetExposure() unit.Amps {
+	return a.exposureAmps
+}
+
+// GetFallbackExposure returns the exposure after all leases end.
+func (a *Account) GetFallbackExposure() unit.Amps {
+	return a.fallbackAmps
+}
+
+// GetSteppedExposure returns the exposure less the steps that have passed by the store's clock.
+func (a *Account) GetSteppedExposure() unit.Amps {
+	return a.steppedAmps
+}
+
+// IsEstimate reports whether any reservation is an estimate.
+func (a *Account) IsEstimate() bool {
+	return a.isEstimate
+}
+
+// GetCeiling returns the highest ceiling that the store may have.
+func (a *Account) GetCeiling() Profile {
+	return a.ceiling
+}
+
+// GetExposureAt returns the exposure from a breakpoint on, if the charger gets no further grant.
+func (a *Account) GetExposureAt(at Breakpoint) unit.Amps {
+	return a.computeExposure(at, a.clock.GetEarliest(at.Nominal), false)
+}
+
+// GetExposureAfter returns the exposure less the steps that have passed, and less all that is released by instant.
+func (a *Account) GetExposureAfter(instant unit.Instant) unit.Amps {
+	return a.computeExposure(Breakpoint{Nominal: a.clock.GetSteadyTime()}, max(instant, a.clock.GetConfirmedAt()), true)
+}
+
+// computeExposure counts each step as late by the jumps since its grant, if isDelayed.
+func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelayed bool) unit.Amps {
+	amps := a.floorAmps
+	for index := range a.entries {
+		e, at := &a.entries[index], at
+		if isDelayed {
+			at.Nominal = max(at.Nominal.Add(-a.getDelay(e)), 0)
+		}
+		if e.HeldUntil == unit.DistantFuture {
+			amps = max(amps, e.LimitAmps) // No ceiling bounds a constant profile.
+			continue
+		}
+		// A lease that ends 1 ms before a start has no step. The next confirmation may move earliest
+		// back by more than that, but the step ceiling that the grant fitted still bounds it.
+		amps = max(amps, a.ceiling.applySteps(e.GetAmpsAt(at, earliest), at, unit.DistantPast))
+	}
+	return amps
+}
+
+func (a *Account) getDelay(e *entry) time.Duration {
+	return a.clock.GetJumpSum() - e.jumpSum
+}
+
+// GetStanding returns the highest limit and fallback that the charger may have in force. They are
+// below the exposure while a vehicle settles, and between a step and its release. The steps that
+// are released by instant count as taken.
+func (a *Account) GetStanding(instant unit.Instant) (limitAmps, fallbackAmps unit.Amps) {
+	for index := range a.entries {
+		if e := &a.entries[index]; !e.isSuperseded() {
+			amps := e.applySteps(e.LimitAmps, Breakpoint{Nominal: a.clock.GetPassedTime()}, instant)
+			limitAmps, fallbackAmps = max(limitAmps, amps), max(fallbackAmps, min(e.FallbackAmps, amps))
+		}
+	}
+	return limitAmps, fallbackAmps
+}
+
+// GetRebootLimit returns the lowest current of the oldest reservation in force. A charger boots
+// at that, because it has lost the clock by which its steps were timed (S14).
+func (a *Account) GetRebootLimit() unit.Amps {
+	index := slices.IndexFunc(a.entries, func(e entry) bool { return !e.isSuperseded() })
+	return a.entries[index].GetAmpsAt(Breakpoint{math.MaxInt64, true}, unit.DistantFuture)
+}
+
+// GetStandingLimit returns the highest limit that the charger may have in force now.
+func (a *Account) GetStandingLimit() unit.Amps {
+	amps, _ := a.GetStanding(unit.DistantPast)
+	return amps
+}
+
+// GetStepDelay returns the sum of the jumps of the store's clock since the oldest reservation.
+func (a *Account) GetStepDelay() (delay time.Duration) {
+	for index := range a.entries {
+		delay = max(delay, a.getDelay(&a.entries[index]))
+	}
+	return delay
+}
+
+// GetHoldEnd returns when the exposure is at most amps at the latest, or
+// unit.DistantPast if it is already. amps is at least the fallback exposure.
+func (a *Account) GetHoldEnd(amps unit.Amps) unit.Instant {
+	last := unit.DistantPast
+	for index := range a.entries {
+		if e := &a.entries[index]; e.LimitAmps > amps {
+			last = max(last, min(e.HeldUntil, e.settledAt))
+		}
+	}
+	return last
+}
+
+// GetLatestLimit returns the limit of the latest reservation, less its steps that have passed.
+func (a *Account) GetLatestLimit() unit.Amps {
+	return a.entries[len(a.entries)-1].GetAmpsAt(Breakpoint{Nominal: a.clock.GetPassedTime()}, unit.DistantPast)
+}
+
+// GetLatestSteps returns the steps of the latest reservation.
+func (a *Account) GetLatestSteps() []Step {
+	return a.entries[len(a.entries)-1].Steps
+}

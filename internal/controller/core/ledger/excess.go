@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// peakResolution merges the peaks that the acknowledgements of one cut would each leave.
+const peakResolution = unit.Instant(10 * time.Millisecond)
+
+// View is the read-only part of a Ledger.
+type View struct {
+	layout   *layout.Layout
+	clock    *storeclock.Clock
+	accounts []Account
+	counters []counter
+	// baseLoad applies now, and worstBaseLoad after the readings.
+	baseLoad, worstBaseLoad layout.Counters
+}
+
+// counter has the sums of the accounts on one circuit and phase, or of one account.
+type counter struct {
+	reservedAmps, steppedAmps unit.Amps
+	// boundAmps is the most that the chargers really draw. It is below steppedAmps while a
+	// successor counts ceilings that add up to more than the stored ceiling of their sum.
+	boundAmps     unit.Amps
+	estimateCount int32
+	// peaks has recent loads from before a decrease, oldest and highest first.
+	peaks []peak
+}
+
+type load struct {
+	chargerAmps, baseLoadAmps unit.Amps
+	isEstimate                bool
+}
+
+type peak struct {
+	load
+	until unit.Instant
+}
+
+// Constraint is a rating, a cap or a budget on one counter. Amps includes the base load.
+type Constraint struct {
+	Counter int32
+	From    Breakpoint
+	Amps    unit.Amps
+}
+
+// Excess says how far a constraint is exceeded. It is the zero value if it holds.
+type Excess struct {
+	// Amps includes BaseLoadAmps. ChargerAmps is the part of Amps that cuts can remove.
+	Amps, ChargerAmps, BaseLoadAmps unit.Amps
+	// IsEstimate is set if any account that it counts is an estimate.
+	IsEstimate bool
+}
+
+// ComputeExcess is the one test of whether a cap holds. For now it goes by the chargers'
+// exposure. For a later breakpoint it goes by their stored ceilings, which bind every owner.
+func (v *View) ComputeExcess(c Constraint) Excess {
+	present := v.getLoad(c.Counter)
+	if c.From == (Breakpoint{}) {
+		return present.subtractCap(c.Amps)
+	}
+	later, at, lacksShares := load{baseLoadAmps: present.baseLoadAmps}, c.From, false
+	if at.IsAfterReadings {
+		later.baseLoadAmps = v.worstBaseLoad.Get(c.Counter)
+	}
+	at.Nominal = max(at.Nominal, v.clock.GetSteadyTime())
+	earliest := v.clock.GetEarliest(c.From.Nominal)
+	for charger := range v.layout.IterateChargers(c.Counter) {
+		// The exposure is the higher one for a charger that is not trusted, or whose steps a jump has delayed.
+		a := &v.accounts[charger]
+		later.chargerAmps += max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))
+		lacksShares = lacksShares || !a.isShareStored && a.ceiling.LimitAmps > a.ceiling.FallbackAmps
+	}
+	// Until the shares of a depot's first reading are stored, the limit ceilings stand in for them.
+	if c.From == ReadingsEnd && lacksShares {
+		later.chargerAmps, later.isEstimate = min(later.chargerAmps, present.chargerAmps), true
+	}
+	return later.subtractCap(c.Amps)
+}
+
+// ComputePeakExcess returns the highest excess that a present constraint has had from since on.
+// since is at most caphistory.MaxConfirmationInterval before the latest confirmation.
+func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
+	highest := v.ComputeExcess(c)
+	for _, p := range slices.Backward(v.counters[c.Counter].peaks) {
+		if p.until < since {
+			break
+		}
+		if excess := p.subtractCap(c.Amps); excess.Amps > highest.Amps {
+			highest = excess
+		}
+	}
+	return highest
+}
+
+func (v *View) getLoad(counter int32) load {
+	c := &v.counters[counter]
+	return load{c.boundAmps, v.baseLoad.Get(counter), c.estimateCount > 0}
+}
+
+func (l load) getAmps() unit.Amps {
+	return l.chargerAmps + l.baseLoadAmps
+}
+
+func (l load) subtractCap(capAmps unit.Amps) Excess {
+	if amps := l.getAmps() - capAmps; amps > 0 {
+		return Excess{amps, min(amps, l.chargerAmps), l.baseLoadAmps, l.isEstimate}
+	}
+	return Excess{}
+}
+
+// recordPeak precedes a decrease of a counter's load. A rule that the owner has not
+// received yet may have been exceeded until now.
+func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
+	added, peaks := peak{l.getLoad(counter), now}, l.counters[counter].peaks
+	for ; len(peaks) > 0; peaks = peaks[:len(peaks)-1] {
+		if last := peaks[len(peaks)-1]; last.getAmps() > added.getAmps() {
+			if last.until/peakResolution != now/peakResolution {
+				break
+			}
+			added.load = last.load
+		}
+	}
+	if oldest := l.clock.GetConfirmedAt().Add(-caphistory.MaxConfirmationInterval); len(peaks) > 0 && peaks[0].until < oldest {
+		peaks = slices.DeleteFunc(peaks, func(p peak) bool { return p.until < oldest })
+	}
+	peaks = append(peaks, added)
+	l.counters[counter].peaks = peaks
+}
+
+// CopyPeaks takes over the recent and present loads of the circuits and chargers of an earlier layout.
+func (l *Ledger) CopyPeaks(now unit.Instant, old *Ledger) {
+	for counter := range int32(len(l.counters)) {
+		if previous, exists := old.layout.FindCounter(l.layout, counter); exists {
+			old.recordPeak(now, previous)
+			l.counters[counter].peaks = slices.Clone(old.counters[previous].peaks)
+		}
+	}
+}
+
+// GetAccount returns the account of a charger.
+func (v *View) GetAccount(charger int) *Account {
+	return &v.accounts[charger]
+}
+
+// GetReserved returns the sum of the exposures on a counter. Only what it leaves of a cap is headroom.
+func (v *View) GetReserved(counter int32) unit.Amps {
+	return v.counters[counter].reservedAmps
+}
+
+// GetBound returns the most that the chargers on a counter really draw.
+func (v *View) GetBound(counter int32) unit.Amps {
+	return v.counters[counter].boundAmps
+}
+
+// GetBaseLoad returns a counter's present base load.
+func (v *View) GetBaseLoad(counter int32) unit.Amps {
+	return v.baseLoad.Get(counter)
+}
+
+// Clone returns a view that later changes do not affect. It has no peaks.
+func (v *View) Clone() *View {
+	clone := *v
+	clone.clock, clone.accounts, clone.counters = new(*v.clock), slices.Clone(v.accounts), slices.Clone(v.counters)
+	entries := make([]entry, 0, len(v.accounts))
+	for index := range clone.accounts {
+		a := &clone.accounts[index]
+		entries = append(entries, a.entries...)
+		a.entries, a.clock = entries[len(entries)-len(a.entries):], clone.clock
+	}
+	for index := range clone.counters {
+		clone.counters[index].peaks = nil
+	}
+	return &clone
+}

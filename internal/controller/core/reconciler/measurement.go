@@ -1,0 +1,106 @@
+package reconciler
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// depotView is what status, summaries, budget reports and the cap history all judge caps by.
+// The reconciler's is live, and a Snapshot has a copy.
+type depotView struct {
+	layout   *layout.Layout
+	policy   *policy.Policy
+	ledger   *ledger.View
+	readings *meter.Readings
+}
+
+// period is the time about which a measurement is.
+type period struct {
+	// from is the start of a scheduled cap, or 0 for now.
+	from unit.StoreTime
+	// since, unless it is unit.DistantFuture, extends now into the recent past.
+	since unit.Instant
+}
+
+var present = period{since: unit.DistantFuture}
+
+// measureCap returns the excess over one cap. On a metered circuit a cap must hold both beside
+// the reading and after its end, because a charger that is cut off cannot be told of that.
+func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledger.Excess {
+	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps}
+	excess := v.ledger.ComputePeakExcess(constraint, p.since)
+	baseLoadAmps := v.ledger.GetBaseLoad(counter)
+	// While the reading is valid, the excess beside it is the one that is really possible.
+	isStale := baseLoadAmps < v.policy.BaseLoad.Get(counter)
+	if isStale || excess.ChargerAmps == 0 && baseLoadAmps < v.policy.WorstBaseLoad.Get(counter) {
+		constraint.From.IsAfterReadings = true
+		if later := v.ledger.ComputeExcess(constraint); later.Amps > excess.Amps && (isStale || later.ChargerAmps > 0) {
+			later.ChargerAmps = max(later.ChargerAmps, excess.ChargerAmps)
+			return later
+		}
+	}
+	return excess
+}
+
+// getHighestLoad returns the lowest cap on a counter for which measureCap finds no excess.
+func (v *depotView) getHighestLoad(counter int32, p period) unit.Amps {
+	amps := v.measureCap(counter, 0, p).Amps
+	return amps + v.measureCap(counter, amps, p).Amps
+}
+
+// measurement is how far a rule is exceeded.
+type measurement struct {
+	// Excess is that of the circuit, or the sum of the chargers' if that is higher and circuit is layout.NoCircuit.
+	ledger.Excess
+	capAmps unit.Amps
+	circuit int
+}
+
+func (v *depotView) measureRule(rule *wire.Rule, p period) measurement {
+	m := measurement{circuit: layout.NoCircuit}
+	// The counters of the chargers come first.
+	for counter, capAmps := range v.policy.IterateCaps(rule) {
+		excess := v.measureCap(counter, capAmps, p)
+		chargerAmps := max(m.ChargerAmps, excess.ChargerAmps)
+		if _, isCharger := v.layout.FindCounterCharger(counter); isCharger && excess.Amps > 0 {
+			chargerAmps = m.Amps + excess.Amps
+			m.Amps, m.IsEstimate, m.capAmps = chargerAmps, m.IsEstimate || excess.IsEstimate, capAmps
+		} else if excess.Amps > m.Amps {
+			m = measurement{excess, capAmps, v.layout.GetCircuit(counter)}
+		}
+		m.ChargerAmps = chargerAmps
+	}
+	return m
+}
+
+// listExceedingChargers returns the chargers on the counters where the rule is exceeded.
+func (v *depotView) listExceedingChargers(rule *wire.Rule, p period) (chargers []int) {
+	for counter, capAmps := range v.policy.IterateCaps(rule) {
+		if v.measureCap(counter, capAmps, p).ChargerAmps > 0 {
+			chargers = slices.AppendSeq(chargers, v.layout.IterateChargers(counter))
+		}
+	}
+	slices.Sort(chargers)
+	return slices.Compact(chargers)
+}
+
+// getBaseLoadSource returns the wire.BaseLoadReport.Source of a base load of amps on a circuit.
+func (v *depotView) getBaseLoadSource(circuit int, amps unit.Amps) string {
+	reading := v.readings.Find(circuit)
+	isOwnReading := reading != nil && slices.Contains(reading.Amps, int32(amps))
+	switch {
+	case isOwnReading && reading.State == meter.Valid:
+		return "reading"
+	case amps == v.layout.GetHighestPhase(v.layout.MaxBaseLoad, circuit):
+		return "maximum"
+	case isOwnReading:
+		return "stale"
+	}
+	return "reading" // Of the circuits below.
+}

@@ -1,0 +1,188 @@
+package reconciler
+
+import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// condition says how far the allocation can rely on a charger to follow its target.
+type condition uint8
+
+const (
+	prompt condition = iota
+	// lagging follows, but late: it is overdue, known to be slow, or its vehicle must settle.
+	lagging
+	silent
+)
+
+// load is what the planner needs to know of a charger while any is not prompt.
+type load struct {
+	condition condition
+	// exposureAmps is what the charger may draw, and worstCaseAmps the same after all readings end.
+	exposureAmps, worstCaseAmps unit.Amps
+	// fixedAmps is what the others' targets leave for a silent charger.
+	fixedAmps unit.Amps
+	// isRunning is set if the charger has a vehicle, and was last granted enough for it.
+	isRunning               bool
+	isUnderPendingCap       bool
+	isUnderPendingSafetyCap bool
+}
+
+// planner computes targets. docs/rules.md describes the results.
+type planner struct {
+	layout    *layout.Layout
+	allocator *allocator.Allocator
+	// The owner of the planner keeps these two current. Only a fast charger may exceed its worst-case share.
+	demands []allocator.Demand
+	isFast  []bool
+
+	targets []unit.Amps
+	// worstCaseTargets is empty unless readings leave the chargers more than they would have without.
+	worstCaseTargets []unit.Amps
+
+	fixed, scratch []unit.Amps
+}
+
+func newPlanner(depot *layout.Layout, demands []allocator.Demand, isFast []bool) *planner {
+	return &planner{layout: depot, allocator: allocator.New(depot), demands: demands, isFast: isFast, targets: make([]unit.Amps, len(demands))}
+}
+
+// getWorstCaseTargets returns the targets that would apply without readings.
+func (p *planner) getWorstCaseTargets() []unit.Amps {
+	if len(p.worstCaseTargets) == 0 {
+		return p.targets
+	}
+	return p.worstCaseTargets
+}
+
+func (p *planner) resize(amps []unit.Amps) []unit.Amps {
+	return slices.Grow(amps[:0], len(p.targets))[:len(p.targets)]
+}
+
+// allocate sets both kinds of targets. loads may be nil if all chargers are prompt. It returns
+// limits with the worst-case targets as the caps of the chargers that are not fast.
+func (p *planner) allocate(limits *policy.Limits, loads []load) *policy.Limits {
+	if p.worstCaseTargets = p.worstCaseTargets[:0]; limits.ExceedsWorstCase() {
+		p.worstCaseTargets = p.resize(p.worstCaseTargets)
+		p.allocateBesideSilent(&policy.Limits{Caps: limits.WorstCaseCaps, Chargers: limits.Chargers}, loads, p.worstCaseTargets,
+			func(l *load) unit.Amps { return min(l.fixedAmps, l.worstCaseAmps) })
+		if slices.Contains(p.isFast, false) {
+			limits = limits.Clone()
+		}
+		for index, isFast := range p.isFast {
+			if !isFast {
+				limits.LowerChargerCap(index, p.worstCaseTargets[index])
+			}
+		}
+	}
+	p.allocateBesideSilent(limits, loads, p.targets, func(l *load) unit.Amps { return l.fixedAmps })
+	return limits
+}
+
+// allocateBesideSilent takes what silent chargers may draw as a fixed load. The target of
+// such a charger is what it would get if all answered, but at most its exposure.
+func (p *planner) allocateBesideSilent(limits *policy.Limits, loads []load, targets []unit.Amps, getFixed func(*load) unit.Amps) {
+	if !slices.ContainsFunc(loads, func(l load) bool { return l.condition == silent }) {
+		p.allocator.Allocate(limits, p.demands, nil, targets)
+		return
+	}
+	p.fixed, p.scratch = p.resize(p.fixed), p.resize(p.scratch)
+	for index, l := range loads {
+		// One that holds nothing must not cost another one its share.
+		if p.fixed[index] = allocator.NotFixed; l.condition == silent && l.exposureAmps < p.getLowerAmps(index) {
+			p.fixed[index] = l.fixedAmps
+		}
+	}
+	p.allocator.Allocate(limits, p.demands, p.fixed, p.scratch)
+	for index, l := range loads {
+		if l.condition == silent {
+			p.fixed[index] = getFixed(&loads[index])
+		}
+	}
+	p.allocator.Allocate(limits, p.demands, p.fixed, targets)
+	for index, l := range loads {
+		if l.condition != silent {
+			continue
+		}
+		amps, lowerAmps := p.scratch[index], p.getLowerAmps(index)
+		// It may still receive grants. Its stop would not be acknowledged, and so would help only a cap.
+		if l.isRunning && !p.allocator.IsOverloaded(index) {
+			amps = max(amps, min(lowerAmps, p.fixed[index], limits.Chargers[index].CapAmps))
+		}
+		if targets[index] = min(amps, l.exposureAmps); targets[index] < lowerAmps {
+			targets[index] = 0
+		}
+	}
+}
+
+// lowerPromptChargers lowers them by what others may draw above their targets, if a cap or a paused
+// vehicle waits for that current. It pauses a vehicle only where that enforces a safety cap sooner (P8).
+// It reports whether the targets depend on the exposure of a lagging charger.
+func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load) (dependsOnExposure bool) {
+	hasExcess, hasCandidate := false, false
+	p.fixed, p.scratch = p.resize(p.fixed), p.resize(p.scratch)
+	for index, l := range loads {
+		allocatedAmps := p.targets[index]
+		if l.condition == silent {
+			allocatedAmps = l.fixedAmps
+		}
+		switch {
+		case l.condition == prompt && p.targets[index] > 0:
+			p.fixed[index], hasCandidate = allocator.NotFixed, true
+		case l.condition == prompt, l.condition == lagging && p.layout.Chargers[index].Draining:
+			// A draining charger also counts on circuits that it is most likely not wired to.
+			p.fixed[index] = 0
+		default:
+			p.fixed[index] = max(l.exposureAmps, allocatedAmps)
+			hasExcess = hasExcess || l.exposureAmps > allocatedAmps
+		}
+	}
+	if !hasExcess || !hasCandidate {
+		return false
+	}
+	lowered := p.scratch
+	p.allocator.Allocate(limits, p.demands, p.fixed, lowered)
+
+	hasArrival, hasSafetyCut := false, false
+	for index, l := range loads {
+		isCandidate := p.fixed[index] == allocator.NotFixed
+		hasArrival = hasArrival || isCandidate && !l.isRunning && lowered[index] > 0 && p.demands[index].MaxAmps > 0
+		hasSafetyCut = hasSafetyCut || isCandidate && l.isRunning && lowered[index] == 0 && l.isUnderPendingSafetyCap
+	}
+	var safeAmps []unit.Amps
+	if hasSafetyCut {
+		safeAmps = p.allocateUnderSafetyCaps(limits, loads)
+	}
+	for index, l := range loads {
+		if p.fixed[index] != allocator.NotFixed || !hasArrival && !l.isUnderPendingCap {
+			continue
+		}
+		amps := lowered[index]
+		if mustPause := hasSafetyCut && l.isUnderPendingSafetyCap && safeAmps[index] == 0; l.isRunning && !mustPause {
+			amps = max(amps, p.getLowerAmps(index))
+		}
+		p.targets[index] = min(p.targets[index], amps)
+	}
+	return true
+}
+
+// allocateUnderSafetyCaps returns what the running vehicles could keep if only
+// ratings and safety caps had to hold at once.
+func (p *planner) allocateUnderSafetyCaps(limits *policy.Limits, loads []load) []unit.Amps {
+	fixed, targets := slices.Clone(p.fixed), make([]unit.Amps, len(loads))
+	for index, l := range loads {
+		if fixed[index] == allocator.NotFixed && !l.isRunning {
+			fixed[index] = 0
+		}
+	}
+	p.allocator.Allocate(&policy.Limits{Caps: limits.SafetyCaps, Chargers: limits.Chargers}, p.demands, fixed, targets)
+	return targets
+}
+
+func (p *planner) getLowerAmps(index int) unit.Amps {
+	return p.demands[index].GetLowerAmps(p.layout.Chargers[index].MinAmps)
+}

@@ -1,0 +1,188 @@
+package reconciler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+)
+
+// planIntervalPerRule is about twenty times what a plan costs for each rule or charger, so
+// that a stream of changes among very many scheduled rules takes little of the depot's time.
+const planIntervalPerRule = 20 * time.Microsecond
+
+// scheduleState is the reconciler's knowledge of the scheduled rules.
+type scheduleState struct {
+	timeZone string
+	calendar schedule.Calendar
+	rules    schedule.Rules
+	// plan is nil until the store's clock is known.
+	plan *schedule.Plan
+	// planner is for the near horizons, and is created with the first.
+	planner      *planner
+	isStale      bool
+	nextPlanAt   unit.Instant
+	needsTargets bool
+	// Before nextSharedPlanAt, only the passage of time or a scheduled safety rule causes a plan.
+	nextSharedPlanAt unit.Instant
+	hasNewSafetyRule bool
+}
+
+func newScheduleState(timeZone string, scheduled schedule.Rules) scheduleState {
+	location, _ := time.LoadLocation(timeZone) // Calendar allows for nil.
+	return scheduleState{
+		timeZone: timeZone, calendar: schedule.Calendar{Location: location}, rules: scheduled,
+		isStale: true, nextPlanAt: unit.DistantPast, nextSharedPlanAt: unit.DistantPast,
+	}
+}
+
+func (s *scheduleState) listHorizons() []*schedule.Horizon {
+	if s.plan == nil {
+		return nil
+	}
+	return s.plan.Horizons
+}
+
+func (s *scheduleState) hasHorizons() bool {
+	return len(s.listHorizons()) > 0
+}
+
+// updateSchedule follows an update that removes deletedIDs from the active rules.
+func (r *Reconciler) updateSchedule(now unit.Instant, update *wire.DepotUpdate, deletedIDs []string) {
+	s := &r.schedule
+	s.hasNewSafetyRule = s.hasNewSafetyRule || slices.ContainsFunc(update.ScheduledRules, (*wire.Rule).IsSafety)
+	if update.ReplaceRules {
+		s.rules, s.isStale = schedule.NewRules(update.ScheduledRules, r.selection), true
+		return
+	}
+	started, hasChanged := s.rules.Apply(update)
+	s.isStale = s.isStale || hasChanged
+	for _, rule := range started {
+		r.handleRuleStart(now, rule)
+	}
+	if s.hasHorizons() && s.plan.IsNear() {
+		mayEnd := func(rule *wire.Rule) bool { return rule.EndUnixMicros != nil || rule.Daily != nil }
+		s.isStale = s.isStale || slices.ContainsFunc(update.PutRules, mayEnd)
+		r.needsAllocation = !s.isStale && s.plan.ApplyActiveRules(update.PutRules, deletedIDs) || r.needsAllocation
+	}
+}
+
+// handleRuleStart follows the activation of a scheduled rule by the store.
+func (r *Reconciler) handleRuleStart(now unit.Instant, rule *wire.Rule) {
+	storeTime := r.clock.GetPassedTime()
+	if startsAt, exists := r.schedule.calendar.FindStart(rule, storeTime); exists && startsAt.Sub(storeTime) < time.Minute {
+		r.clock.HandleActivation(now, startsAt)
+	}
+}
+
+// reviewStepDelays stores for a successor how far jumps of the store's clock have delayed the steps.
+// A clock that is being slewed jumps at every confirmation, so this is no more frequent than other writes.
+func (r *Reconciler) reviewStepDelays(now unit.Instant) {
+	jumpSum := r.clock.GetJumpSum()
+	if jumpSum == r.reviewedJumpSum || now < r.nextJumpReviewAt {
+		return
+	}
+	r.reviewedJumpSum, r.nextJumpReviewAt = jumpSum, now.Add(r.config.Authority.WriteBehindDelay)
+	for index := range r.chargers {
+		if len(r.ledger.GetAccount(index).GetCeiling().Steps) > 0 {
+			r.dirty.Add(index)
+		}
+	}
+}
+
+// updatePlan rebuilds the horizons if that is due, and reports whether they may have changed.
+func (r *Reconciler) updatePlan(now unit.Instant) (hasNewHorizons bool) {
+	s, clock := &r.schedule, r.clock
+	if !clock.IsKnown() {
+		return false
+	}
+	storeTime := clock.GetPassedTime()
+	isOutdated := s.plan != nil && (storeTime >= s.plan.ValidUntil || storeTime < s.plan.ValidFrom)
+	if !s.isStale && !isOutdated || now < s.nextPlanAt {
+		return false
+	}
+	if !isOutdated && !s.hasNewSafetyRule && now < s.nextSharedPlanAt {
+		return false
+	}
+	s.nextSharedPlanAt, s.hasNewSafetyRule = now.Add(r.getSharedPlanInterval()), false
+	hadHorizons := s.hasHorizons() || s.plan == nil
+	s.plan = schedule.NewPlan(r.layout, r.policy, s.rules, s.calendar, storeTime)
+	s.isStale = false
+	s.nextPlanAt = now.Add(time.Duration(s.rules.GetCount()) * planIntervalPerRule)
+	if !hadHorizons && !s.hasHorizons() {
+		return false
+	}
+	s.nextPlanAt = s.nextPlanAt.Add(time.Duration(len(r.chargers)) * planIntervalPerRule)
+	return true
+}
+
+// setHorizons gives the authority those of the plan and of the readings.
+func (r *Reconciler) setHorizons() {
+	var horizons []*authority.Horizon
+	isMetered := r.meters.horizon != nil
+	if isMetered {
+		horizons = append(horizons, r.meters.horizon)
+	}
+	for _, h := range r.schedule.listHorizons() {
+		if horizons = append(horizons, &h.Horizon); isMetered {
+			horizons = append(horizons, &h.AfterReadings)
+		}
+	}
+	r.authority.SetHorizons(horizons)
+	for index := range r.chargers {
+		r.dirty.Add(index)
+	}
+	r.schedule.needsTargets, r.needsAllocation = true, true
+}
+
+// updateStepTargets divides the caps of each scheduled horizon.
+func (r *Reconciler) updateStepTargets() {
+	s := &r.schedule
+	if !s.hasHorizons() || !s.needsTargets && !s.plan.IsNear() {
+		return
+	}
+	s.needsTargets = false
+	loads, targets := make([]load, len(r.chargers)), make([]unit.Amps, len(r.chargers))
+	previous := slices.Repeat([]unit.Amps{unit.Unlimited}, len(r.chargers))
+	for _, h := range s.plan.Horizons {
+		for index := range loads {
+			loads[index] = load{condition: r.chargers[index].condition, isRunning: r.isRunning(index)}
+			if l, account := &loads[index], r.ledger.GetAccount(index); l.condition == silent {
+				l.exposureAmps, l.worstCaseAmps = account.GetExposureAt(h.From), account.GetExposureAt(h.AfterReadings.From)
+				l.fixedAmps = l.exposureAmps
+			}
+		}
+		if h.IsNear {
+			if s.planner == nil {
+				s.planner = newPlanner(r.layout, r.demands, r.isFast)
+			}
+			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
+			s.planner.allocate(h.Policy.AddCaps(h.Caps), loads)
+			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
+			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)
+		} else {
+			s.plan.DivideFallbacks(h, r.policy.WorstBaseLoad, r.listFixedFallbacks(loads, previous), previous, targets)
+			r.setStepTargets(&h.Horizon, targets, previous)
+			r.setStepTargets(&h.AfterReadings, targets, previous)
+		}
+		previous = h.Targets
+	}
+}
+
+// listFixedFallbacks returns what the chargers that cannot be told of a distant start keep at it.
+// Firmware without steps keeps its fallback until the start is near.
+func (r *Reconciler) listFixedFallbacks(loads []load, previous []unit.Amps) []unit.Amps {
+	fixed := slices.Repeat([]unit.Amps{allocator.NotFixed}, len(loads))
+	for index, l := range loads {
+		if l.condition == silent {
+			fixed[index] = l.worstCaseAmps
+		} else if r.chargers[index].lacksSteps {
+			fixed[index] = min(r.layout.Chargers[index].FallbackAmps, previous[index])
+		}
+	}
+	return fixed
+}

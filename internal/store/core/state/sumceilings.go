@@ -1,0 +1,52 @@
+package state
+
+import (
+	"math"
+	"slices"
+)
+
+// voidSumCeiling says that only the chargers' own ceilings bound a circuit's sum.
+const voidSumCeiling = math.MaxInt32
+
+// moveSumCeilings puts the depot's sum ceilings in the order of the edited layout l, whose slots have
+// records. It voids those of the circuits on which a charger may draw more than they counted.
+func (l *depotLayout) moveSumCeilings(records []boundRecord) {
+	d := l.depot
+	if len(d.sumCeilings) == 0 {
+		return
+	}
+	old := d.decodeLayout()
+	valueCount := len(d.sumCeilings) / len(old.config.Circuits)
+	byCircuit := make(map[string][]int32, len(old.config.Circuits))
+	for index, circuit := range old.config.Circuits {
+		byCircuit[circuit.Id] = d.sumCeilings[index*valueCount:][:valueCount]
+	}
+	oldIndexes := make(map[string]int, len(old.slots))
+	for index, slot := range old.slots {
+		oldIndexes[slot.charger.Id] = index
+	}
+	hasAddedCurrent := false
+	for index, slot := range l.slots {
+		oldIndex, exists := oldIndexes[slot.charger.Id]
+		if records[index].record.isDrained() || exists && records[index].record == d.records[oldIndex] && slot.hasSameWiring(&old.slots[oldIndex]) {
+			continue
+		}
+		for _, id := range slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds()) {
+			delete(byCircuit, id)
+		}
+		hasAddedCurrent = true
+	}
+	d.sumCeilings = nil
+	for _, circuit := range l.config.GetCircuits() {
+		values := byCircuit[circuit.Id]
+		// Every draining charger counts on the root, whatever its id.
+		if values == nil || circuit.Parent == "" && (hasAddedCurrent || len(old.circuitPaths[circuit.Id]) > 1) {
+			values = slices.Repeat([]int32{voidSumCeiling}, valueCount)
+		}
+		d.sumCeilings = append(d.sumCeilings, values...)
+	}
+}
+
+func (s *slot) hasSameWiring(old *slot) bool {
+	return s.charger.PhaseMask == old.charger.PhaseMask && slices.Equal(s.circuitPath, old.circuitPath) && s.displacement.EqualVT(old.displacement)
+}
