@@ -145,9 +145,14 @@ func (o *oracle) checkCap(c *capacity, sums, baseLoad *circuitAmps) {
 		}
 	}
 	c.excess = o.observeExcess(c.excess, &c.promise, c.depotID, loadAmps)
-	if c.isActive && max(c.enforcedAmps, loadAmps) > c.savedAmps {
-		if o.pendingAt[c.depotIndex][c.circuitIndex] = o.now; c.isSafety() {
-			o.safetyPendingAt[c.depotIndex][c.circuitIndex] = o.now
+	o.observeLoad(&c.promise, c.depotIndex, c.circuitIndex, loadAmps)
+}
+
+// observeLoad marks the fuse as pending unless its cap holds and has been reported.
+func (o *oracle) observeLoad(p *promise, depotIndex, circuitIndex int, loadAmps int32) {
+	if p.isActive && max(p.enforcedAmps, loadAmps) > p.savedAmps {
+		if o.pendingAt[depotIndex][circuitIndex] = o.now; p.isSafety() {
+			o.safetyPendingAt[depotIndex][circuitIndex] = o.now
 		}
 	}
 }
@@ -224,16 +229,16 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 		case !o.canReport(c, depot):
 		case !c.isActive && c.secured == nil:
 			if getSnapshot().GetEnforcement(c.rule).Secured {
-				o.recordSecured(&c.promise, owner, owner.revision)
+				o.recordSecured(&c.promise, owner, owner.revision, depot.confirmedAt)
 			}
 		case !c.isActive:
-			if isReviewDue && o.mustStaySecured(c.secured) && depot.isConfirmed {
+			if isReviewDue && o.mayWithdrawUntil < c.secured.confirmedAt && depot.isConfirmed {
 				if report := getSnapshot().GetEnforcement(c.rule); report.Scheduled && !report.Secured {
 					o.reportViolation(PropertyStatus, "%v reports %s as not secured, although it was secured", owner, c.name)
 				}
 			}
 		case c.enforcedAmps != c.savedAmps:
-			if o.isEnforcedIn(c, getSnapshot()) {
+			if o.isEnforcedIn(c, depot, getSnapshot()) {
 				o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
 				c.enforcedAmps, c.reportedRevision = c.savedAmps, owner.revision
 				o.statistics.EnforcedCapCount++
@@ -258,9 +263,11 @@ func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
 	return !c.isScheduled() || depot.confirmedAt >= c.phaseStartedAt && o.isStoreInPhase(&c.promise) && (c.isActive || c.nextChangeMicros != rules.Never)
 }
 
-func (o *oracle) isEnforcedIn(c *capacity, snapshot *reconciler.Snapshot) bool {
+func (o *oracle) isEnforcedIn(c *capacity, depot *ownedDepot, snapshot *reconciler.Snapshot) bool {
 	if c.rule != nil {
-		return snapshot.GetEnforcement(c.rule).Enforced
+		enforcement := snapshot.GetEnforcement(c.rule)
+		o.checkBlockers(depot, enforcement)
+		return enforcement.Enforced
 	}
 	const noChargerID = "-"
 	report := snapshot.Report(noChargerID)

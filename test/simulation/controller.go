@@ -282,3 +282,15 @@ func formatRecords(records []*wire.ChargerRecord) (text string) {
 	}
 	return text
 }
+
+// logReports traces how each owner explains its chargers' targets.
+func (w *world) logReports() {
+	for _, c := range w.controllers {
+		for _, depot := range c.owned {
+			for _, r := range depot.reconciler.Snapshot(c.readClock()).Report("").Chargers {
+				w.logf(c, "explains %s: demand %d-%d A, target %d A, limit %d A, exposure %d A, responsive %t, {%v}",
+					r.Id, r.DemandMinAmps, r.DemandMaxAmps, r.TargetAmps, r.LimitAmps, r.ExposureAmps, r.Responsive, r.Constraint)
+			}
+		}
+	}
+}

@@ -108,7 +108,7 @@ func (w *world) findMismatch() string {
 			return s.id + " has no bound device"
 		}
 	}
-	if mismatch := cmp.Or(w.findDeviceMismatch(nil), w.findTotalMismatch()); mismatch != "" {
+	if mismatch := cmp.Or(w.findDeviceMismatch(nil), w.findTotalMismatch(), w.findStatusMismatch()); mismatch != "" {
 		return mismatch
 	}
 	if *w.sumUncontrolledLoads() != (circuitAmps{}) {

@@ -336,11 +336,11 @@ func (d *device) handleFrame(frame *chargerpb.Downlink) {
 	}
 }
 
-// decodeGrant drops the field that old firmware does not know.
+// decodeGrant drops the fields that old firmware does not know.
 func (d *device) decodeGrant(grant *chargerpb.Grant) *chargerpb.Grant {
-	if d.lacksSteps && len(grant.Steps) > 0 {
+	if d.lacksSteps {
 		grant = grant.CloneVT()
-		grant.Steps = nil
+		grant.Steps, grant.RequiresIdle = nil, false
 	}
 	return grant
 }

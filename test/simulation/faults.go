@@ -215,14 +215,19 @@ func (w *world) pauseController(until time.Duration) {
 	w.logf(c, "pauses, clock frozen: %t", freezesClock)
 	c.pause(until)
 	if freezesClock {
-		c.clock.freeze(w.now, until)
+		c.freezeClock(until)
 	}
 }
 
 func (w *world) freezeControllerClock(until time.Duration) {
 	c := w.drawController()
 	w.logf(c, "runs with a frozen clock")
-	c.clock.freeze(w.now, until)
+	c.freezeClock(until)
+}
+
+func (c *controller) freezeClock(until time.Duration) {
+	c.clock.freeze(c.now, until)
+	c.oracle.allowWithdrawal(until) // It cannot tell that from a jump of the store's clock.
 }
 
 // deposeController expires a running controller. It may be cut off from the store

@@ -64,7 +64,9 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 	for _, interval := range intervals {
 		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && interval.DepotID == e.depotID
 		isSufficient := interval.Gap != nil || interval.Excess.GetExcessAmps() >= e.amps || interval.Excess.GetTotal() != nil
-		if isOfRule && isSufficient && o.store.getTime(interval.Start) <= coveredUntil {
+		// For a rule that changes often, the state briefly_exceeded stands for all excesses under a second.
+		isCounted := interval.Period.GetBriefExcessCount() > 0 && e.end-e.start < caphistory.MinLastingExcess
+		if isOfRule && (isSufficient || isCounted) && o.store.getTime(interval.Start) <= coveredUntil {
 			coveredUntil = max(coveredUntil, o.store.getTime(interval.End))
 		}
 	}

@@ -16,6 +16,7 @@ var meterActions = []action{
 	{"stop meter", 6, (*world).stopMeter},
 	{"stop meters amid a takeover", 4, (*world).stopMetersAmidTakeover},
 	{"stop meter and lose a cut", 3, (*world).stopMeterAndLoseCut},
+	{"reset reading", 2, newAdminAction((*world).resetReading)},
 }
 
 // circuitMeter measures the other loads on one fuse.
@@ -81,15 +82,15 @@ func (w *world) stopMetersAmidTakeover(until time.Duration) {
 		m.stoppedUntil = until
 	}
 	w.drawDevice().cutOff(until)
-	w.schedule(w.now+w.drawDuration(0, maxReadingAge), nil, func() { w.deposeController(until) })
-	w.schedule(w.now+w.drawDuration(0, 2*maxReadingAge), nil, func() { w.drawDevice().cutOff(until) })
+	w.schedule(min(w.now+w.drawDuration(0, maxReadingAge), until), nil, func() { w.deposeController(until) })
+	w.schedule(min(w.now+w.drawDuration(0, 2*maxReadingAge), until), nil, func() { w.drawDevice().cutOff(until) })
 }
 
 // stopMeterAndLoseCut cuts chargers off around the time at which one reading becomes stale.
 func (w *world) stopMeterAndLoseCut(until time.Duration) {
 	w.stopMeter(until)
 	for range 2 {
-		w.schedule(w.now+w.drawDuration(7*time.Second, maxReadingAge), nil, func() { w.drawDevice().cutOff(until) })
+		w.schedule(min(w.now+w.drawDuration(7*time.Second, maxReadingAge), until), nil, func() { w.drawDevice().cutOff(until) })
 	}
 }
 
@@ -109,7 +110,19 @@ func (w *world) sendReading(m *circuitMeter) {
 		latest.lastSavedAt = w.now
 	default:
 		m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{state, revision, w.now}})
-		w.oracle.markSitePending(m.depotIndex)
+		if w.oracle.markSitePending(m.depotIndex); slices.Max(m.amps[:]) > w.computeMaxBaseLoad()[m.depotIndex][m.circuitIndex][0] {
+			w.oracle.allowWithdrawal(w.now)
+		}
+	}
+}
+
+// resetReading is refused unless the meter has stopped.
+func (w *world) resetReading() {
+	m := drawOne(w.scheduler, w.meters...)
+	reset := &wire.Reading{DepotId: depotIDs[m.depotIndex], CircuitId: circuitIDs[m.circuitIndex], IsStale: true}
+	w.logf(label("admin"), "resets the reading of %s/%s", reset.DepotId, reset.CircuitId)
+	if w.store.commitWrite(&wire.Write{Change: &wire.Write_Reading{Reading: reset}}) != 0 {
+		w.recordStaleReading(m, phaseAmps{})
 	}
 }
 

@@ -74,10 +74,10 @@ type oracle struct {
 	// pendingAt is the latest time at which a cap on each fuse was not known to hold, and
 	// safetyPendingAt the same for ratings and safety caps.
 	pendingAt, safetyPendingAt circuitTimes
-	// drainingAt is the latest time at which any charger was draining.
-	drainingAt time.Duration
-	excesses   []*excess
-	violation  *Violation
+	// mayWithdrawUntil is the time of the latest event for which an owner may withdraw an earlier report of secured.
+	mayWithdrawUntil time.Duration
+	excesses         []*excess
+	violation        *Violation
 }
 
 // observation is the oracle's knowledge of one device.
@@ -87,7 +87,9 @@ type observation struct {
 	exposureAmps int32
 	// grants holds every grant that was sent and that the device might still put
 	// in force, whether or not the network has lost it.
-	grants []*chargerpb.Grant
+	grants        []*chargerpb.Grant
+	latestGrant   *chargerpb.Grant
+	latestGrantAt time.Duration
 	// reportedEpoch and reportedSequence are from the boot's newest Status.
 	reportedEpoch, reportedSequence uint64
 	// lastStatusAt is when the latest Status that was not lost was sent.
@@ -98,12 +100,15 @@ type observation struct {
 	// mustKeepCharging and mustKeepLease are set while a story leaves no reason for a stop or an expiry.
 	mustKeepCharging, mustKeepLease bool
 	states                          timeline[deviceState]
-	// limit is the one in force.
-	limit charger.Limit
+	// limit is the one in force, and loweredClock the device's clock when that last fell.
+	loweredClock int64
+	limit        charger.Limit
 	// longestAnswerTime covers earlier boots, which the owner's estimate may still include.
 	longestAnswerTime time.Duration
 	// pauseCheckedAt is the latest time at which the device was not paused, or was for a reason.
 	pauseCheckedAt time.Duration
+	// isStoppedOnArrival is set from a stop that no owner could avoid until the next restart.
+	isStoppedOnArrival bool
 	// overdrawAmps is the device's maximum while the store knows that it ignores its limits.
 	overdrawAmps int32
 }
@@ -112,6 +117,9 @@ func (o *oracle) reportViolation(property Property, format string, arguments ...
 	isSafety := property == PropertyCaps || property == PropertyOrder || property == PropertyLease
 	if o.violation == nil && (isSafety || !o.options.ChecksSafetyOnly) {
 		o.violation = &Violation{o.options.Seed, o.now, property, fmt.Sprintf(format, arguments...), o.Features}
+		if o.isTracing() && property != PropertyNoPanic {
+			o.logReports()
+		}
 		o.logf(label("oracle"), "%s is violated", property)
 		o.trace = nil
 	}
@@ -120,14 +128,19 @@ func (o *oracle) reportViolation(property Property, format string, arguments ...
 func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
 	o.statistics.GrantCount++
 	seen := &d.observation
+	// No Status that the owner has seen shows the expiry or the step which this grant may undo.
+	isRenewal := grant.LimitAmps <= seen.latestGrant.GetLimitAmps() && grant.SeenClock < seen.loweredClock
+	if seen.latestGrant != grant {
+		seen.latestGrant, seen.latestGrantAt = grant, o.now
+	}
 	if d.logic == nil {
-		seen.grants = append(seen.grants, grant)
 		o.checkStationGrant(d, grant)
+		seen.grants = append(seen.grants, grant)
 	} else {
 		o.updateExposure(d)
 		previousAmps := seen.exposureAmps
 		seen.grants = append(seen.grants, grant)
-		if o.updateExposure(d); seen.exposureAmps > previousAmps {
+		if o.updateExposure(d); seen.exposureAmps > previousAmps && !isRenewal {
 			o.checkRaise(d, grant)
 		}
 	}
@@ -165,8 +178,10 @@ func (o *oracle) observeLimit(d *device, limit charger.Limit) {
 		o.reportViolation(PropertyOrder, "%v applied rule version %d after %d", d, limit.RuleVersion, d.observation.ruleVersion)
 	}
 	d.observation.ruleVersion = max(d.observation.ruleVersion, limit.RuleVersion)
-	if previous := d.observation.limit; previous.ExpiresAt != 0 && limit.ExpiresAt == 0 && limit.ActiveAmps < previous.ActiveAmps {
-		o.checkExpiry(d)
+	if previous := d.observation.limit; limit.ActiveAmps < previous.ActiveAmps {
+		if d.observation.loweredClock = d.readClock(); previous.ExpiresAt != 0 && limit.ExpiresAt == 0 {
+			o.checkExpiry(d)
+		}
 	}
 	d.observation.limit = limit
 }
@@ -192,19 +207,19 @@ func (o *oracle) checkSafety() {
 		state := s.charger.GetState()
 		o.recordState(s.device, state.LimitAmps, state.FallbackAmps, s.charger.Fault == ocppcharger.NoFault)
 	}
-	for _, d := range o.devices {
-		o.checkPause(d)
-	}
 	var sums circuitAmps
 	for _, d := range o.listAllDevices() {
 		if sums.add(d.observation.placement, o.observeOverdraw(d)); d.slot.isDraining {
-			o.drainingAt = o.now
+			// It may count on any fuse (S13).
+			o.allowWithdrawal(o.now)
+			for depotIndex := range o.site.depots {
+				o.markSitePending(depotIndex)
+			}
 		}
-	}
-	for depotIndex := range o.site.depots {
-		if o.drainingAt == o.now { // It may count on any fuse (S13).
-			o.markSitePending(depotIndex)
+		if d.slot.record.GetStepDelayMs() > 0 {
+			o.allowWithdrawal(o.now)
 		}
+		o.checkPause(d)
 	}
 	baseLoad := o.computePresentBaseLoad()
 	for _, c := range o.caps {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ func (w *world) ignoreLimits(until time.Duration) {
 func (d *device) startOverdraw(until time.Duration) {
 	d.logf(d, "ignores its limits")
 	d.isOverdrawing, d.slot.hasOverdrawn = true, true
+	d.oracle.allowWithdrawal(math.MaxInt64)
 	d.schedule(until, nil, func() { d.isOverdrawing = false })
 }
 

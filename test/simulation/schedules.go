@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
@@ -23,7 +24,8 @@ type capSchedule struct {
 // securedWindow is a time in which a cap must hold, by the store's clock.
 type securedWindow struct {
 	startMicros, endMicros int64
-	reportedAt             time.Duration
+	// confirmedAt is the time of the reporter's latest confirmation.
+	confirmedAt time.Duration
 	// startsAt is the latest true time that startMicros has denoted since the report. A charger that is cut off steps no sooner.
 	startsAt time.Duration
 }
@@ -170,19 +172,20 @@ func (o *oracle) isStoreInPhase(p *promise) bool {
 	return clock >= p.phaseStartMicros && clock < p.nextChangeMicros
 }
 
-func (o *oracle) recordSecured(p *promise, reporter fmt.Stringer, revision uint64) {
+func (o *oracle) recordSecured(p *promise, reporter fmt.Stringer, revision uint64, confirmedAt time.Duration) {
 	o.logf(reporter, "reports %s secured at %d A", p.name, p.savedAmps)
 	startMicros := p.nextChangeMicros
-	p.secured, p.reportedRevision = &securedWindow{startMicros, findNextChange(p.rule, startMicros), o.now, o.store.getTime(startMicros)}, revision
+	p.secured, p.reportedRevision = &securedWindow{startMicros, findNextChange(p.rule, startMicros), confirmedAt, o.store.getTime(startMicros)}, revision
 }
 
-// mustStaySecured is false after an event that makes an owner unsure of the chargers' steps or wires.
-func (o *oracle) mustStaySecured(window *securedWindow) bool {
-	return !o.store.hasClockJumped && o.drainingAt < window.reportedAt
+// allowWithdrawal lets owners take back what they have reported as secured without a confirmation after until. It must still hold.
+func (o *oracle) allowWithdrawal(until time.Duration) {
+	o.mayWithdrawUntil = max(o.mayWithdrawUntil, until)
 }
 
 // observeClockJump keeps what was secured. It still holds from its start by the slower of the two clocks.
 func (o *oracle) observeClockJump() {
+	o.allowWithdrawal(math.MaxInt64)
 	for p := range o.listPromises {
 		if p.isScheduled() {
 			p.nextChangeMicros = 0

@@ -36,11 +36,9 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 		return
 	}
 	wasBelowMinimum := func(s *deviceState) bool { return s.limitAmps > 0 && s.isPaused() }
-	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), wasBelowMinimum) || o.mayPause(d, o.now, false) {
+	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), wasBelowMinimum) ||
+		o.mayPause(d, o.now, false) || d.lacksSteps && o.observeStopOnArrival(d) {
 		return
-	}
-	if seen.hadState(d.findOldestInput(o.now), func(s *deviceState) bool { return s.demand.MaxAmps == 0 }) {
-		o.reportViolation(PropertyNoStop, "%v stops a vehicle that has just arrived, although there is room for its minimum of %d A", d, lowerAmps)
 	}
 	o.reportViolation(PropertyNoStop, "%v stops its vehicle, although there is room for its minimum of %d A:%s", d, lowerAmps, o.formatExposures())
 }
@@ -48,19 +46,32 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 // checkStationGrant judges an OCPP charger's stop when it is sent, since a reboot or a step of its clock stops it too.
 func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	state := d.observation.getState()
-	if grant.LimitAmps == 0 && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) {
+	isNewStop := grant.LimitAmps == 0 && !slices.Contains(d.observation.grants, grant)
+	if isNewStop && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
+}
+
+// observeStopOnArrival reports whether the vehicle may have arrived while its standby current was being
+// withdrawn. Old firmware and OCPP chargers cannot discard that grant, so checkPause requires a prompt restart instead.
+func (o *oracle) observeStopOnArrival(d *device) bool {
+	d.observation.isStoppedOnArrival = d.observation.hadState(d.findOldestInput(o.now), func(s *deviceState) bool { return s.demand.MaxAmps == 0 })
+	return d.observation.isStoppedOnArrival
 }
 
 // checkPause runs after every event, and requires that a pause ends once its reason has.
 func (o *oracle) checkPause(d *device) {
 	seen := &d.observation
-	if state := seen.getState(); !state.isPaused() || !state.isReachable || o.store.isUnconfirmed {
+	// An OCPP charger also pauses by itself, while its clock is unset.
+	if state := seen.getState(); !state.isPaused() || !state.isReachable || o.store.isUnconfirmed || d.logic == nil && !seen.isStoppedOnArrival {
 		seen.pauseCheckedAt = o.now
 		return
 	}
-	if o.now-seen.pauseCheckedAt < 2*charger.StatusPeriod+d.slot.minPause+slowAnswerCount*(o.longestResponse+o.maxRoundTrip) {
+	timeout := 2*charger.StatusPeriod + slowAnswerCount*(o.longestResponse+o.maxRoundTrip)
+	if !seen.isStoppedOnArrival {
+		timeout += d.slot.minPause
+	}
+	if o.now-seen.pauseCheckedAt < timeout {
 		return
 	}
 	if !o.mayPause(d, seen.pauseCheckedAt, true) {
@@ -81,6 +92,9 @@ func (o *oracle) checkExpiry(d *device) {
 func (o *oracle) mayLoseLease(d *device) bool {
 	seen, start := &d.observation, o.now-maxLease
 	takeoverCount, answerTime := len(seen.listTakeovers(start)), seen.longestAnswerTime
+	if d.lacksSteps && o.HasMeters && !o.isSitePrompt {
+		return true // Its lease ends with a reading, and the simulated timers are too coarse for the last second before.
+	}
 	return seen.hadState(start, (*deviceState).isUnreachable) || seen.hadState(start, (*deviceState).isUnserved) ||
 		takeoverCount > 0 && answerTime > maxTakeoverAnswerTime || takeoverCount > 1 && answerTime > maxRestartAnswerTime
 }
@@ -194,7 +208,7 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		if mayBeFixed {
 			addFixed(state.fallbackAmps)
 			if index == len(states)-1 || states[index+1].since > p.start-p.getLongestHold(d) {
-				addFixed(state.exposureAmps, state.limitAmps)
+				addFixed(state.exposureAmps, state.limitAmps, state.grantedAmps)
 			}
 		}
 		if countsCeilings {

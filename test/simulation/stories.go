@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -74,7 +75,9 @@ func (w *world) protectVehicles(maxAnswerTime time.Duration) {
 		// Firmware without steps drops to its fallback when a reading ends.
 		d.observation.mustKeepCharging = d.observation.mustKeepLease && d.demand.MaxAmps > 0 && d.commandAmps > 0 && (!d.lacksSteps || !w.HasMeters)
 	}
-	w.exemptVehiclesWithoutShare()
+	if w.exemptVehiclesWithoutShare(); w.boundaryAt != 0 {
+		w.schedule(w.boundaryAt-w.getStepLead(), nil, w.allowStops)
+	}
 }
 
 // exemptVehiclesWithoutShare follows a change of the rules or the demands.
@@ -201,6 +204,10 @@ func (w *world) cutOffUnderSecuredCap() (amps int32, end time.Duration) {
 func (w *world) runLowerCapAheadOfSecuredOne() {
 	amps, end := w.cutOffUnderSecuredCap()
 	w.scheduleFleetCap("earlier", w.random.Int32N(amps+1), w.drawDuration(time.Second, 3*time.Second))
+	for index := range drawOne(w.scheduler, 0, 0, 6) { // A record has fewer steps than these caps have starts.
+		w.scheduleFleetCap(fmt.Sprint("further-", index), amps+int32(12-3*index), w.drawLogDuration(time.Second, time.Hour))
+		w.runUntil(min(w.now+w.drawLogDuration(time.Millisecond, time.Second), end))
+	}
 	w.runUntil(end)
 }
 

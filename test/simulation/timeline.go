@@ -36,6 +36,8 @@ type deviceState struct {
 	demand                                charger.Demand
 	placement                             placement
 	limitAmps, exposureAmps, fallbackAmps int32
+	// grantedAmps is what the latest grant allows. Its owner may not know that a reboot has voided it.
+	grantedAmps int32
 	// uncontrolledAmps is the hardware maximum of a device that does not follow its limit, and otherwise 0.
 	uncontrolledAmps                      int32
 	limitCeilingAmps, fallbackCeilingAmps int32
@@ -51,10 +53,16 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 		limitCeilingAmps: d.slot.record.GetLimitCeilingAmps(), fallbackCeilingAmps: d.slot.record.GetFallbackCeilingAmps(),
 		epoch: d.slot.epoch, isActive: d.isActive(), isDraining: d.slot.isDraining, isReachable: acceptsGrants && d.isReachable(),
 	}
+	if state.grantedAmps = d.observation.latestGrant.GetLimitAmps(); o.now-d.observation.latestGrantAt > o.getLongestHold(d) {
+		state.grantedAmps = d.observation.latestGrant.GetFallbackAmps()
+	}
 	if d.isOverdrawing {
 		state.uncontrolledAmps = d.slot.maxAmps
 	}
 	if states := &d.observation.states; len(*states) == 0 || *d.observation.getState() != state {
+		if len(*states) > 0 && (state.limitAmps > d.observation.getState().limitAmps || !state.isReachable) {
+			d.observation.isStoppedOnArrival = false
+		}
 		*states = append(*states, timelineEntry[deviceState]{o.now, state})
 	}
 }
@@ -87,6 +95,9 @@ func (d *device) isReachable() bool {
 	owner, now := d.slot.owner, d.now
 	if owner == nil || d.connection == nil || d.uplink.isDisruptive(now) || d.downlink.isDisruptive(now) {
 		return false
+	}
+	if c := d.connection.ocpp; c != nil && max(c.toGatewayAt, c.toStationAt) > now+d.maxRoundTrip {
+		return false // An earlier impairment still holds the stream up.
 	}
 	return owner.isServing() && d.connection.gateway.isRelayingTo(owner) && (d.standby == nil || d.standby.gateway.isRelayingTo(owner))
 }

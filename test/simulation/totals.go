@@ -33,6 +33,7 @@ type total struct {
 	excesses   [maxDepotCount]*excess
 	// polledCommitCount is the store's count when the status was last read.
 	polledCommitCount int
+	loggedBudgets     string
 }
 
 func getTotalAmps(rule *wire.Rule) int32 {
@@ -136,7 +137,18 @@ func (o *oracle) pollTotal(t *total) {
 		t.enforcedAmps, t.reportedRevision = t.savedAmps, t.rule.Version
 		o.statistics.EnforcedTotalCount++
 	case !t.isActive && status.GetIsSecured():
-		o.recordSecured(&t.promise, o.store, t.rule.Version)
+		o.recordSecured(&t.promise, o.store, t.rule.Version, o.now)
+	}
+}
+
+func (o *oracle) logBudgets(t *total) {
+	text := ""
+	for _, b := range o.store.readTotal(t.rule.Id).GetBudgets() {
+		text += fmt.Sprintf(" [%s: %d A, held %d A, fixed %d A]", b.DepotId, b.Amps, b.HeldAmps, b.FixedAmps)
+	}
+	if text != t.loggedBudgets {
+		o.logf(o.store, "divides %s of %d A:%s", t.name, t.savedAmps, text)
+		t.loggedBudgets = text
 	}
 }
 
@@ -159,11 +171,14 @@ func getRootLoad(depotIndex int, sums, baseLoad *circuitAmps) (highest int32) {
 
 // checkTotal is checkCap for a total.
 func (o *oracle) checkTotal(t *total, sums, baseLoad *circuitAmps) {
-	o.pollTotal(t)
+	if o.pollTotal(t); o.isTracing() {
+		o.logBudgets(t)
+	}
 	loadAmps := t.sumSites(sums, baseLoad)
 	for index, isCovered := range t.coversSite {
 		if isCovered {
 			t.excesses[index] = o.observeExcess(t.excesses[index], &t.promise, o.site.ids[index].depot, loadAmps)
+			o.observeLoad(&t.promise, index, 0, loadAmps)
 		}
 	}
 	if exposureAmps := t.sumSites(sums, &noBaseLoad); loadAmps > t.enforcedAmps && exposureAmps > 0 {
