@@ -13,14 +13,25 @@ import (
 
 // demandModel computes what a depot asks of the totals, for reports and for previews.
 type demandModel struct {
-	planner *planner
+	layout  *layout.Layout
 	demands []allocator.Demand
 	// fixed has the current of each silent charger, and allocator.NotFixed for the others.
 	fixed []unit.Amps
 }
 
 func (r *Reconciler) newDemandModel() demandModel {
-	return demandModel{r.planner, r.demands, r.listSilentAmps((*ledger.Account).GetSteppedExposure)}
+	m := demandModel{r.layout, slices.Clone(r.demands), r.listSilentAmps((*ledger.Account).GetSteppedExposure)}
+	for index := range r.chargers {
+		// A budget causes pauses and increase intervals. If those lowered the demand, it would move back and forth for ever.
+		if c := &r.chargers[index]; c.demandLimit.Remaining > 0 {
+			m.demands[index] = c.progress.Demand
+		}
+		// An inherited ceiling of 10 A for a limit of 6 A must not push a running neighbour out of the demand.
+		if r.isFrozen && m.fixed[index] != allocator.NotFixed && r.ledger.GetAccount(index).IsEstimate() {
+			m.fixed[index] = r.getKeptLimit(index)
+		}
+	}
+	return m
 }
 
 func (r *Reconciler) listSilentAmps(getAmps func(*ledger.Account) unit.Amps) []unit.Amps {
@@ -35,7 +46,7 @@ func (r *Reconciler) listSilentAmps(getAmps func(*ledger.Account) unit.Amps) []u
 
 // sumChargers returns the root's current if each charger that is not silent draws getAmps.
 func (m demandModel) sumChargers(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
-	depot := m.planner.layout
+	depot := m.layout
 	sums := slices.Clone(baseLoad)
 	for index, amps := range m.fixed {
 		if amps == allocator.NotFixed {
@@ -54,17 +65,17 @@ func (m demandModel) sumFixed(baseLoad layout.Counters) unit.Amps {
 }
 
 // computeDemand allocates as if the depot had no budgets.
-func (m demandModel) computeDemand(budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
-	depot, limits, targets := m.planner.layout, budgeted.Clone(), make([]unit.Amps, len(m.demands))
+func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
+	depot, limits, targets := m.layout, budgeted.Clone(), make([]unit.Amps, len(m.demands))
 	limits.Apply(nil, budgetIDs)
-	m.planner.allocator.Allocate(&limits.Limits, m.demands, m.fixed, targets)
+	scratch.Allocate(&limits.Limits, m.demands, m.fixed, targets)
 
-	fixedAmps := m.sumFixed(limits.BaseLoad)
+	fixedAmps := m.sumFixed(limits.WorstBaseLoad)
 	// The store adds the demand to the worst-case base load. The depot could not use a budget above its cap.
 	capAmps, _ := limits.GetCaps(depot.GetFirstCounter(depot.Root))
-	usableAmps := max(capAmps-m.sumFixed(limits.WorstBaseLoad), 0)
+	usableAmps := max(capAmps-fixedAmps, 0)
 	sumBesideFixed := func(getAmps func(index int) unit.Amps) int32 {
-		return int32(min(m.sumChargers(limits.BaseLoad, getAmps)-fixedAmps, usableAmps))
+		return int32(min(m.sumChargers(limits.WorstBaseLoad, getAmps)-fixedAmps, usableAmps))
 	}
 	demand := &wire.DepotDemand{
 		StandbyAmps:  sumBesideFixed(func(index int) unit.Amps { return targets[index] }),
@@ -80,7 +91,7 @@ func (m demandModel) computeDemand(budgeted *policy.Policy, budgetIDs []string) 
 		if m.demands[index].MaxAmps == 0 || targets[index] == 0 {
 			return 0
 		}
-		lowerAmps := m.planner.getLowerAmps(index)
+		lowerAmps := m.demands[index].GetLowerAmps(depot.Chargers[index].MinAmps)
 		demand.AddVehicle(int32(lowerAmps), m.demands[index].EnergyWh)
 		// Admission gives each vehicle its floor before it admits the next.
 		return min(max(lowerAmps, limits.Chargers[index].FloorAmps), targets[index])

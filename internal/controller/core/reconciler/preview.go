@@ -3,6 +3,8 @@ package reconciler
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
@@ -32,8 +34,8 @@ func (s *Snapshot) Preview(change *wire.DepotPreview, wide *policy.WideRules) []
 func (s *Snapshot) PreviewDemand(change *wire.DepotPreview, wide *policy.WideRules) *wire.DemandPreview {
 	preview := &wire.DemandPreview{DepotId: s.summary.DepotId}
 	if s.layout.Root != layout.NoCircuit {
-		model, limits := demandModel{newPlanner(s.layout, s.demands, s.isFast), s.demands, s.silentAmps}, s.previewPolicy(change, wide)
-		preview.Demand, preview.FixedAmps = model.computeDemand(limits, s.budgetIDs), int32(model.sumFixed(limits.WorstBaseLoad))
+		model, limits := s.demandModel, s.previewPolicy(change, wide)
+		preview.Demand, preview.FixedAmps = model.computeDemand(allocator.New(s.layout), limits, s.budgetIDs), int32(model.sumFixed(limits.WorstBaseLoad))
 	}
 	return preview
 }

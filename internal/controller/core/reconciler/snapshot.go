@@ -22,13 +22,12 @@ type Snapshot struct {
 	timeZone      string
 	isUnconfirmed bool
 
-	chargers []chargerView
-	demands  []allocator.Demand
-	isFast   []bool
-	loads    []load
-	// silentAmps and budgetIDs are the inputs of a demandModel.
-	silentAmps []unit.Amps
-	budgetIDs  []string
+	chargers    []chargerView
+	demands     []allocator.Demand
+	isFast      []bool
+	loads       []load
+	demandModel demandModel
+	budgetIDs   []string
 
 	scheduled schedule.Rules
 	calendar  schedule.Calendar
@@ -64,7 +63,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 		demands:       slices.Clone(r.demands),
 		isFast:        slices.Clone(r.isFast),
 		loads:         r.appendLoads(make([]load, 0, len(r.chargers))),
-		silentAmps:    r.newDemandModel().fixed,
+		demandModel:   r.newDemandModel(),
 		budgetIDs:     slices.Clone(r.totals.budgetIDs),
 		scheduled:     r.schedule.rules.Clone(),
 		calendar:      r.schedule.calendar,

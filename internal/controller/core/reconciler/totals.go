@@ -108,7 +108,7 @@ func (r *Reconciler) reportBudgets(now unit.Instant, raisedSince unit.StoreTime)
 		return
 	}
 	if t.demand == nil || t.demandRevision != r.shared.Revision {
-		t.demand, t.demandRevision = r.newDemandModel().computeDemand(r.policy, t.budgetIDs), r.shared.Revision
+		t.demand, t.demandRevision = r.newDemandModel().computeDemand(r.planner.allocator, r.policy, t.budgetIDs), r.shared.Revision
 	}
 	report := &wire.BudgetReport{Demand: t.demand}
 	for _, id := range t.budgetIDs {

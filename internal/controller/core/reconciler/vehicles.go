@@ -30,7 +30,10 @@ func (r *Reconciler) inheritPauses() {
 		if v == nil {
 			continue
 		}
-		v.PausedUntil = max(v.PausedUntil, min(r.clock.GetEarliest(stored.PausedUntil), confirmedAt.Add(config.MinPause)))
+		// A charger that was moved runs again at once, although its record keeps the pause that the drain began.
+		if stored.TargetAmps == 0 {
+			v.PausedUntil = max(v.PausedUntil, min(r.clock.GetEarliest(stored.PausedUntil), confirmedAt.Add(config.MinPause)))
+		}
 		v.PacedUntil = min(r.clock.GetEarliest(stored.PacedUntil), confirmedAt.Add(config.MinIncreaseInterval))
 		v.GrantedAmps = r.chargers[index].progress.GrantedAmps
 		r.observeVehicle(confirmedAt, index)
