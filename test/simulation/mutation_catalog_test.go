@@ -1,40 +1,49 @@
 package simulation
 
 const (
-	chargerFile      = "pkg/charger/charger.go"
-	protocolFile     = "pkg/charger/protocol.go"
-	ledgerFile       = "internal/controller/core/ledger/ledger.go"
-	reservationFile  = "internal/controller/core/ledger/reservation.go"
-	authorityFile    = "internal/controller/core/authority/authority.go"
-	bindingFile      = "internal/controller/core/authority/binding.go"
-	clockFile        = "internal/controller/core/authority/clock.go"
-	grantFile        = "internal/controller/core/authority/grant.go"
-	enforcementFile  = "internal/controller/core/authority/enforcement.go"
-	evidenceFile     = "internal/controller/core/authority/evidence.go"
-	horizonsFile     = "internal/controller/core/authority/horizons.go"
-	recordFile       = "internal/controller/core/authority/record.go"
-	termsFile        = "pkg/charger/terms.go"
-	layoutFile       = "internal/controller/core/layout/layout.go"
-	deliveryFile     = "internal/controller/core/delivery/delivery.go"
-	targetsFile      = "internal/controller/core/reconciler/targets.go"
-	writerFile       = "internal/controller/core/authority/writer.go"
-	anchorsFile      = "internal/controller/core/delivery/anchors.go"
-	nativeFile       = "internal/controller/core/delivery/native.go"
-	nativeGrantsFile = "internal/controller/core/delivery/native_grants.go"
-	progressFile     = "internal/controller/core/delivery/progress.go"
-	serveFile        = "internal/controller/core/reconciler/grants.go"
-	controllersFile  = "internal/store/core/state/controllers.go"
-	depotFile        = "internal/store/core/state/depot.go"
-	drainFile        = "internal/store/core/state/drain.go"
-	displacementFile = "internal/store/core/state/displacement.go"
-	foreignFile      = "internal/store/core/state/foreign.go"
-	effectsFile      = "internal/store/core/state/effects.go"
-	recoveryFile     = "internal/store/core/state/recovery.go"
-	totalsFile       = "internal/store/core/state/totals.go"
-	totalsDivideFile = "internal/store/core/state/totals_divide.go"
-	totalsReadFile   = "internal/store/core/state/totals_read.go"
-	budgetReportFile = "internal/controller/core/reconciler/totals.go"
-	generationFile   = "internal/store/core/state/generation.go"
+	epochFile         = "internal/controller/core/authority/authority.go"
+	sharesFile        = "internal/controller/core/authority/readings.go"
+	excessFile        = "internal/controller/core/ledger/excess.go"
+	nativeStepsFile   = "internal/controller/core/delivery/native_steps.go"
+	scheduledCapsFile = "internal/controller/core/schedule/caps.go"
+	chargersFile      = "internal/controller/core/reconciler/chargers.go"
+	plannerFile       = "internal/controller/core/reconciler/planner.go"
+	historyFile       = "internal/controller/core/reconciler/excess.go"
+	measurementFile   = "internal/controller/core/reconciler/measurement.go"
+	sumCeilingsFile   = "internal/store/core/state/sumceilings.go"
+	chargerFile       = "pkg/charger/charger.go"
+	protocolFile      = "pkg/charger/protocol.go"
+	ledgerFile        = "internal/controller/core/ledger/ledger.go"
+	authorityFile     = "internal/controller/core/authority/charger.go"
+	bindingFile       = "internal/controller/core/authority/binding.go"
+	clockFile         = "internal/controller/core/storeclock/clock.go"
+	grantFile         = "internal/controller/core/authority/grant.go"
+	enforcementFile   = "internal/controller/core/authority/enforcement.go"
+	evidenceFile      = "internal/controller/core/authority/evidence.go"
+	horizonsFile      = "internal/controller/core/authority/horizons.go"
+	recordFile        = "internal/controller/core/authority/record.go"
+	termsFile         = "pkg/charger/terms.go"
+	layoutFile        = "internal/controller/core/layout/layout.go"
+	deliveryFile      = "internal/controller/core/delivery/delivery.go"
+	targetsFile       = "internal/controller/core/reconciler/targets.go"
+	writerFile        = "internal/controller/core/authority/writer.go"
+	anchorsFile       = "internal/controller/core/delivery/anchors.go"
+	nativeFile        = "internal/controller/core/delivery/native.go"
+	nativeGrantsFile  = "internal/controller/core/delivery/native_grants.go"
+	progressFile      = "internal/controller/core/delivery/progress.go"
+	serveFile         = "internal/controller/core/reconciler/grants.go"
+	controllersFile   = "internal/store/core/state/controllers.go"
+	depotFile         = "internal/store/core/state/depot.go"
+	drainFile         = "internal/store/core/state/drain.go"
+	displacementFile  = "internal/store/core/state/displacement.go"
+	foreignFile       = "internal/store/core/state/foreign.go"
+	effectsFile       = "internal/store/core/state/effects.go"
+	recoveryFile      = "internal/store/core/state/recovery.go"
+	totalsFile        = "internal/store/core/state/totals.go"
+	totalsDivideFile  = "internal/store/core/state/totals_divide.go"
+	totalsReadFile    = "internal/store/core/state/totals_read.go"
+	budgetReportFile  = "internal/controller/core/reconciler/totals.go"
+	generationFile    = "internal/store/core/state/generation.go"
 )
 
 // removeAssertions lets a mutation reach the chargers, which the authority would otherwise prevent.
@@ -62,7 +71,7 @@ var mutations = []mutation{
 		{chargerFile, "c.persistent.BootID, c.inForce.Limit)", "c.persistent.BootID, c.predictTerms(now+c.applyDelayMicros).Limit)"},
 	}},
 	{"S3 fallback exceeds the limit", []edit{
-		{grantFile, "(index), limitAmps, usable.fallbackAmps)", "(index))"},
+		{grantFile, "c.getHighestFallback(), limitAmps, c.usable.FallbackAmps, ", "c.getHighestFallback(), "},
 		{chargerFile, " && grant.FallbackAmps <= grant.LimitAmps", ""},
 		removeAssertions,
 	}},
@@ -70,16 +79,16 @@ var mutations = []mutation{
 		{chargerFile, "c.persistent.FallbackAmps != bootAmps", "c.persistent.FallbackAmps < bootAmps"},
 	}},
 	{"S4 cut is counted when it is sent", []edit{
-		{grantFile, "a.ledger.Reserve(index, grant)", "a.ledger.Supersede(index, c.sequence, unit.DistantPast); a.ledger.Reserve(index, grant)"},
+		{grantFile, "\tc.grantedAmps = grant.LimitAmps\n", "\tc.grantedAmps = grant.LimitAmps; c.authority.ledger.Supersede(now, c.index, c.sequence)\n"},
 	}},
 	{"S4 disconnect releases the reservations", []edit{
 		{progressFile, "p.IsConnected = false", "p.IsConnected = false; p.depot.Authority.AcceptReboot(p.heardAt, p.Index, authority.Report{})"},
 	}},
 	{"S4 expiry releases the fallback", []edit{
-		{reservationFile, "r.LimitAmps = r.FallbackAmps\n", "*r = Reservation{}\n"},
+		{ledgerFile, "e.FallbackAmps, false, hasLostLease || !e.isSuperseded()", "0, false, true; e.FallbackAmps = 0"},
 	}},
 	{"S4 current is released before the vehicle has settled", []edit{
-		{evidenceFile, "return now.Add(settle)", "return now"},
+		{ledgerFile, "return now.Add(settle)", "return now"},
 	}},
 	{"S4 settle time has no margin for the owner's drift", []edit{
 		{layoutFile, " * 101 / 100", ""},
@@ -88,30 +97,32 @@ var mutations = []mutation{
 		{deliveryFile, "nativeHold + config.Settle", "nativeHold"},
 	}},
 	{"S5 increase needs no headroom", []edit{
-		{serveFile, "min(targetAmps, r.authority.GetExposure(index)+headroomAmps)", "targetAmps"},
-		{grantFile, "range a.layout.Chargers[index].Counters {\n\t\theadroomAmps", "range []int32{} {\n\t\theadroomAmps"},
+		{serveFile, "min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps)", "targetAmps"},
+		{grantFile, "exposureAmps+a.RequestHeadroom(counter, amps-exposureAmps)", "max(amps, a.RequestHeadroom(counter, amps-exposureAmps))"},
 		removeAssertions,
 	}},
 	{"S5 only the innermost circuit is checked", []edit{
 		{serveFile, "headroomAmps = min(headroomAmps, freeAmps)", "headroomAmps = freeAmps; break"},
-		{grantFile, "-a.ledger.Sums[counter])", "-a.ledger.Sums[counter]); break"},
+		{grantFile, "amps-exposureAmps))", "amps-exposureAmps)); break"},
 		removeAssertions,
+	}},
+	{"S5 grant undoes an unacknowledged cut above a cap", []edit{
+		{grantFile, "(isDiscarded || !slices", "(true || isDiscarded || !slices"},
 	}},
 	{"S6 unconfirmed anchor is used", []edit{
 		{anchorsFile, "case s.newest.receivedAt < confirmedAt:", "case true:"},
 		removeAssertions,
 	}},
 	{"S6 expiry is judged by the current time", []edit{
-		{clockFile, "ExpireLeases() (lowered", "ExpireLeases(now unit.Instant) (lowered"},
-		{clockFile, "a.ledger.Expire(a.clock.ConfirmedAt)", "a.ledger.Expire(now)"},
-		{"internal/controller/core/reconciler/reconciler.go", "ExpireLeases()", "ExpireLeases(now)"},
+		{ledgerFile, "return l.clock.GetConfirmedAt() >= l.nextRelease", "return true"},
+		{ledgerFile, "\tconfirmedAt := l.clock.GetConfirmedAt()", "\tconfirmedAt := now"},
 	}},
 	{"S7 grant exceeds the stored ceiling", []edit{
-		{grantFile, "return usable.limitAmps", "return unit.Unlimited"},
+		{grantFile, "return c.usable.LimitAmps", "return unit.Unlimited"},
 		removeAssertions,
 	}},
 	{"S7 write with an unknown outcome is disregarded", []edit{
-		{writerFile, "r.usable = r.usable.intersect(written)", ""},
+		{writerFile, "c.usable = c.usable.Intersection(written)", ""},
 	}},
 	{"S7 store accepts a lower write number", []edit{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
@@ -120,7 +131,7 @@ var mutations = []mutation{
 		{recoveryFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
 	}},
 	{"S7 lease outlasts the stored hold", []edit{
-		{grantFile, "return heldUntil <= usable.heldUntil ||", "return true || heldUntil <= usable.heldUntil ||"},
+		{grantFile, "return heldUntil <=", "return true || heldUntil <="},
 	}},
 	{"S7 stored hold ends early", []edit{
 		{recordFile, "now.Add(time.Duration(stored.HoldMs) * time.Millisecond)", "now.Add(time.Duration(stored.HoldMs) * time.Millisecond / 2)"},
@@ -128,20 +139,24 @@ var mutations = []mutation{
 	{"S7 store accepts a write for an earlier layout", []edit{
 		{depotFile, "max(write.LayoutRevision, write.Epoch) != d.getLayoutRevision()", "false"},
 	}},
-	{"S8 successor takes rules after the enforced revision for enforced", []edit{
-		{enforcementFile, "rule.Version > assignment.EnforcedRevision || ", ""},
+	{"S7 sum rises above its stored ceiling", []edit{
+		{grantFile, "return min(capAmps, w.usableSums[counter]) -", "return capAmps -"},
+		removeAssertions,
 	}},
-	{"S8 successor takes a rule that started after the enforced revision for enforced", []edit{
-		{enforcementFile, "assignment.ActivationRevision > assignment.EnforcedRevision", "false"},
+	{"S7 restore trusts the sum ceilings of the backup", []edit{
+		{generationFile, "depot.areSumCeilingsOutdated = true", ""},
 	}},
-	{"S8 enforced revision outlasts an edit", []edit{
-		{enforcementFile, "max(assignment.EditRevision, 1)", "1"},
+	{"S7 sum ceiling outlasts a rewiring", []edit{
+		{sumCeilingsFile, "if records[index].record.isDrained() ||", "if true ||"},
 	}},
-	{"S8 enforced revision passes a pending cap", []edit{
-		{enforcementFile, "revision = min(revision, p.heldRevision)", "_ = p"},
+	{"S7 sum ceiling falls to a pending cap", []edit{
+		{writerFile, "max(a.ledger.GetBound(counter), a.policy.Caps[counter])", "a.policy.Caps[counter]"},
+	}},
+	{"S7 sum ceiling outlasts the distrust of a charger", []edit{
+		{enforcementFile, "\t\ta.ledger.SetBound(counter, unit.Unlimited)\n", ""},
 	}},
 	{"S8 ceilings are not inherited", []edit{
-		{authorityFile, "LimitAmps: inherited.limitAmps, FallbackAmps: inherited.fallbackAmps, ", ""},
+		{authorityFile, "Reservation{Profile: r.ceiling,", "Reservation{Profile: ledger.Profile{Steps: r.ceiling.Steps},"},
 	}},
 	{"S8 report from before the fence is accepted", []edit{
 		{nativeFile, "case !isFenced && hasOwnEpoch:", "case !isFenced && status != nil:"},
@@ -196,72 +211,77 @@ var mutations = []mutation{
 		{termsFile, "amps = min(amps, s.maxAmps)", "_ = s"},
 	}},
 	{"S14 no margin for the charger's drift", []edit{
-		{nativeGrantsFile, "return delay - delay/100 - min(delay/100, charger.DriftMargin)", "return delay"},
+		{nativeStepsFile, "return delay - delay/100 - min(delay/100, charger.DriftMargin)", "return delay"},
 	}},
 	{"S14 step is released without a margin for drift", []edit{
-		{nativeGrantsFile, "return delay + delay/99*2 + time.Microsecond", "return delay"},
+		{nativeStepsFile, "return delay + delay/99*2 + time.Microsecond", "return delay"},
 	}},
 	{"S14 step does not allow for the settle time", []edit{
-		{nativeGrantsFile, "step.StartsAt) - settle)", "step.StartsAt))"},
+		{nativeStepsFile, "step.From.Nominal) - settle)", "step.From.Nominal))"},
 	}},
 	{"S14 lease without steps outlasts the start", []edit{
-		{nativeGrantsFile, "grant.ExpiresAt = min(grant.ExpiresAt, clock)", ""},
+		{nativeStepsFile, "grant.ExpiresAt = min(grant.ExpiresAt, clock)", "if step.From.IsAfterReadings { grant.ExpiresAt = min(grant.ExpiresAt, clock) }"},
 	}},
 	{"S14 step ceiling needs no headroom", []edit{
-		{horizonsFile, "if hasStep || !keepsFallback {", "if false && hasStep {"},
+		{horizonsFile, "return max(keptAmps, c.getFreeAmps(h))", "if h.Caps != nil { return unit.Unlimited }; return max(keptAmps, c.getFreeAmps(h))"},
+		removeAssertions,
 	}},
-	{"S14 step ceiling of a charger without steps needs no headroom", []edit{
-		{horizonsFile, "if hasStep || !keepsFallback {", "if _ = hasStep; !keepsFallback {"},
+	{"S14 pending rating replaces a secured cap", []edit{
+		{scheduledCapsFile, "\tcase coverage.Circuit != layout.NoCircuit:\n", "\tcase coverage.Circuit != layout.NoCircuit:\n\t\tb.sumCaps[coverage.Circuit] = min(b.sumCaps[coverage.Circuit], b.layout.Circuits[coverage.Circuit].RatingAmps)\n"},
 	}},
 	{"S14 step ceiling falls before the charger has the step", []edit{
-		{horizonsFile, "max(amps, a.GetExposureAt(index, h.StartsAt))", "amps"},
+		{horizonsFile, "amps = max(amps, min(h.Targets[c.index], allowedAmps))", "amps = min(h.Targets[c.index], allowedAmps)"},
 	}},
 	{"S14 earlier cap replaces the step ceilings of a secured one", []edit{
-		{horizonsFile, "if isBetween && ", "if false && isBetween && "},
+		{horizonsFile, "append(buffer[:0], written.Steps...)", "buffer[:0]"},
+	}},
+	{"S14 cap is secured beside a charger that ignores its limits", []edit{
+		{excessFile, "max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))", "a.ceiling.GetAmpsAt(at, min(earliest, unit.DistantPast))"},
 	}},
 	{"S14 grant exceeds the step ceilings", []edit{
-		{grantFile, "bounds := slices.Clone(a.writer.records[index].usable.steps)", "var bounds []ledger.Step"},
+		{grantFile, "append(buffer[:0], c.usable.Steps...)", "buffer[:0]"},
 		removeAssertions,
 	}},
 	{"S14 step ceilings are not inherited", []edit{
 		{recordFile, "range stored.StepCeilings {", "range stored.StepCeilings[:0] {"},
 	}},
 	{"S14 step is released by the store's clock", []edit{
-		{clockFile, "	return a.ledger.Expire(a.clock.ConfirmedAt)", `for index := range a.chargers {
-			for position, step := range a.ledger.GetLatestSteps(index) {
-				if step.StartsAt <= a.clock.passedTime {
-					a.ledger.GetLatestSteps(index)[position].HeldUntil = a.clock.ConfirmedAt
-					a.ledger.CopyAccount(index, a.ledger, index)
-				}
-			}
-		}
-		return a.ledger.Expire(a.clock.ConfirmedAt)`},
+		{ledgerFile, "e.TakeSteps(Breakpoint{}, confirmedAt)", "e.TakeSteps(Breakpoint{Nominal: l.clock.GetPassedTime()}, confirmedAt)"},
 	}},
 	{"S14 step passes although the store's clock has jumped", []edit{
-		{clockFile, "a.clock.jumpSum + jump,", "a.clock.jumpSum + 0*jump,"},
+		{clockFile, "c.jumpSum + jump,", "c.jumpSum + 0*jump,"},
 	}},
 	{"S15 limit rises before a restore is confirmed", []edit{
-		{grantFile, "headroomAmps < 0 || a.isUnconfirmed", "headroomAmps < 0"},
+		{grantFile, "amps <= keptAmps || a.isUnconfirmed", "amps <= keptAmps"},
 		removeAssertions,
 	}},
 	{"S15 fallback rises before a restore is confirmed", []edit{
-		{grantFile, "min(fallbackAmps, a.ledger.GetStandingFallback(index))", "fallbackAmps + 0"},
+		{grantFile, "min(fallbackAmps, standingAmps)", "fallbackAmps + 0*standingAmps"},
 	}},
 	{"P4 charger that an edit adds gets the depot's epoch", []edit{
-		{authorityFile, " unit.Epoch(a.layoutRevision),\n", " a.epoch,\n"},
-		{evidenceFile, "if c.epoch < epoch && epoch < unit.Epoch(a.layoutRevision) {", "if false {"},
+		{epochFile, "epoch: unit.Epoch(a.layoutRevision),", "epoch: a.epoch,"},
+		{evidenceFile, "c.epoch < epoch && epoch < latest {", "false {"},
 	}},
 	{"P4 hold is not stored", []edit{
-		{recordFile, "result.heldUntil = holdEnd", ""},
+		{recordFile, "r.ceiling.HeldUntil = holdEnd", ""},
 	}},
 	{"P4 slow charger counts as silent", []edit{
-		{"internal/controller/core/reconciler/chargers.go", "case progress.State == delivery.Silent ||", "case progress.State == delivery.Silent || progress.IsSlow() ||"},
+		{chargersFile, "case progress.GetState() == delivery.Silent ||", "case progress.GetState() == delivery.Silent || progress.IsSlow() ||"},
 	}},
 	{"P8 inherited ceiling is a fixed load", []edit{
-		{targetsFile, "!a.IsFenced(index) && !l.isUnderPendingCap", "false"},
+		{targetsFile, "if r.ledger.GetReserved(counter) > r.policy.Caps[counter] {", "if false {"},
 	}},
 	{"P8 vehicle stops to cover for a lagging charger", []edit{
-		{targetsFile, "amps = max(amps, p.getLowerAmps(index, demands))", ""},
+		{plannerFile, "amps = max(amps, p.getLowerAmps(index))", ""},
+	}},
+	{"P1 history ends an excess at an earlier confirmation", []edit{
+		{historyFile, "case e.changedAt < confirmedAt && (", "case ("},
+	}},
+	{"P1 history omits what ended before the rule arrived", []edit{
+		{historyFile, "r.measureRule(rule, period{since: u.since}), u.storeTime, true", "r.measureRule(rule, present), u.storeTime, true"},
+	}},
+	{"P8 withdrawal of standby current stops an arriving vehicle", []edit{
+		{chargerFile, "grant.RequiresIdle &&", "false &&"},
 	}},
 	{"S16 budget rises without free current", []edit{
 		{totalsDivideFile, "addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)", "addedAmps := max(amps-budget.HeldAmps, 0)"},
@@ -274,12 +294,15 @@ var mutations = []mutation{
 		{totalsFile, "usage.Version < budget.RaisedVersion || ", ""},
 	}},
 	{"S16 owner reports a budget that it has only applied", []edit{
-		{budgetReportFile, "max(unit.Amps(*budget.MaxAmps), r.getRootAmps(baseLoad, bounds), r.getWorstCaseHold())", "unit.Amps(*budget.MaxAmps) + 0*bounds[0]"},
+		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))", "if p.from != 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p))) }"},
 	}},
 	{"S16 scheduled budget is free before its steps are confirmed", []edit{
-		{budgetReportFile, "max(usage.HeldAmps, int32(boundAmps))", "usage.HeldAmps + 0*int32(boundAmps)"},
+		{budgetReportFile, "usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))", "if p.from == 0 { usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p))) }"},
 	}},
 	{"S16 total is enforced before every owner has reported", []edit{
-		{totalsReadFile, "if !budget.IsReported() {", "if false {"},
+		{totalsReadFile, "if !budget.HasCurrentReport() {", "if false {"},
+	}},
+	{"S16 total is enforced by a jump past its start", []edit{
+		{totalsReadFile, "budget.HasCurrentReport()", "budget.IsReported()"},
 	}},
 }

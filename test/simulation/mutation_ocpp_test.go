@@ -16,7 +16,7 @@ const (
 // ocppMutations remove the rules of docs/ocpp.md. They run on schedules with OCPP chargers.
 var ocppMutations = []mutation{
 	{"O1 grant goes to a connection whose anchor is not confirmed", []edit{
-		{ocppGrantsFile, "from := o.anchors.confirm(a.GetClock().ConfirmedAt)", "from := o.anchors.newest"},
+		{ocppGrantsFile, "\tfrom := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())\n\tisUsable", "\tfrom := o.anchors.newest\n\tisUsable"},
 		removeAssertions,
 	}},
 	{"O2 rejection acknowledges", []edit{
@@ -35,7 +35,7 @@ var ocppMutations = []mutation{
 		{sessionBootFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},
 	}},
 	{"O5 ceiling passes for the limit in force", []edit{
-		{ocppAuthorityFile, "if amps <= knownAmps {", "if true {"},
+		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.ration.freeAmps))", "limitAmps"},
 	}},
 	{"O5 limit on a dead connection passes for the one in force", []edit{
 		{ocppMachineFile, "o.accepted = nil", ""},

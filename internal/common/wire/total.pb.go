@@ -193,8 +193,8 @@ type BudgetUsage struct {
 	BaseLoadAmps int32 `protobuf:"varint,6,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	// The base load without readings.
 	MaxBaseLoadAmps int32 `protobuf:"varint,7,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
-	// held_amps counts no charger at an unconfirmed ceiling.
-	IsConfirmed bool `protobuf:"varint,8,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// As in a Budget.
+	IsEstimate bool `protobuf:"varint,8,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
 	// If not 0, held_amps rose after this time, by a base load or a charger that is no longer trusted.
 	RaisedUnixMicros int64 `protobuf:"varint,9,opt,name=raised_unix_micros,json=raisedUnixMicros,proto3" json:"raised_unix_micros,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -280,9 +280,9 @@ func (x *BudgetUsage) GetMaxBaseLoadAmps() int32 {
 	return 0
 }
 
-func (x *BudgetUsage) GetIsConfirmed() bool {
+func (x *BudgetUsage) GetIsEstimate() bool {
 	if x != nil {
-		return x.IsConfirmed
+		return x.IsEstimate
 	}
 	return false
 }
@@ -661,7 +661,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfallback_amps\x18\x04 \x01(\x05R\ffallbackAmps\x12*\n" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
-	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xd3\x02\n" +
+	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xd1\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -670,8 +670,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\n" +
 	"fixed_amps\x18\x05 \x01(\x05R\tfixedAmps\x12$\n" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
-	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12!\n" +
-	"\fis_confirmed\x18\b \x01(\bR\visConfirmed\x12,\n" +
+	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12\x1f\n" +
+	"\vis_estimate\x18\b \x01(\bR\n" +
+	"isEstimate\x12,\n" +
 	"\x12raised_unix_micros\x18\t \x01(\x03R\x10raisedUnixMicros\"\xc5\x04\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +

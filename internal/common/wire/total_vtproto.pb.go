@@ -78,7 +78,7 @@ func (m *BudgetUsage) CloneVT() *BudgetUsage {
 	r.FixedAmps = m.FixedAmps
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
-	r.IsConfirmed = m.IsConfirmed
+	r.IsEstimate = m.IsEstimate
 	r.RaisedUnixMicros = m.RaisedUnixMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -297,7 +297,7 @@ func (this *BudgetUsage) EqualVT(that *BudgetUsage) bool {
 	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
 		return false
 	}
-	if this.IsConfirmed != that.IsConfirmed {
+	if this.IsEstimate != that.IsEstimate {
 		return false
 	}
 	if this.RaisedUnixMicros != that.RaisedUnixMicros {
@@ -649,9 +649,9 @@ func (m *BudgetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.IsConfirmed {
+	if m.IsEstimate {
 		i--
-		if m.IsConfirmed {
+		if m.IsEstimate {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1087,7 +1087,7 @@ func (m *BudgetUsage) SizeVT() (n int) {
 	if m.MaxBaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
 	}
-	if m.IsConfirmed {
+	if m.IsEstimate {
 		n += 2
 	}
 	if m.RaisedUnixMicros != 0 {
@@ -1702,7 +1702,7 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEstimate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1719,7 +1719,7 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsConfirmed = bool(v != 0)
+			m.IsEstimate = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaisedUnixMicros", wireType)

@@ -261,10 +261,14 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 	}
 }
 
-// wouldStopForWrite reports whether terms stop a vehicle that may have limitAmps, only because the time of a step
-// ceiling has come before the write that replaces it, as after a jump of the store's clock (P8).
+// wouldStopForWrite reports whether terms stop a running vehicle that may have limitAmps, only because its worst-case
+// share is not stored yet, or because a jump of the store's clock has passed a step ceiling that is being replaced (P8).
 func (p *Progress) wouldStopForWrite(limitAmps unit.Amps, terms *ledger.Profile) bool {
-	return terms.LimitAmps == 0 && min(limitAmps, p.GrantedAmps) > 0 && p.Authority.AwaitsStepCeilings() && !p.Authority.ExceedsSafetyCap()
+	a := p.Authority
+	if terms.LimitAmps > 0 || min(limitAmps, p.GrantedAmps) == 0 || a.GetAccount().GetStandingLimit() == 0 || a.ExceedsSafetyCap() {
+		return false
+	}
+	return a.AwaitsStepCeilings() || a.RoundToMinimum(a.GetWorstCaseShare()) == 0
 }
 
 // requiresIdle reports whether a vehicle that arrives while a grant of limitAmps is on its way

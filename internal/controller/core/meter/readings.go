@@ -17,6 +17,9 @@ const (
 	// expiryLead is the time before its end from which a reading is stale. Chargers then get
 	// their worst-case shares by a grant, before a truncated lease drops one to its fallback.
 	expiryLead = time.Second
+	// renewalLead replaces it if another meter of the depot has gone on reporting. Grants must move to that
+	// meter's reading before the chargers step, which they do early by their margins and their apply delay.
+	renewalLead = 2500 * time.Millisecond
 	// takeoverGrace is how long a new owner waits for a reading that it can date. The
 	// predecessor's grants last that long, and a meter reports several times meanwhile.
 	takeoverGrace = 3 * time.Second
@@ -61,12 +64,14 @@ type Readings struct {
 	byCircuit []Reading
 	// expiredRevision is that of the latest reading that has outlived the retention.
 	expiredRevision uint64
+	// latestEnd is the EndsAt of the newest reading.
+	latestEnd unit.Instant
 }
 
 // SetLayout follows the start of an epoch or an edit.
 func (s *Readings) SetLayout(depot *layout.Layout) {
 	previous := s.byCircuit
-	s.layout, s.byCircuit = depot, nil
+	s.layout, s.byCircuit, s.latestEnd = depot, nil, unit.DistantPast
 	for _, r := range previous {
 		if r.Reading != nil {
 			s.put(r)
@@ -91,7 +96,7 @@ func (s *Readings) put(reading Reading) (isNew bool) {
 		s.byCircuit = make([]Reading, len(s.layout.Circuits)+1)
 	}
 	if isNew = reading.Revision > s.byCircuit[circuit].GetRevision(); isNew {
-		s.byCircuit[circuit] = reading
+		s.byCircuit[circuit], s.latestEnd = reading, max(s.latestEnd, reading.EndsAt)
 	}
 	return isNew
 }
@@ -117,7 +122,7 @@ func (s *Readings) IsEmpty() bool {
 
 // Clone returns an independent set.
 func (s *Readings) Clone() *Readings {
-	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision}
+	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latestEnd}
 }
 
 // SumBaseLoad returns the base load if only the readings that have not reached a state may lower it.
@@ -154,6 +159,9 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		// suspend of the owner, in which its own clock stops.
 		end := min(r.EndsAt, r.getStoreEnd(clock))
 		staleAt, holdEnd := end.Add(-expiryLead), r.receivedAt.Add(Hold)
+		if s.latestEnd.Sub(r.EndsAt) > renewalLead {
+			staleAt = end.Add(-renewalLead)
+		}
 		if r.EndsAt < unit.DistantPast/2 {
 			staleAt = min(r.receivedAt.Add(takeoverGrace), r.getStoreEnd(clock).Add(-expiryLead))
 		}

@@ -156,14 +156,14 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 		model.fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
 	}
 	usage := &wire.BudgetUsage{
-		Version: budget.Version, HeldFromUnixMicros: int64(p.from), FixedAmps: int32(model.sumFixed(r.policy.WorstBaseLoad)), IsConfirmed: true,
+		Version: budget.Version, HeldFromUnixMicros: int64(p.from), FixedAmps: int32(model.sumFixed(r.policy.WorstBaseLoad)),
 		BaseLoadAmps: int32(r.layout.GetHighestPhase(r.policy.BaseLoad, root)), MaxBaseLoadAmps: int32(r.layout.GetHighestPhase(r.policy.WorstBaseLoad, root)),
 	}
 	// No other depot may get what a reading frees, because its grants would not end with that reading.
 	usage.HeldAmps = max(*budget.MaxAmps, usage.MaxBaseLoadAmps)
 	for counter := range r.layout.IterateCounters(root) {
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
-		usage.IsConfirmed = usage.IsConfirmed && !r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
+		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
 	}
 	return usage
 }

@@ -240,19 +240,18 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 		return false
 	}
 	heldAmps := max(usage.HeldAmps, budget.Amps)
-	// A new owner may report its inherited ceilings, though the grants below them have fitted.
+	// In version 2, a new owner reported its inherited ceilings, though the grants below them had fitted.
 	// Only a restore, chargers of another depot on these wires, or a base load can add to them.
-	mayHoldMore := usage.IsConfirmed || budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
+	mayHoldMore := s.IsVersionAtLeast(Version3) || budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
 	// A scheduled budget counted as held from its start, which a jump of the clock may have brought forward.
 	if !mayHoldMore && heldAmps > budget.HeldAmps {
-		mayHoldMore = budget.HeldFromUnixMicros != 0 && s.IsVersionAtLeast(Version3) ||
-			slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
+		mayHoldMore = slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
 	}
 	if !mayHoldMore {
 		addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
 		heldAmps = min(heldAmps, budget.HeldAmps+addedAmps)
 	}
-	isEstimate := !usage.IsConfirmed && !budget.IsScheduled && heldAmps > budget.Amps && s.IsVersionAtLeast(Version3)
+	isEstimate := usage.IsEstimate && heldAmps > budget.Amps
 	hasChanged = heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion || isEstimate != budget.IsEstimate
 	// The first report after a start that a jump has brought forward is about the time from that start.
 	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros)

@@ -90,10 +90,10 @@ func TestLateReportOfTheSameValueReleasesNothing(t *testing.T) {
 	h.requireBudgets(20, 0)
 }
 
-func TestTakeoverKeepsATotalEnforcedButABaseLoadCounts(t *testing.T) {
+func TestTakeoverKeepsATotalEnforcedButARiseCounts(t *testing.T) {
 	h := newTotalHarness(t)
 	h.connectController("a", 2)
-	h.reportUsage("north", 0, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 38, FixedAmps: 38})
+	h.reportUsage("north", 0, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30, FixedAmps: 38})
 	h.requireBudgets(30, 0)
 	require.True(t, h.readTotal().IsEnforced)
 
