@@ -58,3 +58,10 @@ Options that lost:
 
 A key does not help a reading that timed out, was never saved, and arrives after its successor. The call's time orders those. Two hosts' clocks
 may differ, so a reading that seems overtaken may still raise the base load, and is accepted in full once the other is stale.
+
+The first version had two faults, both seen on real processes:
+
+- It refused every call with the key and an *earlier* time. After a refusal for a host whose clock was 60 s ahead, another host's corrected safety cut got 409.
+  The time is now only an identifier there, and each refused call has its own record.
+- The leader's own refusals, such as that of a past `end_time`, never reached the log. The caller corrected the date, and the late copy then passed as a write
+  that only ends the rule, and lifted the safety cap. The leader now proposes its refusal, which also replaced its separate lookup of the key.

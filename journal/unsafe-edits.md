@@ -46,6 +46,9 @@ A list of line voltages (208, 380, 400, 415, 480, 600, 690) would pass a measure
 
 The server cannot tell the CLI of f5d0639 from that of fbd6c88, and rules have no confirmation in the server. Refusing every removal of `max_watts`
 would break `PUT` for all clients. So the guard is narrow: a conditional batch from an earlier Go client, in which a rule loses a later field and keeps none.
+It recognizes such a client by the default `User-Agent` of `net/http`, a key and no call time. That is a guess, so the leader makes the check before it proposes.
+In the state machine, where it was first, every later release would have had to repeat it in a replay. The first release's `rule set` is not covered: it replaces a whole rule,
+and a guard there would refuse the same command of fbd6c88.
 From now on the client refuses to read rules or topology with an unknown field, so no later release needs such a guard.
 
 ## Files as people save them

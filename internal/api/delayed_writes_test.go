@@ -144,3 +144,17 @@ func TestEachTransmissionOfARefusedCallGetsTheReason(t *testing.T) {
 	_, err = f.admin.DeleteRule(t.Context(), "cap", options)
 	assert.NoError(t, err, "a later call may use the key")
 }
+
+func TestRefusalDoesNotBlockItsKeyForAHostWhoseClockIsBehind(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	deleteCap := func(callTime string) int {
+		return f.send("admin", "DELETE /v1/rules/cap", "", "Idempotency-Key: key", "Ampgrant-Call-Time: "+callTime).status
+	}
+	require.Equal(t, http.StatusNotFound, deleteCap("200"))
+	require.Equal(t, http.StatusNotFound, deleteCap("300"))
+	f.putRule("cap", northCap)
+	assert.Equal(t, http.StatusConflict, deleteCap("200"))
+	assert.Equal(t, http.StatusConflict, deleteCap("300"))
+	assert.Equal(t, http.StatusOK, deleteCap("100"))
+}

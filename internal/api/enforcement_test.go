@@ -85,6 +85,8 @@ func TestStatusOfRulesOutsideTheirSchedule(t *testing.T) {
 	future, past := northCap, northCap
 	future.StartTime, past.EndTime = new(time.Now().Add(time.Hour)), new(time.Now().Add(-time.Hour))
 	for expected, rule := range map[client.RuleState]client.Rule{client.RuleScheduled: future, client.RuleInactive: past} {
+		// A past end_time may only end a stored rule.
+		f.putRule("cut", northCap)
 		result, err := f.admin.PutRule(t.Context(), "cut", rule, client.WriteOptions{WaitTimeout: maxWaitTimeout})
 		require.NoError(t, err)
 		assert.Equal(t, expected, result.Status)

@@ -104,6 +104,9 @@ func (s *fakeStore) Write(_ context.Context, write *wire.Write) (*wire.WriteResu
 		return nil, storeclient.ErrOverloaded
 	}
 	prepared, refusal := state.PrepareWrite(write.CloneVT())
+	if refusal == nil {
+		refusal = state.CheckRulesOnLeader(prepared.Write, time.Now(), func(check state.OperationCheck) *wire.Refusal { return check(s.state) })
+	}
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}, nil
 	}

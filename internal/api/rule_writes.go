@@ -47,7 +47,7 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}, notices)
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, newRuleWrite(operation), notices)
 	if err != nil || input.DryRun || input.Wait == "" {
 		return response, err
 	}
@@ -101,7 +101,7 @@ func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *dele
 	if err := cmp.Or(err, topology.ValidateID("id", input.ID)); err != nil {
 		return nil, err
 	}
-	return s.writeRules(ctx, caller, input.WriteParameters, &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}, nil)
+	return s.writeRules(ctx, caller, input.WriteParameters, newRuleWrite(operation), nil)
 }
 
 type ruleBatchInput struct {
@@ -127,7 +127,9 @@ func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, &wire.RuleBatch{Operations: operations, MayDropFields: input.mayDropFields()}, notices)
+	write := newRuleWrite(operations...)
+	write.MayDropFields = input.mayDropFields()
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, write, notices)
 	if refusal, ok := errors.AsType[refusalError](err); ok {
 		locateInBatch(refusal.Refusal, operations, len(batch.Put))
 	}
@@ -183,8 +185,12 @@ func locateInBatch(refusal *wire.Refusal, operations []*wire.RuleOperation, putC
 	}
 }
 
-func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, batch *wire.RuleBatch, notices []string) (*ruleWriteOutput, error) {
-	result, err := s.writeStore(ctx, caller, parameters, &wire.Write{Change: &wire.Write_Rules{Rules: batch}})
+func newRuleWrite(operations ...*wire.RuleOperation) *wire.Write {
+	return &wire.Write{Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: operations}}}
+}
+
+func (s *server) writeRules(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write, notices []string) (*ruleWriteOutput, error) {
+	result, err := s.writeStore(ctx, caller, parameters, write)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -92,11 +93,12 @@ func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if refusal := s.checkCredentialWrite(write); refusal != nil {
-		return nil, refusal
-	}
-	if refusal := s.machine.checkOccurrences(prepared, time.Now()); refusal != nil {
-		return nil, refusal
+	if refusal := cmp.Or(s.checkCredentialWrite(write), state.CheckRulesOnLeader(write, time.Now(), s.machine.runCheck)); refusal != nil {
+		if write.DryRun {
+			return nil, refusal
+		}
+		// Another transmission of the call may pass these checks, earlier or later, so the log must order them.
+		prepared.Refusal = refusal
 	}
 	for _, depot := range write.GetTopology().GetPutDepots() {
 		if checkTimeZone(depot.TimeZone) != nil {
@@ -109,17 +111,11 @@ func (s *server) prepareWrite(write *wire.Write, checkTimeZone func(name string)
 	return prepared, nil
 }
 
-// checkOccurrences holds the state's lock for one operation at a time, so that a batch delays no entry.
-func (m *machine) checkOccurrences(prepared *wire.ClientWrite, now time.Time) *wire.Refusal {
-	for _, index := range state.ListOccurrenceChecks(prepared.Write, now) {
-		m.mutex.Lock()
-		refusal := m.state.CheckOccurrence(prepared, index, now)
-		m.mutex.Unlock()
-		if refusal != nil {
-			return refusal
-		}
-	}
-	return nil
+// runCheck holds the state's lock for one operation at a time, so that a batch delays no entry.
+func (m *machine) runCheck(check state.OperationCheck) *wire.Refusal {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return check(m.state)
 }
 
 func (w *writeStream) submitWrites(writes []*wire.ClientWrite, lane lane) {

@@ -282,8 +282,10 @@ type ClientWrite struct {
 	OldestPendingSequence uint64 `protobuf:"varint,4,opt,name=oldest_pending_sequence,json=oldestPendingSequence,proto3" json:"oldest_pending_sequence,omitempty"`
 	// Set if the write has an idempotency key: 16 bytes of the hash of token and
 	// key, and 8 bytes of the hash of the write.
-	KeyHash       []byte `protobuf:"bytes,5,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
-	BodyHash      uint64 `protobuf:"fixed64,6,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
+	KeyHash  []byte `protobuf:"bytes,5,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	BodyHash uint64 `protobuf:"fixed64,6,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
+	// Set if the leader has refused the write. It is the result, unless the write repeats one that was saved.
+	Refusal       *Refusal `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *ClientWrite) GetBodyHash() uint64 {
 		return x.BodyHash
 	}
 	return 0
+}
+
+func (x *ClientWrite) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
 }
 
 type ControllerCommand struct {
@@ -639,14 +648,15 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"ZoneOffset\x12\x1b\n" +
 	"\ttime_zone\x18\x01 \x01(\tR\btimeZone\x12,\n" +
-	"\x12utc_offset_seconds\x18\x02 \x01(\x05R\x10utcOffsetSeconds\"\xe5\x01\n" +
+	"\x12utc_offset_seconds\x18\x02 \x01(\x05R\x10utcOffsetSeconds\"\x9a\x02\n" +
 	"\vClientWrite\x12-\n" +
 	"\x05write\x18\x01 \x01(\v2\x17.ampgrant.wire.v1.WriteR\x05write\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x126\n" +
 	"\x17oldest_pending_sequence\x18\x04 \x01(\x04R\x15oldestPendingSequence\x12\x19\n" +
 	"\bkey_hash\x18\x05 \x01(\fR\akeyHash\x12\x1b\n" +
-	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\"\xf8\x02\n" +
+	"\tbody_hash\x18\x06 \x01(\x06R\bbodyHash\x123\n" +
+	"\arefusal\x18\a \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\"\xf8\x02\n" +
 	"\x11ControllerCommand\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.ampgrant.wire.v1.ControllerCommand.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -702,6 +712,7 @@ var file_ampgrant_wire_v1_entry_proto_goTypes = []any{
 	nil,                           // 8: ampgrant.wire.v1.DepotWork.ChangeCountsEntry
 	(*DepotWrite)(nil),            // 9: ampgrant.wire.v1.DepotWrite
 	(*Write)(nil),                 // 10: ampgrant.wire.v1.Write
+	(*Refusal)(nil),               // 11: ampgrant.wire.v1.Refusal
 }
 var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	2,  // 0: ampgrant.wire.v1.Entry.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
@@ -712,13 +723,14 @@ var file_ampgrant_wire_v1_entry_proto_depIdxs = []int32{
 	6,  // 5: ampgrant.wire.v1.Entry.depot_work:type_name -> ampgrant.wire.v1.DepotWork
 	7,  // 6: ampgrant.wire.v1.Entry.fragment:type_name -> ampgrant.wire.v1.Fragment
 	10, // 7: ampgrant.wire.v1.ClientWrite.write:type_name -> ampgrant.wire.v1.Write
-	0,  // 8: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
-	8,  // 9: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 8: ampgrant.wire.v1.ClientWrite.refusal:type_name -> ampgrant.wire.v1.Refusal
+	0,  // 9: ampgrant.wire.v1.ControllerCommand.action:type_name -> ampgrant.wire.v1.ControllerCommand.Action
+	8,  // 10: ampgrant.wire.v1.DepotWork.change_counts:type_name -> ampgrant.wire.v1.DepotWork.ChangeCountsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_entry_proto_init() }

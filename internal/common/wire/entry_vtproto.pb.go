@@ -109,6 +109,7 @@ func (m *ClientWrite) CloneVT() *ClientWrite {
 	r.Sequence = m.Sequence
 	r.OldestPendingSequence = m.OldestPendingSequence
 	r.BodyHash = m.BodyHash
+	r.Refusal = m.Refusal.CloneVT()
 	if rhs := m.KeyHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -381,6 +382,9 @@ func (this *ClientWrite) EqualVT(that *ClientWrite) bool {
 		return false
 	}
 	if this.BodyHash != that.BodyHash {
+		return false
+	}
+	if !this.Refusal.EqualVT(that.Refusal) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -731,6 +735,16 @@ func (m *ClientWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refusal != nil {
+		size, err := m.Refusal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.BodyHash != 0 {
 		i -= 8
@@ -1102,6 +1116,10 @@ func (m *ClientWrite) SizeVT() (n int) {
 	}
 	if m.BodyHash != 0 {
 		n += 9
+	}
+	if m.Refusal != nil {
+		l = m.Refusal.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1847,6 +1865,42 @@ func (m *ClientWrite) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BodyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Refusal == nil {
+				m.Refusal = &Refusal{}
+			}
+			if err := m.Refusal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,6 +167,8 @@ type Write struct {
 	Priority Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=ampgrant.wire.v1.Priority" json:"priority,omitempty"`
 	// Lets revoke_key_id name a key with which a node is connected to the leader.
 	AllowKeyInUse bool `protobuf:"varint,22,opt,name=allow_key_in_use,json=allowKeyInUse,proto3" json:"allow_key_in_use,omitempty"`
+	// The sender of rules may be the first release's CLI, which drops the fields that it does not know.
+	MayDropFields bool `protobuf:"varint,12,opt,name=may_drop_fields,json=mayDropFields,proto3" json:"may_drop_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *Write) GetAllowKeyInUse() bool {
 	return false
 }
 
+func (x *Write) GetMayDropFields() bool {
+	if x != nil {
+		return x.MayDropFields
+	}
+	return false
+}
+
 type isWrite_Change interface {
 	isWrite_Change()
 }
@@ -425,10 +434,8 @@ func (*Write_ReinstateKeyId) isWrite_Change() {}
 func (*Write_Reading) isWrite_Change() {}
 
 type RuleBatch struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Operations []*RuleOperation       `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
-	// The sender may be the first release's CLI, which drops the fields that it does not know.
-	MayDropFields bool `protobuf:"varint,2,opt,name=may_drop_fields,json=mayDropFields,proto3" json:"may_drop_fields,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operations    []*RuleOperation       `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,13 +475,6 @@ func (x *RuleBatch) GetOperations() []*RuleOperation {
 		return x.Operations
 	}
 	return nil
-}
-
-func (x *RuleBatch) GetMayDropFields() bool {
-	if x != nil {
-		return x.MayDropFields
-	}
-	return false
 }
 
 type RuleOperation struct {
@@ -2475,7 +2475,7 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\x96\x06\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xbe\x06\n" +
 	"\x05Write\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12(\n" +
@@ -2494,13 +2494,13 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\areading\x18< \x01(\v2\x19.ampgrant.wire.v1.ReadingH\x00R\areading\x126\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2\x1a.ampgrant.wire.v1.PriorityR\bpriority\x12'\n" +
-	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUseB\b\n" +
-	"\x06change\"t\n" +
+	"\x10allow_key_in_use\x18\x16 \x01(\bR\rallowKeyInUse\x12&\n" +
+	"\x0fmay_drop_fields\x18\f \x01(\bR\rmayDropFieldsB\b\n" +
+	"\x06change\"L\n" +
 	"\tRuleBatch\x12?\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1f.ampgrant.wire.v1.RuleOperationR\n" +
-	"operations\x12&\n" +
-	"\x0fmay_drop_fields\x18\x02 \x01(\bR\rmayDropFields\"\xc2\x01\n" +
+	"operations\"\xc2\x01\n" +
 	"\rRuleOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x04rule\x18\x02 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\"\n" +

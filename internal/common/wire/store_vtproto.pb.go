@@ -30,6 +30,7 @@ func (m *Write) CloneVT() *Write {
 	r.DryRun = m.DryRun
 	r.Priority = m.Priority
 	r.AllowKeyInUse = m.AllowKeyInUse
+	r.MayDropFields = m.MayDropFields
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isWrite_Change }).CloneVT()
 	}
@@ -156,7 +157,6 @@ func (m *RuleBatch) CloneVT() *RuleBatch {
 		return (*RuleBatch)(nil)
 	}
 	r := new(RuleBatch)
-	r.MayDropFields = m.MayDropFields
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*RuleOperation, len(rhs))
 		for k, v := range rhs {
@@ -962,6 +962,9 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.CallUnixMicros != that.CallUnixMicros {
 		return false
 	}
+	if this.MayDropFields != that.MayDropFields {
+		return false
+	}
 	if this.AllowKeyInUse != that.AllowKeyInUse {
 		return false
 	}
@@ -1216,9 +1219,6 @@ func (this *RuleBatch) EqualVT(that *RuleBatch) bool {
 				return false
 			}
 		}
-	}
-	if this.MayDropFields != that.MayDropFields {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2541,6 +2541,16 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.MayDropFields {
+		i--
+		if m.MayDropFields {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.CallUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallUnixMicros))
 		i--
@@ -2794,16 +2804,6 @@ func (m *RuleBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MayDropFields {
-		i--
-		if m.MayDropFields {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
@@ -4789,6 +4789,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.CallUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallUnixMicros))
 	}
+	if m.MayDropFields {
+		n += 2
+	}
 	if m.AllowKeyInUse {
 		n += 3
 	}
@@ -4924,9 +4927,6 @@ func (m *RuleBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.MayDropFields {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6148,6 +6148,26 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDropFields", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDropFields = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokeKeyId", wireType)
@@ -6413,26 +6433,6 @@ func (m *RuleBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayDropFields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayDropFields = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

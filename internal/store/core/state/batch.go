@@ -17,11 +17,11 @@ const (
 
 func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
 	if len(operations) >= minParallelOperationCount && !write.DryRun {
-		return s.applyLargeRuleBatch(token, write.GetRules())
+		return s.applyLargeRuleBatch(token, operations)
 	}
 	// The edit of a single write stays on the stack.
 	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))[:len(operations)]
-	if refusal := s.findBatchRefusal(write.GetRules(), edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
+	if refusal := s.findBatchRefusal(edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if write.DryRun {
@@ -33,8 +33,7 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	return &wire.WriteResult{Version: s.revision}
 }
 
-func (s *State) applyLargeRuleBatch(token *wire.Token, batch *wire.RuleBatch) *wire.WriteResult {
-	operations := batch.Operations
+func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOperation) *wire.WriteResult {
 	s.updateLabelIndex()
 	edits := make([]ruleEdit, len(operations))
 	var refusals [checkWorkerCount]*wire.Refusal
@@ -44,7 +43,7 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, batch *wire.RuleBatch) *w
 		workers.Go(func() { refusals[worker] = s.resolveOperations(token, operations[:end], edits, start) })
 	}
 	workers.Wait()
-	if refusal := s.findBatchRefusal(batch, edits, cmp.Or(refusals[:]...)); refusal != nil {
+	if refusal := s.findBatchRefusal(edits, cmp.Or(refusals[:]...)); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
@@ -68,11 +67,11 @@ func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOper
 }
 
 // findBatchRefusal returns the refusal of an operation, or else of the batch as a whole.
-func (s *State) findBatchRefusal(batch *wire.RuleBatch, edits []ruleEdit, operationRefusal *wire.Refusal) *wire.Refusal {
+func (s *State) findBatchRefusal(edits []ruleEdit, operationRefusal *wire.Refusal) *wire.Refusal {
 	if operationRefusal != nil {
 		return operationRefusal
 	}
-	if refusal := cmp.Or(checkDroppedFields(batch, edits), s.checkRuleCounts(edits)); refusal != nil {
+	if refusal := s.checkRuleCounts(edits); refusal != nil {
 		return refusal
 	}
 	return s.checkTotalCounts(edits)

@@ -2,33 +2,23 @@ package state
 
 import "github.com/veltra-depots/ampgrant/internal/common/wire"
 
-// checkDroppedFields refuses a batch in which a rule looks as if the CLI of the first release had exported
-// and applied it. That CLI shows no difference for the fields that it drops, so a cap would vanish unseen.
-func checkDroppedFields(batch *wire.RuleBatch, edits []ruleEdit) *wire.Refusal {
-	if !batch.MayDropFields {
-		return nil
-	}
-	for index, operation := range batch.Operations {
-		if operation.GetIfVersion() == 0 || operation.Rule == nil {
-			continue
-		}
-		if field := findDroppedField(decodeRule(edits[index].replaced), operation.Rule); field != "" {
-			refusal := refuse(wire.Refusal_CODE_CONFLICT, "id", operation.Id,
-				"the rule would lose its %s, which an earlier CLI or Go client drops without showing it; "+
-					"export the rules again with this release, or confirm with allow_loosening=true", field)
-			refusal.OperationIndex = uint32(index)
-			return refusal
-		}
-	}
-	return nil
+// mayLackStoredFields reports whether the operation looks like an edit with the first release's
+// 'rule apply'. The sender of a rule with any later field knows them all.
+func mayLackStoredFields(operation *wire.RuleOperation) bool {
+	rule := operation.Rule
+	return operation.GetIfVersion() != 0 && rule != nil && rule.Reason == "" && findLaterField(rule) == ""
 }
 
-// findDroppedField returns "" if requested has any later field, since its sender then knows them all.
-func findDroppedField(stored, requested *wire.Rule) string {
-	if findLaterField(requested) != "" || requested.Reason != "" {
-		return ""
+// checkDroppedFields refuses such an operation if the stored rule has a later field. That CLI shows no
+// difference for the fields that it drops, so a cap would vanish unseen.
+func (s *State) checkDroppedFields(tokenID string, operation *wire.RuleOperation) *wire.Refusal {
+	stored := s.rules.getRule(operation.Id)
+	if stored.GetVersion() != operation.GetIfVersion() || findLaterField(stored) == "" || !s.canWriteRule(tokenID, stored) {
+		return nil
 	}
-	return findLaterField(stored)
+	return refuse(wire.Refusal_CODE_CONFLICT, "id", operation.Id,
+		"the rule would lose its %s, which the first release's CLI and Go client drop without showing it; export the rules again "+
+			"with the server's release, or if that is intended, give the rule a reason or confirm with allow_loosening=true", findLaterField(stored))
 }
 
 // findLaterField names an effect or a part of the schedule that the first release lacked, or returns "".

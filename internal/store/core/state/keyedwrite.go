@@ -1,14 +1,9 @@
 package state
 
 import (
-	"math"
-
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
-
-// refusedVersion marks the idempotencyRecord of a refused call. Its bodyHash is the call's time.
-const refusedVersion = math.MaxUint64
 
 // applyKeyedWrite applies a write unless one with its idempotency key has been applied,
 // or another transmission of the same call has been refused. A later call may use the
@@ -20,28 +15,33 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	if len(prepared.KeyHash) != keyHashBytes {
-		return s.applyWrite(write, caller)
+		return s.applyPreparedWrite(prepared, caller)
 	}
 	key, tables := keyHash(prepared.KeyHash), s.selectKeyTables(write, caller)
-	switch earlier, exists := tables.findRecord(key); {
+	switch earlier, exists := tables.findRecord(key, write.CallUnixMicros); {
 	case !exists:
 	case earlier.version == refusedVersion:
-		if write.CallUnixMicros != 0 && uint64(write.CallUnixMicros) <= earlier.bodyHash {
-			return &wire.WriteResult{Refusal: s.repeatRefusal(write, caller)}
-		}
+		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	case earlier.bodyHash != prepared.BodyHash:
 		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
 			"was used for a different request, which has version %d", earlier.version)}
 	default:
 		return &wire.WriteResult{Version: earlier.version}
 	}
-	result := s.applyWrite(write, caller)
+	result := s.applyPreparedWrite(prepared, caller)
 	if result.Refusal == nil {
 		tables.addRecord(idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
 	} else if write.CallUnixMicros != 0 && endsCall(write, result.Refusal) {
 		tables.addRecord(idempotencyRecord{key: key, bodyHash: uint64(write.CallUnixMicros), version: refusedVersion})
 	}
 	return result
+}
+
+func (s *State) applyPreparedWrite(prepared *wire.ClientWrite, caller *wire.Token) *wire.WriteResult {
+	if prepared.Refusal != nil {
+		return &wire.WriteResult{Refusal: prepared.Refusal}
+	}
+	return s.applyWrite(prepared.Write, caller)
 }
 
 // endsCall is false if the difference that an api node has computed from a request is
@@ -53,22 +53,13 @@ func endsCall(write *wire.Write, refusal *wire.Refusal) bool {
 // repeatRefusal refuses a write even if it would succeed by now. Otherwise the delayed
 // copy of a deletion that got 404 would delete the rule that its caller has created since.
 // The caller may get this answer first, so it has the original reason while that holds.
-func (s *State) repeatRefusal(write *wire.Write, caller *wire.Token) *wire.Refusal {
-	write.DryRun = true
-	if refusal := s.applyWrite(write, caller).Refusal; refusal != nil {
+func (s *State) repeatRefusal(prepared *wire.ClientWrite, caller *wire.Token) *wire.Refusal {
+	prepared.Write.DryRun = true
+	if refusal := s.applyPreparedWrite(prepared, caller).Refusal; refusal != nil {
 		return refusal
 	}
-	return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", write.CallUnixMicros,
+	return refuse(wire.Refusal_CODE_CONFLICT, "Ampgrant-Call-Time", prepared.Write.CallUnixMicros,
 		"an earlier transmission of this call was refused, so nothing was saved; make a new call")
-}
-
-// isRepetition reports whether a write with the same idempotency key has been applied.
-func (s *State) isRepetition(prepared *wire.ClientWrite, caller *wire.Token) bool {
-	if len(prepared.KeyHash) != keyHashBytes {
-		return false
-	}
-	earlier, exists := s.selectKeyTables(prepared.Write, caller).findRecord(keyHash(prepared.KeyHash))
-	return exists && earlier.version != refusedVersion
 }
 
 // keyTables are the tables that keep a write's key. reserved may be nil.
@@ -88,11 +79,11 @@ func (s *State) selectKeyTables(write *wire.Write, caller *wire.Token) keyTables
 	return keyTables{shared: &s.idempotency}
 }
 
-func (t keyTables) findRecord(key keyHash) (*idempotencyRecord, bool) {
-	if record, exists := t.shared.findRecord(key); exists || t.reserved == nil {
+func (t keyTables) findRecord(key keyHash, callUnixMicros int64) (*idempotencyRecord, bool) {
+	if record, exists := t.shared.findRecord(key, callUnixMicros); exists || t.reserved == nil {
 		return record, exists
 	}
-	return t.reserved.findRecord(key)
+	return t.reserved.findRecord(key, callUnixMicros)
 }
 
 func (t keyTables) addRecord(record idempotencyRecord) {

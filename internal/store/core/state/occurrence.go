@@ -11,41 +11,12 @@ import (
 // maxSavedWideRuleCount is the most wide rules that one batch can save, unless they have ended.
 const maxSavedWideRuleCount = len(tiers)*MaxWideRuleCount + SafetyWideRuleReserve
 
-// ListOccurrenceChecks returns the indexes of the write's operations that need CheckOccurrence.
-// Most writes have none, and so take no lock before they are proposed.
-func ListOccurrenceChecks(write *wire.Write, now time.Time) (indexes []int) {
-	wideCount := 0
-	for index, operation := range write.GetRules().GetOperations() {
-		rule := operation.Rule
-		if !hasSchedule(rule) || rule.GetSchedule().OccursInEveryZone(now) {
-			continue
-		}
-		if rule.IsWide() && *rule.EndUnixMicros > now.UnixMicro() {
-			wideCount++
-		}
-		// Each such check may visit every depot, and Apply refuses this batch anyway.
-		if wideCount > maxSavedWideRuleCount {
-			return nil
-		}
-		indexes = append(indexes, index)
-	}
-	return indexes
-}
-
-// CheckOccurrence refuses an operation whose rule would never be active from now on, unless
-// it only ends the stored rule. It leaves all other refusals to Apply. The leader calls it
-// before it proposes, because it reads the host's time zone data. It is not read-only.
-func (s *State) CheckOccurrence(prepared *wire.ClientWrite, operationIndex int, now time.Time) *wire.Refusal {
-	rule := prepared.Write.GetRules().Operations[operationIndex].Rule
-	caller, refusal := s.authenticate(prepared.Write.TokenId)
-	if refusal != nil || s.authorizeRule(caller, rule) != nil || s.isRepetition(prepared, caller) {
+// checkOccurrence refuses a rule that would never be active from now on, unless it only ends the stored rule.
+func (s *State) checkOccurrence(tokenID string, rule *wire.Rule, now time.Time) *wire.Refusal {
+	if !s.canWriteRule(tokenID, rule) || onlyEndsRule(s.rules.getRule(rule.Id), rule, now) {
 		return nil
 	}
-	if refusal = s.findMissingOccurrence(rule, now); refusal == nil || onlyEndsRule(s.rules.getRule(rule.Id), rule, now) {
-		return nil
-	}
-	refusal.OperationIndex = uint32(operationIndex)
-	return refusal
+	return s.findMissingOccurrence(rule, now)
 }
 
 func (s *State) findMissingOccurrence(rule *wire.Rule, now time.Time) *wire.Refusal {

@@ -23,10 +23,7 @@ func newCapWrite(t *testing.T, fields string) *wire.Write {
 func (h *harness) checkOccurrence(write *wire.Write) (field string) {
 	prepared, refusal := state.PrepareWrite(write.CloneVT())
 	require.Nil(h.t, refusal)
-	for _, index := range state.ListOccurrenceChecks(prepared.Write, h.now) {
-		field += h.state.CheckOccurrence(prepared, index, h.now).GetField()
-	}
-	return field
+	return state.CheckRulesOnLeader(prepared.Write, h.now, func(check state.OperationCheck) *wire.Refusal { return check(h.state) }).GetField()
 }
 
 func TestScheduleMustOccurInADepotOfItsScope(t *testing.T) {
@@ -60,9 +57,7 @@ func TestScheduleMustOccurInADepotOfItsScope(t *testing.T) {
 func TestPastEndTimeMayOnlyEndARuleOrKeepAnEndedOne(t *testing.T) {
 	h := newFleetHarness(t)
 	const cap10, cap8 = "scope: {depot: north}, max_amps: 10, ", "scope: {depot: north}, max_amps: 8, "
-	keyed := newCapWrite(t, cap10+"end_time: 2027-01-07T13:00:00Z")
-	keyed.IdempotencyKey = "key"
-	h.requireSaved(keyed)
+	h.requireSaved(newCapWrite(t, cap10+"end_time: 2027-01-07T13:00:00Z"))
 	assert.Empty(t, h.checkOccurrence(newCapWrite(t, cap10+"end_time: 2027-01-07T11:59:59Z, reason: over")))
 	assert.Equal(t, "end_time", h.checkOccurrence(newCapWrite(t, cap8+"end_time: 2027-01-07T11:59:59Z")))
 
@@ -70,7 +65,4 @@ func TestPastEndTimeMayOnlyEndARuleOrKeepAnEndedOne(t *testing.T) {
 	assert.Empty(t, h.checkOccurrence(newCapWrite(t, cap10+"end_time: 2027-01-07T13:00:00Z")))
 	assert.Equal(t, "end_time", h.checkOccurrence(newCapWrite(t, cap8+"end_time: 2027-01-07T13:00:00Z")))
 	assert.Equal(t, "end_time", h.checkOccurrence(newCapWrite(t, cap10+"end_time: 2027-01-07T13:30:00Z")))
-
-	h.requireSaved(newRuleWrite("utility", "cap", nil))
-	assert.Empty(t, h.checkOccurrence(keyed), "a repetition gets its first version")
 }

@@ -53,10 +53,6 @@ func encodeChange(write *wire.Write) ([]byte, error) {
 		return requestHash, nil
 	}
 	change := &wire.Write{Change: write.Change}
-	if batch := write.GetRules(); batch.GetMayDropFields() {
-		// A retry must get the hash that an earlier release has stored.
-		change.Change = &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: batch.Operations}}
-	}
 	hasLabelScope := func(operation *wire.RuleOperation) bool { return len(operation.Rule.GetScope().GetLabels()) > 0 }
 	if batch := write.GetRules(); batch != nil && !slices.ContainsFunc(batch.Operations, hasLabelScope) {
 		return change.MarshalVT()

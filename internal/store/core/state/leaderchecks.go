@@ -1,0 +1,45 @@
+package state
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// OperationCheck checks one operation of a batch. It is not read-only.
+type OperationCheck func(*State) *wire.Refusal
+
+// CheckRulesOnLeader runs the checks of a prepared write that a replay of the log must not repeat: they
+// depend on the host's clock and time zone data, or on a guess about the sender. It leaves all other
+// refusals to Apply. runLocked is called once for each check, and most writes need none.
+func CheckRulesOnLeader(write *wire.Write, now time.Time, runLocked func(OperationCheck) *wire.Refusal) *wire.Refusal {
+	wideCount := 0
+	for index, operation := range write.GetRules().GetOperations() {
+		rule := operation.Rule
+		var refusal *wire.Refusal
+		if write.MayDropFields && mayLackStoredFields(operation) {
+			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkDroppedFields(write.TokenId, operation) })
+		}
+		if refusal == nil && hasSchedule(rule) && !rule.GetSchedule().OccursInEveryZone(now) {
+			if rule.IsWide() && *rule.EndUnixMicros > now.UnixMicro() {
+				wideCount++
+			}
+			// Each such check may visit every depot, and Apply refuses this batch anyway.
+			if wideCount > maxSavedWideRuleCount {
+				return nil
+			}
+			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkOccurrence(write.TokenId, rule, now) })
+		}
+		if refusal != nil {
+			refusal.OperationIndex = uint32(index)
+			return refusal
+		}
+	}
+	return nil
+}
+
+// canWriteRule keeps a refusal from telling a token about rules or depots outside its limits.
+func (s *State) canWriteRule(tokenID string, rule *wire.Rule) bool {
+	caller, refusal := s.authenticate(tokenID)
+	return refusal == nil && s.authorizeRule(caller, rule) == nil
+}
