@@ -19,8 +19,9 @@ a 250 A transformer, and status stayed `ok`. An export and apply with the CLI of
 The price is a flag for real upgrades: a larger fuse, a qualified OCPP model, a charger that turns out to be single-phase. Seven existing tests
 and the `abuse` workload made such edits.
 
-Three changes stay free. A higher `max_amps` or `fallback_amps` counts against every rating. A move of a charger is a daily task, drains, and cannot
-come from an omission. And one phase for another is as likely to be right as the first value was.
+Three changes stay free. A higher `max_amps` or `fallback_amps` counts against every rating. A move of a charger to another branch is a daily task, drains, and cannot
+come from an omission. And one phase for another is as likely to be right as the first value was. A move to a circuit *above* the former one was free too at first. But it only
+removes a fuse, as a new `parent` or a dropped phase does, and in a sheet it takes no more than a charger's id in the transformer's row.
 
 ## What a comparison by id misses
 
@@ -28,9 +29,10 @@ come from an omission. And one phase for another is as likely to be right as the
   remaining chargers, with at most its rating and at least its base load. A circuit without chargers needs as much new base load in the depot.
 - **Removal, then import.** Asking for the confirmation at the removal would make every decommissioning look dangerous. The store instead remembers the last
   50,000 removed elements, and compares only the fields that the new description leaves out, because other hardware may have taken the id.
+  A rename between the two writes still passed, so a removed depot is also recognized by its chargers, and its base load is compared as a whole.
 - **Defaults that follow another field.** Lowering an OCPP charger's `max_amps` looks safe, but lowers its `hardware_max_amps`.
 
-A depot that returns under a new id, with new ids for all its chargers, cannot be recognized.
+A depot that returns under a new id, with new ids for all its chargers, cannot be told from a new site, and each of its chargers needs new credentials.
 
 ## Cost
 

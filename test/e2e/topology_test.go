@@ -76,7 +76,7 @@ func writeTopology(t *testing.T, depots ...topology.Depot) (path string) {
 
 func (c *testCluster) applyTopology(depots ...topology.Depot) (output string) {
 	c.t.Helper()
-	return c.runCLI("topology apply --allow-removal --allow-loosening -f", writeTopology(c.t, depots...))
+	return c.runCLI("topology apply --allow-removal -f", writeTopology(c.t, depots...))
 }
 
 func TestTopologyChangesWhileCharging(t *testing.T) {
@@ -107,7 +107,7 @@ func TestTopologyChangesWhileCharging(t *testing.T) {
 
 	t.Log("put b and c on separate phases")
 	south.Chargers[0].Phases, south.Chargers[1].Phases = []int{1}, []int{2}
-	c.applyTopology(north, south)
+	c.runCLI("topology apply --allow-loosening -f", writeTopology(t, north, south))
 	c.waitForLimits(limits{"b": 20, "c": 20})
 
 	t.Log("lower the rating of north, and raise the fallback of a")
@@ -152,7 +152,7 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 			c.waitForLimits(limits{"a": 20, "b": 20, "c": 32})
 			time.Sleep(storedStateDelay)
 			c.setLinkLoss("a", 1)
-			c.applyTopology(test.depots...)
+			c.runCLI(fmt.Sprintf("topology apply --allow-removal --allow-loosening=%t -f", name == "rephase"), writeTopology(t, test.depots...))
 			c.waitForOutput("status north", `a +main +draining`)
 			c.watchRating(circuitLoad{40, []string{"a", "b"}})
 			waitUntil(t, func() error {

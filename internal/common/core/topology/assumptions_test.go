@@ -103,7 +103,7 @@ func TestEachFieldOfAChargerHasADecision(t *testing.T) {
 		"ocpp.limit_mode":               {`null ! "station"`, `null ! "transaction_default"`, `"transaction_default" ! null`, `"station" > null`},
 	}, map[string]string{
 		"id":            "another id is another charger",
-		"circuit":       "a moved charger drains, and the field cannot be omitted",
+		"circuit":       "the store checks that the new circuit is not above the former one",
 		"fallback_amps": "it counts against every rating",
 	})
 }

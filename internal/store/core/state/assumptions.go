@@ -22,7 +22,7 @@ func findLoosenedAssumptions(plan *topologyPlan, removed removedElements) []topo
 			check.addLoosenings(topology.CompareDepots(nil, new(edit.newConfig.DecodeSettings())))
 			continue
 		}
-		for _, successor := range append(plan.listNewSuccessors(edit), edit) {
+		for _, successor := range append(plan.listNewSuccessors(edit.oldConfig), edit) {
 			if successor.newConfig != nil {
 				check.addLoosenings(compareDepots(edit.oldConfig, successor.newConfig))
 			}
@@ -62,13 +62,23 @@ func (c *assumptionCheck) checkChargers(edit *depotEdit) {
 		if destination := c.plan.findDestination(edit, charger.Id); destination != nil {
 			c.addLoosenings(compareChargers(charger, destination.newChargers[charger.Id]))
 		}
+		if edit.movedChargerIDs[charger.Id] {
+			c.checkMove(edit, charger, edit.newChargers[charger.Id])
+		}
+	}
+}
+
+// checkMove finds a charger that leaves a circuit for one above it, so that it counts on fewer fuses and on no new one.
+func (c *assumptionCheck) checkMove(edit *depotEdit, before, after *wire.Charger) {
+	if before.Circuit != after.Circuit && edit.getNewView().coversCircuit(&wire.Scope{Circuit: after.Circuit}, before.Circuit) {
+		c.addLostAncestor("charger "+after.Id, "circuit", before.Circuit, after.Circuit)
 	}
 }
 
 // listNewSuccessors returns the new depots that get a charger of source. Each may be its site under another id.
-func (p *topologyPlan) listNewSuccessors(source *depotEdit) (successors []*depotEdit) {
+func (p *topologyPlan) listNewSuccessors(source *wire.Depot) (successors []*depotEdit) {
 	isListed := map[*depotEdit]bool{}
-	for _, charger := range source.oldConfig.Chargers {
+	for _, charger := range source.Chargers {
 		if destination := p.arrivals[charger.Id]; destination != nil && destination.oldConfig == nil && !isListed[destination] {
 			isListed[destination], successors = true, append(successors, destination)
 		}
@@ -99,8 +109,11 @@ func (c *assumptionCheck) checkParent(edit *depotEdit, before, after *wire.Circu
 	if before.Parent == after.Parent || view.getCircuit(before.Parent) == nil || view.coversCircuit(&wire.Scope{Circuit: before.Parent}, after.Id) {
 		return
 	}
+	c.addLostAncestor(topology.NameCircuit(edit.id, after.Id), "parent", before.Parent, cmp.Or(after.Parent, "none"))
+}
+
+func (c *assumptionCheck) addLostAncestor(subject, field, oldCircuitID, newCircuitID string) {
 	c.loosenings = append(c.loosenings, topology.Loosening{
-		Subject: topology.NameCircuit(edit.id, after.Id), Field: "parent", OldValue: before.Parent, NewValue: cmp.Or(after.Parent, "none"),
-		Risk: "its load would no longer count on " + before.Parent,
+		Subject: subject, Field: field, OldValue: oldCircuitID, NewValue: newCircuitID, Risk: "its load would no longer count on " + oldCircuitID,
 	})
 }

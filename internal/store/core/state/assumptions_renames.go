@@ -24,9 +24,10 @@ func (c *assumptionCheck) checkRemovedCircuits(edit *depotEdit, removed []*wire.
 		addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps)
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate *wire.Circuit) bool { return candidate.RatingAmps > circuit.RatingAmps })
 		if len(candidates) == 0 {
-			c.addRemoval(edit, circuit, "rating_amps", circuit.RatingAmps, "the circuit is removed, and its chargers share no other with at most that rating")
+			c.loosenings = append(c.loosenings, newRemoval(edit.id, circuit, "rating_amps", circuit.RatingAmps,
+				"the circuit is removed, and its chargers share no other with at most that rating"))
 		} else if !slices.ContainsFunc(candidates, func(candidate *wire.Circuit) bool { return candidate.MaxBaseLoadAmps >= circuit.MaxBaseLoadAmps }) {
-			c.addLostBaseLoad(edit, circuit)
+			c.loosenings = append(c.loosenings, newLostBaseLoad(edit.id, circuit))
 		}
 	}
 	for _, circuit := range vacated {
@@ -35,19 +36,19 @@ func (c *assumptionCheck) checkRemovedCircuits(edit *depotEdit, removed []*wire.
 			continue
 		}
 		if addedBaseLoadAmps -= int64(circuit.MaxBaseLoadAmps); addedBaseLoadAmps < 0 {
-			c.addLostBaseLoad(edit, circuit)
+			c.loosenings = append(c.loosenings, newLostBaseLoad(edit.id, circuit))
 		}
 	}
 }
 
-func (c *assumptionCheck) addLostBaseLoad(edit *depotEdit, circuit *wire.Circuit) {
-	c.addRemoval(edit, circuit, "max_base_load_amps", circuit.MaxBaseLoadAmps, "the circuit is removed, and no other takes over its base load")
+func newLostBaseLoad(depotID string, circuit *wire.Circuit) topology.Loosening {
+	return newRemoval(depotID, circuit, "max_base_load_amps", circuit.MaxBaseLoadAmps, "the circuit is removed, and no other takes over its base load")
 }
 
-func (c *assumptionCheck) addRemoval(edit *depotEdit, circuit *wire.Circuit, field string, amps int32, risk string) {
-	c.loosenings = append(c.loosenings, topology.Loosening{
-		Subject: topology.NameCircuit(edit.id, circuit.Id), Field: field, OldValue: fmt.Sprint(amps), NewValue: "none", Risk: risk,
-	})
+func newRemoval(depotID string, circuit *wire.Circuit, field string, amps int32, risk string) topology.Loosening {
+	return topology.Loosening{
+		Subject: topology.NameCircuit(depotID, circuit.Id), Field: field, OldValue: fmt.Sprint(amps), NewValue: "none", Risk: risk, IsOmission: true,
+	}
 }
 
 // findCommonAncestors returns, by the id of each old circuit with a charger that stays in the
@@ -90,7 +91,7 @@ func getCommonSuffix(a, b []*wire.Circuit) []*wire.Circuit {
 
 // sumAddedBaseLoad sums over the new circuits of the depot, and of new depots that get its chargers.
 func (c *assumptionCheck) sumAddedBaseLoad(edit *depotEdit) (amps int64) {
-	for _, successor := range append(c.plan.listNewSuccessors(edit), edit) {
+	for _, successor := range append(c.plan.listNewSuccessors(edit.oldConfig), edit) {
 		for _, circuit := range successor.newConfig.GetCircuits() {
 			if successor.oldPaths[circuit.Id] == nil {
 				amps += int64(circuit.MaxBaseLoadAmps)

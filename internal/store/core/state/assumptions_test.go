@@ -47,7 +47,9 @@ func TestRestructuringLosesNoFuseOrBaseLoadUnlessConfirmed(t *testing.T) {
 		"renamed root and lost building":     {"n B1:a B1/B2:", "n B3:a", "max_base_load_amps"},
 		"circuit that leaves its parent":     {"n r/S1/x:a", "n r/S1: r/x:a", "parent"},
 		"inserted panel":                     {"n r/x:a", "n r/p/x:a", ""},
-		"moved charger":                      {"n r/S1:a,b", "n r/S1:a r:b", ""},
+		"charger that leaves its fuse":       {"n r/S1:a,b", "n r/S1:a r:b", "circuit"},
+		"charger on another fuse":            {"n r/S1:a,b", "n r/S1:a r/x:b", ""},
+		"charger on a new fuse below":        {"n r:a,b", "n r:a r/x:b", ""},
 		"renamed depot":                      {"V1 r:a r/B1:", "-V1; V2 r:a r/B1:", ""},
 		"renamed depot without its building": {"n r:a r/B1:", "-n; m r:a", "max_base_load_amps"},
 		"renamed depot without its voltage":  {"V1 r:a", "-V1; m r:a", "voltage"},
@@ -93,6 +95,17 @@ func TestElementThatIsAddedAgainOmitsNothingUnlessConfirmed(t *testing.T) {
 			h.requireSaved(parseChange(removal))
 			h.requireSaved(parseChange(north))
 		}
+	}
+}
+
+func TestRemovedDepotThatReturnsWithOtherIDsOmitsNothingUnlessConfirmed(t *testing.T) {
+	for after, refusedField := range map[string]string{
+		"V1 r:b": "max_base_load_amps", "V2 r:a": "max_base_load_amps", "m B2:a": "voltage", "V2 B2:a": "", "m r:b": "", "o r:a": "",
+	} {
+		h := newHarness(t)
+		h.requireSaved(parseSiteChange("V1 B1:a; o r:"))
+		h.requireSaved(parseChange("-V1"))
+		assert.Equal(t, refusedField, h.submitWrite(parseSiteChange(after)).GetRefusal().GetField(), after)
 	}
 }
 

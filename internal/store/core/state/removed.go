@@ -67,16 +67,43 @@ func (r removedElements) findOmissions(plan *topologyPlan) (loosenings []topolog
 		}
 		edit := edits[entry.Id]
 		if edit == nil {
+			edit = plan.findRenamedDepot(entry)
+		}
+		if edit == nil {
 			continue
 		}
 		if edit.oldConfig == nil && !isCompared[edit] {
 			isCompared[edit], loosenings = true, append(loosenings, compareDepots(entry, edit.newConfig)...)
+			loosenings = append(loosenings, findOmittedBaseLoads(entry, edit)...)
 		}
 		for _, circuit := range entry.Circuits {
 			if added := edit.getNewView().getCircuit(circuit.Id); added != nil && edit.oldPaths[circuit.Id] == nil && !isCompared[added] {
-				isCompared[added], loosenings = true, append(loosenings, compareCircuits(entry.Id, circuit, added)...)
+				isCompared[added], loosenings = true, append(loosenings, compareCircuits(edit.id, circuit, added)...)
 			}
 		}
 	}
 	return slices.DeleteFunc(loosenings, func(loosening topology.Loosening) bool { return !loosening.IsOmission })
+}
+
+// findRenamedDepot returns a new depot that gets a charger of entry, if entry is a whole depot, or nil.
+func (p *topologyPlan) findRenamedDepot(entry *wire.Depot) *depotEdit {
+	hasRoot := slices.ContainsFunc(entry.Circuits, func(circuit *wire.Circuit) bool { return circuit.Parent == "" })
+	if successors := p.listNewSuccessors(entry); hasRoot && len(successors) > 0 {
+		return successors[0]
+	}
+	return nil
+}
+
+// findOmittedBaseLoads is for a depot that returns with other circuit ids, and without any base load.
+func findOmittedBaseLoads(entry *wire.Depot, edit *depotEdit) (loosenings []topology.Loosening) {
+	hasBaseLoad := func(circuit *wire.Circuit) bool { return circuit.MaxBaseLoadAmps > 0 }
+	if slices.ContainsFunc(edit.newConfig.Circuits, hasBaseLoad) {
+		return nil
+	}
+	for _, circuit := range entry.Circuits {
+		if hasBaseLoad(circuit) && edit.getNewView().getCircuit(circuit.Id) == nil {
+			loosenings = append(loosenings, newLostBaseLoad(entry.Id, circuit))
+		}
+	}
+	return loosenings
 }
