@@ -203,3 +203,25 @@ func TestDashboardRepeatsAWriteWhoseOutcomeIsUnknown(t *testing.T) {
 	b.waitForText("#notices", "Rule stop-a was saved at")
 	assert.Equal(t, version, c.readRule("stop-a").Version)
 }
+
+func TestDashboardKeepsAnUnknownOutcomeAfterASignOut(t *testing.T) {
+	t.Parallel()
+	c := startUnverifiedCluster(t, newDepot("north", 40, "a"))
+	proxy := startProxy(t, c.APIURL)
+	b := startBrowser(t)
+	b.openDashboard(c, proxy.URL+"/#/depots/north")
+	b.click(getButtonSelector("Stop a"))
+	b.click("#review-rule")
+	b.waitForText("#review", "charger a")
+	proxy.setFault(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { writeBadGateway(w) })
+	b.click("#confirm")
+	b.waitForText("#notices", "Trying again")
+
+	b.click("#sign-out")
+	b.waitForText("#notices", "It may still take effect.")
+	proxy.clearFault()
+	b.signIn(c.Tokens["operator"])
+	b.waitForText("#freshness .ok", "live")
+	b.waitForText("#notices", "It is not known whether rule stop-a was saved.")
+	assert.Empty(t, c.listRuleVersions())
+}

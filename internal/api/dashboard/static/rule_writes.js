@@ -23,6 +23,8 @@ const retryTimeoutMs = 5 * 60_000;
 
 /** By rule id. @type {Map<string, Notice>} */
 const notices = new Map();
+/** Aborted when the user signs out. The next token must not repeat an earlier user's write. */
+let sessionSignal = AbortSignal.abort();
 
 /** @param {Rule} rule @param {"PUT" | "DELETE"} method @returns {Write} */
 export function createWrite(rule, method) {
@@ -63,9 +65,8 @@ function markApplied(notice, { version }) {
   refreshAll();
 }
 
-/** No later error shows that the first attempt was not applied; only its own answer does. @param {Notice} notice */
-async function retryWrite(notice) {
-  const { signal } = notice.retries;
+/** No later error shows that the first attempt was not applied; only its own answer does. @param {Notice} notice @param {AbortSignal} signal */
+async function retryWrite(notice, signal) {
   const deadline = Date.now() + retryTimeoutMs;
   while (notice.state === "retrying") {
     await sleep(retryPeriodMs, signal);
@@ -80,20 +81,25 @@ async function retryWrite(notice) {
   }
 }
 
+function deleteAppliedNotices() {
+  for (const [id, { state }] of notices) {
+    if (state === "applied") notices.delete(id);
+  }
+}
+
 /** @param {Write} write @returns {Promise<void>} Rejects only if the write was certainly not applied. */
 export async function submitWrite(write) {
   /** @type {Notice} */
   const notice = { write, state: "retrying", retries: new AbortController(), detail: "" };
+  const retrySignal = AbortSignal.any([notice.retries.signal, sessionSignal]);
   try {
     markApplied(notice, await sendWrite(write, {}));
   } catch (error) {
     if (isRefusal(error) || hasStatus(error, 408, 429, 503)) throw error;
     notice.detail = describeError(error);
-    void retryWrite(notice);
+    void retryWrite(notice, retrySignal);
   }
-  for (const [id, { state }] of notices) {
-    if (state === "applied") notices.delete(id);
-  }
+  deleteAppliedNotices();
   notices.set(write.rule.id, notice);
   renderNotices();
   refreshAll();
@@ -137,6 +143,7 @@ function renderNotices() {
 
 /** Keeps the status in each notice current until signal is aborted. @param {AbortSignal} signal */
 export function watchWrites(signal) {
+  sessionSignal = signal;
   startPolling(signal, {
     name: "notices",
     async load() {
@@ -150,8 +157,8 @@ export function watchWrites(signal) {
   });
   addEventListener("beforeunload", (event) => [...notices.keys()].some(isRetrying) && event.preventDefault(), { signal });
   signal.addEventListener("abort", () => {
-    for (const notice of notices.values()) notice.retries.abort();
-    notices.clear();
+    // An expired token signs the user out too, who must still learn that a cap may not have been saved.
+    deleteAppliedNotices();
     renderNotices();
   });
 }
