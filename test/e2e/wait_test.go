@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -20,8 +21,12 @@ func TestWaitOutlastsTheSettleTimeAndAcceptsASecuredStart(t *testing.T) {
 
 	const setTariff = "rule set tariff --tier utility --depot north --max-amps 8 --wait "
 	assert.Contains(t, c.runCLI(setTariff+"--start-time +24h --wait-timeout 2m"), "The next start is secured")
-	output, _ := c.runCLIExpecting(operator.ExitNotEnforced, setTariff+"--start-time +72h --wait-timeout 200ms")
-	assert.Contains(t, output, "from 25 h before its start")
+	for _, schedule := range []string{"--start-time +72h", "--weekdays " + time.Now().UTC().AddDate(0, 0, 3).Format("Mon")} {
+		startTime := time.Now()
+		output, _ := c.runCLIExpecting(operator.ExitNotEnforced, setTariff+schedule+" --wait-timeout 30s")
+		assert.Contains(t, output, "from 25 h before its start")
+		assert.Less(t, time.Since(startTime), 30*time.Second, "the wait must end before its timeout")
+	}
 
 	assert.Contains(t, c.runCLI("rule set cut --tier safety --depot north --max-amps 10 --wait"), "enforced")
 	c.runCLIExpecting(operator.ExitNotEnforced, "rule set cut --tier safety --depot north --max-amps 6 --wait --wait-timeout 1s")

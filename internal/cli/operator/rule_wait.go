@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/pkg/client"
@@ -38,13 +39,18 @@ func (s *session) getWaitTimeout() time.Duration {
 // continueWait takes the status with which the server has ended a wait that began at startTime, and
 // returns the final one. The server waits neither for a start to be secured, nor past the timeout.
 func (s *session) continueWait(ctx context.Context, status *client.RuleStatus, startTime time.Time) (*client.RuleStatus, error) {
-	deadline := startTime.Add(s.waitTimeout)
+	deadline, checkedDepotID := startTime.Add(s.waitTimeout), ""
 	for s.shouldWait && isPending(status) {
 		if !s.command.Flags().Changed("wait-timeout") && isSettling(status) && time.Since(startTime) < defaultWaitTimeout+maxSettlingWait {
 			deadline = slices.MaxFunc([]time.Time{deadline, time.Now().Add(reportTimeout)}, time.Time.Compare)
 		}
 		if time.Now().After(deadline) {
 			break
+		}
+		if id := findUninformedDepot(status); id != "" && id != checkedDepotID {
+			if checkedDepotID = id; s.startsAfter(ctx, status.ID, id, deadline.Add(rules.Lookahead)) {
+				break
+			}
 		}
 		_ = wait.Sleep(ctx, statusPollInterval) // The request reports the end of ctx.
 		next, err := s.api.GetRuleStatus(ctx, status.ID, 0)
@@ -58,6 +64,32 @@ func (s *session) continueWait(ctx context.Context, status *client.RuleStatus, s
 		status = next
 	}
 	return status, nil
+}
+
+// findUninformedDepot returns the id of a depot whose chargers may not have been told of a scheduled rule, or "".
+func findUninformedDepot(status *client.RuleStatus) string {
+	for _, depot := range status.UnsecuredDepots {
+		if status.Status == client.RuleScheduled && len(depot.UnconfirmedChargers) == 0 {
+			return depot.ID
+		}
+	}
+	return ""
+}
+
+// startsAfter reports whether the rule's next start in the depot is known to be after instant.
+// A failed read only makes the wait last until its timeout.
+func (s *session) startsAfter(ctx context.Context, ruleID, depotID string, instant time.Time) bool {
+	rule, ruleErr := s.api.GetRule(ctx, ruleID)
+	depot, _, depotErr := s.api.GetDepot(ctx, depotID)
+	if ruleErr != nil || depotErr != nil {
+		return false
+	}
+	location, err := topology.LoadLocation(depot.TimeZone)
+	if err != nil {
+		return false
+	}
+	start, _ := rule.GetSchedule().FindFirstActiveInstant(time.Now(), location)
+	return start.After(instant)
 }
 
 func isSecured(status *client.RuleStatus) bool {

@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// Lookahead is how long before a cap starts the chargers are told. It covers an
+// outage that begins 24 h before, and the longest day of a daily rule.
+const Lookahead = 25 * time.Hour
+
 const (
 	// Never is the instant, in Unix microseconds, of a boundary that does not come.
 	Never int64 = math.MaxInt64

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
@@ -16,9 +17,8 @@ import (
 )
 
 const (
-	// Lookahead is how long before a cap starts the chargers are told. It covers an
-	// outage that begins 24 h before, and the longest day of a daily rule.
-	Lookahead = 25 * time.Hour
+	// Lookahead is how long before a cap starts the chargers are told.
+	Lookahead = rules.Lookahead
 	// MaxHorizonCount bounds the steps in a record. The caps of later starts are
 	// added to the last horizon, which is safe, and get their own as earlier ones pass.
 	MaxHorizonCount = 5
