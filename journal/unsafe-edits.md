@@ -23,6 +23,9 @@ Three changes stay free. A higher `max_amps` or `fallback_amps` counts against e
 come from an omission. And one phase for another is as likely to be right as the first value was. A move to a circuit *above* the former one was free too at first. But it only
 removes a fuse, as a new `parent` or a dropped phase does, and in a sheet it takes no more than a charger's id in the transformer's row.
 
+Every change of a voltage needed the confirmation at first. That refused 277 for a depot that had never stated one and had nothing in watts, although the same
+depot passed as a new one, and it refused the correction of 400 to 230 that the upgrade asks for. Both are free now.
+
 ## What a comparison by id misses
 
 - **Renames.** `transformer` becomes `trafo` in a sheet without the base load. A removed circuit therefore needs a successor: one circuit above all its

@@ -70,7 +70,8 @@ func isLineVoltage(voltage int32) bool {
 const lineVoltageRisk = "that is usually the voltage between phases, and a charger that is limited in watts would draw 1.7 times its limit; " +
 	"give the voltage between phase and neutral, such as 230 for 400, 277 for 480 or 120 for 208"
 
-// CompareDepots compares the fields of a depot itself. before is nil for a new depot.
+// CompareDepots compares the fields of a depot itself. before is nil for a new depot, and
+// after needs its chargers only if the voltage differs.
 func CompareDepots(before, after *Depot) []Loosening {
 	c := comparison{subject: "depot " + after.ID}
 	switch newVoltage := after.GetVoltage(); {
@@ -78,15 +79,21 @@ func CompareDepots(before, after *Depot) []Loosening {
 	case isLineVoltage(newVoltage):
 		c.addLoosening("voltage", "", newVoltage, false, lineVoltageRisk)
 	case before == nil:
+	case before.Voltage == nil && (newVoltage < before.GetVoltage() || !slices.ContainsFunc(after.Chargers, isLimitedInWatts)):
+		// The first value contradicts no earlier one. The store checks the caps in watts.
 	case newVoltage > before.GetVoltage():
 		c.addLoosening("voltage", before.GetVoltage(), newVoltage, after.Voltage == nil, "a charger that is limited in watts would get more")
-	default:
+	case !isLineVoltage(before.GetVoltage()) || after.Voltage == nil:
 		c.addLoosening("voltage", before.GetVoltage(), newVoltage, after.Voltage == nil, "a cap in watts would allow more current")
 	}
 	if before != nil && after.TimeZone == "" && cmp.Or(before.TimeZone, "UTC") != "UTC" {
 		c.addLoosening("time_zone", before.TimeZone, "UTC", true, "it is missing, so daily rules would apply at other hours")
 	}
 	return c.loosenings
+}
+
+func isLimitedInWatts(charger Charger) bool {
+	return charger.GetOCPPModel().Unit == UnitWatts
 }
 
 // NameCircuit returns the Subject of a circuit.
@@ -114,7 +121,7 @@ func CompareChargers(before, after *Charger) []Loosening {
 	if len(newPhases) < len(oldPhases) {
 		c.addLoosening("phases", oldPhases, newPhases, false, "its current would count on fewer phases")
 	}
-	if len(newPhases) > len(oldPhases) && after.GetOCPPModel().Unit == UnitWatts {
+	if len(newPhases) > len(oldPhases) && isLimitedInWatts(*after) {
 		c.addLoosening("phases", oldPhases, newPhases, after.Phases == nil, "its limit in watts grows with its phases")
 	}
 	if before.Protocol == ProtocolOCPP && after.Protocol != ProtocolOCPP {

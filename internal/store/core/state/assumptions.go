@@ -39,7 +39,11 @@ func (c *assumptionCheck) addLoosenings(loosenings []topology.Loosening) {
 }
 
 func compareDepots(before, after *wire.Depot) []topology.Loosening {
-	return topology.CompareDepots(new(before.DecodeSettings()), new(after.DecodeSettings()))
+	decodeAfter := after.DecodeSettings
+	if before.Voltage != after.Voltage {
+		decodeAfter = after.Decode
+	}
+	return topology.CompareDepots(new(before.DecodeSettings()), new(decodeAfter()))
 }
 
 func compareCircuits(depotID string, before, after *wire.Circuit) []topology.Loosening {

@@ -109,6 +109,17 @@ func TestRemovedDepotThatReturnsWithOtherIDsOmitsNothingUnlessConfirmed(t *testi
 	}
 }
 
+func TestFirstVoltageNeedsAConfirmationOnlyIfAChargerGetsMore(t *testing.T) {
+	for unit, refusedField := range map[topology.RateUnit]string{topology.UnitAmps: "", topology.UnitWatts: "voltage"} {
+		h := newHarness(t)
+		depot := parseDepot("n r:a").Decode()
+		depot.Chargers[0].Protocol, depot.Chargers[0].OCPP = topology.ProtocolOCPP, &topology.OCPPModel{Unit: unit}
+		h.putDepots(wire.EncodeDepot(&depot))
+		depot.Voltage = new(int32(277))
+		assert.Equal(t, refusedField, h.submitWrite(newTopologyWrite(nil, wire.EncodeDepot(&depot))).GetRefusal().GetField(), unit)
+	}
+}
+
 func TestRemovedElementsAreBounded(t *testing.T) {
 	h := newHarness(t)
 	chargerIDs := make([]string, topology.MaxChargersPerDepot)

@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -76,10 +75,9 @@ func TestTopologyChangeLoosensNoRuleUnlessConfirmed(t *testing.T) {
 				rule.Tier = tier
 				h.requireSaved(newBatch("admin", &wire.RuleOperation{Id: "first", Rule: rule}, &wire.RuleOperation{Id: "second", Rule: rule.CloneVT()}))
 				if test.reason == "" || tier == "operator" {
-					// A higher rating or another voltage needs a confirmation even without a rule.
-					changesSite := slices.ContainsFunc(test.change.GetTopology().PutDepots, func(depot *wire.Depot) bool { return depot.Voltage != 0 })
+					// A higher rating needs a confirmation even without a rule.
 					refusal := h.submitWrite(test.change).Refusal
-					assert.Equal(t, changesSite || test.change == raiseRoot || test.change == raiseCircuit, refusal != nil, refusal)
+					assert.Equal(t, test.change == raiseRoot || test.change == raiseCircuit, refusal != nil, refusal)
 					assert.Empty(t, refusal.GetRuleIds())
 					return
 				}
