@@ -213,10 +213,7 @@ func TestTakeoverStopsNoVehicleBesideASilentCharger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startClusterWithoutStops(t, newDepot("north", test.ratingAmps, "healthy", "silent"))
-			// A vehicle that arrives while its charger's standby current is withdrawn would count as stopped.
-			c.plug("healthy")
-			c.waitForLimits(limits{"healthy": min(test.ratingAmps, maxAmps)})
-			c.plug("silent")
+			c.plug("healthy", "silent")
 			if test.newRule != nil {
 				c.putRule("cap", test.newRule())
 				c.waitForCapStatus(isEnforced)

@@ -199,17 +199,13 @@ func TestOCPPChargerStepsEarlyToItsShareOfAScheduledCap(t *testing.T) {
 
 func TestExplainSaysWhenALimitMayRiseAgain(t *testing.T) {
 	t.Parallel()
-	depot := removeFallbacks(newDepot("north", 40, "ocpp"))
+	depot := newDepot("north", 40, "ocpp")
 	useOCPP(depot, 0, leased).MinIncreaseIntervalSeconds = new(int32(120))
 	c := startUnverifiedCluster(t, depot)
-	// A new owner does not know when a limit last rose, and depots move while the cluster starts.
-	c.putRule("cap", newDepotCap("north", 10))
-	time.Sleep(storedStateDelay)
+	c.waitForLimits(limits{"ocpp": fallbackAmps})
 	c.plug("ocpp")
-	c.waitForLimits(limits{"ocpp": 10})
-	c.putRule("cap", newDepotCap("north", 40))
 	c.waitForOutput("explain ocpp", `its limit has just risen, and may rise again in \d+ s`)
-	require.NoError(t, c.checkLimits(limits{"ocpp": 10}))
+	require.NoError(t, c.checkLimits(limits{"ocpp": fallbackAmps}))
 }
 
 func TestDashboardNamesUncontrolledAndFaultyChargers(t *testing.T) {

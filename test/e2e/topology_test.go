@@ -148,9 +148,11 @@ func TestCutOffChargerCountsWhereItWasUntilItHasDrained(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startUnverifiedCluster(t, newDepot("north", 40, "a", "b"), newDepot("south", 32, "c"))
-			c.plug("a", "b", "c")
+			// a is cut off just after its cut from 32 A, so the store has not yet lowered its ceiling.
+			c.plug("a", "c")
+			c.waitForLimits(limits{"a": 32, "c": 32})
+			c.plug("b")
 			c.waitForLimits(limits{"a": 20, "b": 20, "c": 32})
-			time.Sleep(storedStateDelay)
 			c.setLinkLoss("a", 1)
 			c.runCLI(fmt.Sprintf("topology apply --allow-removal --allow-loosening=%t -f", name == "rephase"), writeTopology(t, test.depots...))
 			c.waitForOutput("status north", `a +main +draining`)

@@ -135,12 +135,9 @@ type baseLoadChange struct {
 // listBaseLoadChanges calls getReading at each of the times, with the readings that were sent by then.
 func (c *depotChecker) listBaseLoadChanges(changes []baseLoadChange, getReading func(recent []reading, node int, now int64, assumed [phaseCount]int32) *[phaseCount]int32) []baseLoadChange {
 	slices.SortStableFunc(changes, func(a, b baseLoadChange) int { return cmp.Compare(a.time, b.time) })
-	countSentBy := func(now int64) int {
-		return sort.Search(len(c.readings), func(i int) bool { return c.readings[i].sent > now })
-	}
 	for i := range changes {
 		now := changes[i].time
-		recent := c.readings[countSentBy(now-2*leaseDuration):countSentBy(now+c.clocks.errorBound)]
+		recent := c.readings[countReadingsSentBy(c.readings, now-2*leaseDuration):countReadingsSentBy(c.readings, now+c.clocks.errorBound)]
 		changes[i].baseLoad = c.depot.sumBaseLoad(func(node int, assumed [phaseCount]int32) *[phaseCount]int32 {
 			return getReading(recent, node, now, assumed)
 		})
@@ -177,7 +174,8 @@ func (c *depotChecker) getReadingEnd(r *reading) int64 {
 	return r.getLatestSaveTime() + readingDuration + c.clocks.errorBound
 }
 
-// listReferenceBaseLoads follows each circuit's latest acknowledged reading until it is stale.
+// listReferenceBaseLoads follows each circuit's latest acknowledged reading until it is stale,
+// and afterwards on the phases where it exceeds the assumed base load.
 func (c *depotChecker) listReferenceBaseLoads() []baseLoadChange {
 	var changes []baseLoadChange
 	for i := range c.readings {
@@ -185,14 +183,27 @@ func (c *depotChecker) listReferenceBaseLoads() []baseLoadChange {
 			changes = append(changes, baseLoadChange{time: r.replied, reading: r}, baseLoadChange{time: r.replied + staleAge})
 		}
 	}
-	return c.listBaseLoadChanges(changes, func(recent []reading, node int, now int64, _ [phaseCount]int32) *[phaseCount]int32 {
-		for i := range slices.Backward(recent) {
-			if r := &recent[i]; r.node == node && r.isKnown && r.replied <= now && now < r.replied+staleAge {
+	knownByNode := map[int][]reading{}
+	for _, r := range c.readings {
+		if r.isKnown {
+			knownByNode[r.node] = append(knownByNode[r.node], r)
+		}
+	}
+	return c.listBaseLoadChanges(changes, func(_ []reading, node int, now int64, assumed [phaseCount]int32) *[phaseCount]int32 {
+		known := knownByNode[node]
+		for _, r := range slices.Backward(known[:countReadingsSentBy(known, now)]) {
+			if now >= r.replied+staleAge {
+				return &[...]int32{max(assumed[0], r.amps[0]), max(assumed[1], r.amps[1]), max(assumed[2], r.amps[2])}
+			} else if now >= r.replied {
 				return &r.amps
 			}
 		}
 		return nil
 	})
+}
+
+func countReadingsSentBy(readings []reading, now int64) int {
+	return sort.Search(len(readings), func(i int) bool { return readings[i].sent > now })
 }
 
 // listUnknownReadings returns the times at which a reading without an answer may be in force.

@@ -53,6 +53,13 @@ func TestBaseLoads(t *testing.T) {
 			s.putReading("north", "4, 4, 4", http.StatusConflict)
 			s.raiseNorthUntil(time.Second)
 		}, expectedChecks: []string{"ratings"}},
+		{name: "a limit returns when a reading above the maximum is stale", record: func(s *scenario) {
+			s.putReading("south", "0, 40, 0", http.StatusOK)
+			s.setLimit("d", 24)
+			s.advance(10 * time.Second)
+			s.setLimit("d", 32)
+			s.advance(6 * time.Second)
+		}, expectedChecks: []string{"final_limits"}, expectedMessage: "holds 32 A instead of 24 A"},
 		{name: "a rise is not followed by a cut", record: func(s *scenario) {
 			s.putReading("south", "0, 40, 64", http.StatusOK)
 			s.advance(4 * time.Second)

@@ -18,8 +18,6 @@ const (
 )
 
 const (
-	// maxRuleDelay is how late an owner may learn of a rule without a gap on record.
-	maxRuleDelay = int64(time.Second)
 	// maxStampError allows for the time between the store's stamp and the event.
 	maxStampError = int64(50 * time.Millisecond)
 	// maxReportAge is the time at the end of an export that no owner need have reported yet.
@@ -78,7 +76,7 @@ func (c *depotChecker) compareCapHistory(windows []capWindow) {
 	for index := range windows {
 		window, ruleID := &windows[index], windows[index].operation.ruleID
 		excessesByRule[ruleID] = append(excessesByRule[ruleID], window.joinExcesses()...)
-		checked := interval{window.start + maxRuleDelay, window.end - maxStampError}
+		checked := interval{window.start + maxStampError, window.end - maxStampError}
 		if !exported.Until.IsZero() {
 			checked.end = min(checked.end, exported.Until.UnixNano()-maxReportAge)
 		}

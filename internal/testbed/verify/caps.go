@@ -102,12 +102,9 @@ func (c *depotChecker) hadNotice(node int, savedAt, startsAt int64) bool {
 	excluded := slices.Clone(c.run.unhealthy)
 	for _, index := range c.depot.nodes[node].chargers {
 		events := &c.chargers[index]
-		model, settle := events.charger.ocpp, events.charger.settle
+		model, settle := events.charger.ocpp, events.charger.getSettleTime()
 		if len(events.states) == 0 || model != nil && model.isUncontrolled {
 			return false
-		}
-		if model != nil {
-			settle = model.settle
 		}
 		excluded = append(excluded, interval{0, events.states[0].time}, interval{startsAt - settle, never})
 		if model != nil && !model.isLeased {
@@ -168,7 +165,7 @@ func (c *capChecker) applyChange(change exposureChange) {
 			c.checkEnforcement(e, change.time, sums[i])
 		}
 	}
-	if change.raisingGrant == nil || c.countExemption(exemptRenewal, change.isReserved) {
+	if change.raisingGrant == nil || c.countExemption(exemptRenewal, change.isRenewal) {
 		return
 	}
 	c.raises = append(c.raises, raise{change.raisingGrant, sums})

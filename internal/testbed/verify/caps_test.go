@@ -128,7 +128,19 @@ func TestRaisingGrants(t *testing.T) {
 			s.putRule("cap", formatCap(20))
 			s.setLimit("a", 6)
 			s.sendGrant("a", 10, func(g *chargerpb.Grant) { g.SeenClock = seenClock })
-		}, expectedExemption: "raise_within_reservation"},
+		}, expectedChecks: raising},
+		{name: "cut is revised before the charger has applied it", record: func(s *scenario) {
+			s.putRule("cap", formatCap(20))
+			s.sendGrant("a", 6)
+			s.sendGrant("a", 10)
+		}, expectedChecks: raising},
+		{name: "renewal crosses an expiry", record: func(s *scenario) {
+			seenClock := s.elapsed.Microseconds()
+			s.cutOffA()
+			s.putRule("cap", formatCap(20))
+			s.expireLease("a")
+			s.sendGrant("a", 20, func(g *chargerpb.Grant) { g.SeenClock = seenClock })
+		}, expectedExemption: "renewal_after_unseen_decrease"},
 		{name: "cut is revised after the owner has seen its acknowledgement", record: func(s *scenario) {
 			s.putRule("cap", formatCap(20))
 			s.setLimit("a", 6)

@@ -37,6 +37,7 @@ const (
 	checkGrantedLimit
 	checkFallbackMinimum
 	checkNeedlessStops
+	checkNeedlessExpiries
 	checkMinPause
 	checkCount
 )
@@ -66,6 +67,7 @@ var checkNames = [checkCount]struct{ promise, name string }{
 	checkGrantedLimit:      {promiseLease, "granted_limit"},
 	checkFallbackMinimum:   {promiseLease, "fallback_minimum"},
 	checkNeedlessStops:     {promiseNoStop, "needless_stops"},
+	checkNeedlessExpiries:  {promiseNoStop, "needless_expiries"},
 	checkMinPause:          {promiseNoStop, "min_pause"},
 }
 

@@ -7,7 +7,7 @@
 // Check loads the events (load.go, cutoff.go), puts them on one clock (clocks.go),
 // orders the writes by version (rulelog.go) and checks P2 (durability.go). Then, for
 // each depot in parallel, it checks P3 and P5 (charger.go), P1 (exposure.go,
-// caps.go), P4 (convergence.go, slow.go) and P8 (stops.go).
+// caps.go), P4 (convergence.go, slow.go) and P8 (stops.go, expiries.go, pauses.go).
 //
 // # Checks
 //
@@ -48,16 +48,20 @@
 //   - P5 granted_limit: Every limit, fallback and version that a charger holds comes from a recorded
 //     grant.
 //   - P5 fallback_minimum: A fallback is 0 A or at least the vehicle's minimum.
-//   - P8 needless_stops: No grant stops a reachable vehicle that had room under the worst caps, demands
-//     and exposures of the last 5 s, or 36 s near a fault.
+//   - P8 needless_stops: No grant or step stops a reachable vehicle that had room under the worst caps,
+//     demands and unreachable chargers' exposures of the last 5 s. Under a safety cap all exposures
+//     count. Near a fault they do too, and for 36 s.
+//   - P8 needless_expiries: No lease of a charger without loss expires in a takeover if it answers within
+//     11 s, or in faults of up to 10 s if it answers within 2 s.
+//   - P8 min_pause: No vehicle that its owner has stopped is restarted within min_pause_seconds.
 //
 // A charger's true exposure is the highest of its limit in force or within settle_seconds, its
 // fallback, and every sent grant, less its passed steps, that it could still accept: one for its
 // current boot, with a higher (epoch, sequence), and not expired on its own clock.
 //
-// A grant raises an exposure if it exceeds both the true exposure and what its owner still had to
-// count: the Status that the grant echoes in seen_clock, and the earlier grants which that Status does
-// not acknowledge, for 31 s after they were sent.
+// A grant raises an exposure if it exceeds the true exposure, or the limit of its owner's previous grant.
+// The first is exempt for a renewal of what its owner still had to count: the Status that it echoes in
+// seen_clock, and the earlier grants which that Status does not acknowledge, for 31 s after they were sent.
 //
 // A change is outside faults if its first second does not overlap the time from a fault_start marker
 // until the recovery time after its fault_end. The two checks of the end need the last 1 s and 5 s to

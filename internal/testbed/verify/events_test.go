@@ -21,17 +21,17 @@ func TestVersion1StatesOfOneMicrosecondHaveOneStatusEach(t *testing.T) {
 	}
 }
 
-// A resent Fence and a cut reach charger a in the same microsecond. The answer to
+// A resent Fence reaches charger a in the microsecond of its expiry. The answer to
 // the Fence reports 20 A, and the next Status reports 6 A. A grant of 15 A is a cut
 // for an owner that has only the first, and a raise above the cap with the second.
-func TestStatusWithoutAStateChangeAcknowledgesNoCutOfTheSameMicrosecond(t *testing.T) {
+func TestStatusWithoutAStateChangeReportsNoExpiryOfTheSameMicrosecond(t *testing.T) {
 	for statusIndex, expectedChecks := range [][]string{nil, {"raising_grants"}} {
 		s := newScenario(t)
+		s.cutOffA()
 		s.putRule("cap", formatCap(30))
-		cut := s.sendGrant("a", 6)
 		arrivalClock := (s.elapsed + time.Millisecond).Microseconds()
 		s.states["a"].PreviousStatusClock = arrivalClock
-		s.applyGrant("a", cut)
+		s.expireLease("a")
 		s.applyGrant("a", s.sendGrant("a", 15, func(g *chargerpb.Grant) { g.SeenClock = arrivalClock + int64(statusIndex) }))
 		s.setLimit("b", 15)
 		assertViolatedChecks(t, s.finish(Options{}), expectedChecks...)

@@ -27,6 +27,7 @@ const (
 	exemptStopAfterRestore
 	exemptStopUnderNewCap
 	exemptStopAtEnd
+	exemptExpiry
 	exemptRestart
 	exemptCapHistoryWindow
 	exemptCapHistoryCause
@@ -36,7 +37,7 @@ const (
 var exemptionNames = [exemptionCount]string{
 	exemptAfterCutoff:             "event_after_cutoff",
 	exemptChargerWithoutState:     "charger_without_state",
-	exemptRenewal:                 "raise_within_reservation",
+	exemptRenewal:                 "renewal_after_unseen_decrease",
 	exemptRaiseNearScheduledStart: "raise_near_scheduled_start",
 	exemptStartWithoutNotice:      "start_without_notice",
 	exemptUnreadWrite:             "write_not_read_back",
@@ -57,6 +58,7 @@ var exemptionNames = [exemptionCount]string{
 	exemptStopAfterRestore:        "stop_after_restore",
 	exemptStopUnderNewCap:         "stop_under_new_cap_in_fault",
 	exemptStopAtEnd:               "stop_at_end",
+	exemptExpiry:                  "expiry_not_attributable",
 	exemptRestart:                 "restart_after_unseen_stop",
 	exemptCapHistoryWindow:        "cap_window_not_compared",
 	exemptCapHistoryCause:         "recorded_excess_near_fault",

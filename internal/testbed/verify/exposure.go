@@ -17,9 +17,10 @@ type exposureChange struct {
 	time    int64
 	charger int32
 	amps    int32
-	// raisingGrant is set if a grant caused the change. With isReserved, it needed no headroom for that.
+	// raisingGrant is set for a grant that raises the exposure, or the limit of the grant before it. With
+	// isRenewal, it only repeats a limit that has ended without its owner's knowledge.
 	raisingGrant *grant
-	isReserved   bool
+	isRenewal    bool
 }
 
 // exposureTracker replays the events of one charger.
@@ -74,10 +75,15 @@ func (t *exposureTracker) addGrant(index int) {
 	g := &t.events.grants[index]
 	t.expireGrants(g.time)
 	t.inFlight = append(t.inFlight, g)
+	// The charger may yet apply a cut that is under way, and then sees its limit rise.
+	undoesCut := index > 0 && t.events.grants[index-1].key.epoch == g.key.epoch && t.events.grants[index-1].limitAmps < g.limitAmps
 	previousAmps := t.amps
-	if t.updateExposure(g.time); t.amps > previousAmps {
+	if t.updateExposure(g.time); t.amps == previousAmps && undoesCut {
+		t.appendChange()
+	}
+	if t.amps > previousAmps || undoesCut {
 		raise := &t.changes[len(t.changes)-1]
-		raise.raisingGrant, raise.isReserved = g, t.amps <= t.events.getReservedAmps(index)
+		raise.raisingGrant, raise.isRenewal = g, !undoesCut && t.amps <= t.events.getReservedAmps(index)
 	}
 }
 
@@ -144,14 +150,18 @@ func (t *exposureTracker) updateExposure(now int64) {
 	}
 	if amps != t.amps {
 		t.amps = amps
-		t.changes = append(t.changes, exposureChange{time: now, charger: int32(t.events.charger.index), amps: amps})
+		t.appendChange()
 	}
+}
+
+func (t *exposureTracker) appendChange() {
+	t.changes = append(t.changes, exposureChange{time: t.updatedAt, charger: int32(t.events.charger.index), amps: t.amps})
 }
 
 // getReservedAmps returns what the owner still had to count for the charger when
 // it sent the grant at index: the Status that the grant echoes, and the earlier
-// grants which that Status does not acknowledge. Up to that, a grant takes no
-// headroom, even if the charger has applied a cut in the meantime.
+// grants which that Status does not acknowledge. Up to that, a renewal takes no
+// headroom, even if a lease has ended or a step has passed in the meantime.
 func (e *chargerEvents) getReservedAmps(index int) int32 {
 	if e.charger.ocpp != nil {
 		return e.getReservedOCPPAmps(index)

@@ -60,14 +60,14 @@ func (c *depotChecker) checkStops(exposures []exposureChange, steps []ruleStep) 
 			previous, current := &events.states[i-1], &events.states[i]
 			isStop := previous.activeAmps > 0 && current.activeAmps == 0 && previous.demandMaxAmps > 0 && current.demandMaxAmps > 0
 			applied := events.getAppliedGrant(current)
-			if !isStop || c.countExemption(exemptStopUnreachable, !current.isReachable()) ||
-				c.countExemption(exemptStopWithoutGrant, applied == nil || applied.limitAmps > 0) || c.countExemption(exemptStopUnderTotal, c.isUnderTotal()) {
+			if !isStop || c.countExemption(exemptStopUnreachable, !current.isHealthy()) || current.hasLeaseExpired ||
+				c.countExemption(exemptStopWithoutGrant, applied == nil || applied.limitAmps > 0 && events.charger.ocpp != nil) || c.countExemption(exemptStopUnderTotal, c.isUnderTotal()) {
 				continue
 			}
 			if checker == nil {
 				checker = c.newStopChecker(exposures, steps)
 			}
-			checker.checkStop(events.charger, applied)
+			checker.checkStop(events.charger, applied, current)
 		}
 	}
 }
@@ -117,8 +117,10 @@ func (c *stopChecker) recordNode(rules *ruleSet, node int, now int64) {
 	}
 }
 
-func (c *stopChecker) checkStop(stopped *charger, g *grant) {
-	recent := interval{g.time - maxInputAge, g.time + maxStepLead + stopped.settle}
+// checkStop judges a stop by the limit of g, or by one of its steps.
+func (c *stopChecker) checkStop(stopped *charger, g *grant, stop *state) {
+	answerTime := int64(stop.slowAnswerMs) * int64(time.Millisecond)
+	recent := interval{g.time - maxInputAge - answerTime, stop.time + maxStepLead + answerTime + stopped.settle}
 	isNearFault := c.run.unhealthy.overlaps(interval{recent.start - ownerLeaseDuration, g.time})
 	if isNearFault {
 		recent.start -= ownerLeaseDuration
@@ -127,11 +129,6 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant) {
 	// scheduled start after its end.
 	if c.countExemption(exemptStopUndetermined, c.undetermined.overlaps(recent)) || c.countExemption(exemptStopAfterRestore, c.run.unconfirmed.overlaps(recent)) ||
 		c.countExemption(exemptStopAtEnd, recent.end > c.run.span.end) {
-		return
-	}
-	// The owner may have taken away the standby current of a charger that it knew as idle.
-	isIdle := func(s state) bool { return s.demandMaxAmps == 0 }
-	if c.countExemption(exemptStopOnArrival, slices.ContainsFunc(c.chargers[stopped.index].listStates(interval{recent.start, g.time}), isIdle)) {
 		return
 	}
 	// Under a cap that is still pending a successor goes by the stored ceilings, which the history lacks.
@@ -143,9 +140,38 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant) {
 		return
 	}
 	lacksRoom := func(node int) bool { return !c.hasRoom(stopped, node, recent, isNearFault) }
-	if c.countCheck(checkNeedlessStops, !slices.ContainsFunc(stopped.path, lacksRoom)) {
+	hasRoom := !slices.ContainsFunc(stopped.path, lacksRoom)
+	if !c.countExemption(exemptStopOnArrival, hasRoom && c.isBriefStopOnArrival(stopped, g, stop)) && c.countCheck(checkNeedlessStops, hasRoom) {
 		c.addViolation(checkNeedlessStops, g.time, "grant %s stopped the vehicle at charger %s, although every cap left room for its minimum", g.key, stopped.id)
 	}
+}
+
+// isBriefStopOnArrival reports whether the vehicle arrived when its charger could no longer discard
+// the withdrawal of its standby current, and started again as soon as the others could be cut.
+func (c *stopChecker) isBriefStopOnArrival(stopped *charger, g *grant, stop *state) bool {
+	committedAt := stop.time - int64(stop.applyDelayMs)*int64(time.Millisecond)
+	if stopped.ocpp != nil {
+		committedAt = g.time - maxInputAge
+	}
+	var cutTime int64
+	for i := range c.chargers {
+		events := &c.chargers[i]
+		for _, s := range events.listStates(interval{stop.time, stop.time}) {
+			cutTime = max(cutTime, events.charger.getSettleTime()+maxSlowAnswerCount*int64(s.slowAnswerMs)*int64(time.Millisecond))
+		}
+	}
+	events, restartDeadline := &c.chargers[stopped.index], stop.time+maxInputAge+max(cutTime, stopped.minIncreaseInterval)
+	return slices.ContainsFunc(events.listStates(interval{committedAt, stop.time}), func(s state) bool { return s.demandMaxAmps == 0 }) &&
+		(restartDeadline > c.run.clientEnd || slices.ContainsFunc(events.listStates(interval{stop.time, restartDeadline}), func(s state) bool {
+			return s.activeAmps > 0 || s.demandMaxAmps == 0 || !s.isHealthy()
+		}))
+}
+
+func (c *charger) getSettleTime() int64 {
+	if c.ocpp != nil {
+		return c.ocpp.settle
+	}
+	return c.settle
 }
 
 func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNearFault bool) bool {
@@ -154,18 +180,18 @@ func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNea
 	_, extraAmps := c.extraBaseLoads[node].getRange(recent)
 	for _, phase := range stopped.phases {
 		// exposureAmps is what a safety cap is enforced against, and neededAmps lacks
-		// what slow chargers are certain to give up.
+		// what reachable chargers are certain to give up.
 		exposureAmps, neededAmps := extraAmps, extraAmps
 		for _, index := range c.depot.nodes[node].chargers {
 			if !slices.Contains(c.depot.chargers[index].phases, phase) {
 				continue
 			}
-			admissionAmps, heldAmps, isOnlySlow := c.getLoad(index, recent)
+			admissionAmps, heldAmps, followsCuts := c.getLoad(index, recent)
 			if index == stopped.index {
 				heldAmps = 0
 			}
 			exposureAmps += max(admissionAmps, heldAmps)
-			if isOnlySlow && !isNearFault {
+			if followsCuts && !isNearFault {
 				heldAmps = 0
 			}
 			neededAmps += max(admissionAmps, heldAmps)
@@ -178,18 +204,18 @@ func (c *stopChecker) hasRoom(stopped *charger, node int, recent interval, isNea
 }
 
 // getLoad returns the most that the charger's admission takes, the most that its owner may
-// have counted for it, and whether it was slow to apply grants on a sound link.
-func (c *stopChecker) getLoad(index int, recent interval) (admissionAmps, heldAmps int32, isOnlySlow bool) {
+// have counted for it, and whether it had a sound link, however slowly it applies grants.
+func (c *stopChecker) getLoad(index int, recent interval) (admissionAmps, heldAmps int32, followsCuts bool) {
 	events := &c.chargers[index]
 	states := events.listStates(recent)
 	_, floorAmps := c.floors[index].getRange(recent)
-	isOnlySlow = len(states) > 0
+	followsCuts = len(states) > 0
 	for i := range states {
 		s := &states[i]
 		if s.demandMaxAmps > 0 {
 			admissionAmps = max(admissionAmps, events.charger.getLowerAmps(s), min(floorAmps, s.demandMaxAmps))
 		}
-		isOnlySlow = isOnlySlow && s.isConnected && s.slowAnswerMs > 0 && !s.hasSlowLink
+		followsCuts = followsCuts && s.isHealthy() && !s.hasSlowLink
 	}
 	// The owner has heard of no decrease since the charger was last reachable.
 	for i := events.findState(recent.start); len(states) > 0 && i >= 0 && !events.states[i].isReachable(); i-- {
@@ -200,5 +226,5 @@ func (c *stopChecker) getLoad(index int, recent interval) (admissionAmps, heldAm
 		// Its owner's count depends on replies and timeouts that the history lacks.
 		return admissionAmps, model.hardwareMaxAmps, false
 	}
-	return admissionAmps, heldAmps, isOnlySlow
+	return admissionAmps, heldAmps, followsCuts
 }

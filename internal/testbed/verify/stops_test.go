@@ -29,6 +29,21 @@ func TestNeedlessStops(t *testing.T) {
 			s.setLimit("b", 10)
 		}
 	}
+	stopOnArrival := func(applyDelay, duration time.Duration) func(*scenario) {
+		return func(s *scenario) {
+			if applyDelay > 0 {
+				s.slowDown("a", applyDelay)
+			}
+			s.updateState("a", func(state *historypb.ChargerState) { state.DemandMaxAmps = 0 })
+			s.setLimit("a", 6)
+			withdrawal := s.sendGrant("a", 0)
+			s.updateState("a", func(state *historypb.ChargerState) { state.DemandMaxAmps = 32 })
+			s.applyGrant("a", withdrawal)
+			s.advance(duration)
+			s.setLimit("a", 20)
+			s.advance(6 * time.Second)
+		}
+	}
 	runPromiseCases(t, []promiseCase{
 		{name: "a cap leaves room for one vehicle", record: func(s *scenario) {
 			s.putRule("cap", formatCap(10))
@@ -48,6 +63,17 @@ func TestNeedlessStops(t *testing.T) {
 			},
 			expectedChecks: []string{"needless_stops"}, expectedMessage: "charger b",
 		},
+		{name: "a cap leaves room for both, and the neighbour is prompt", record: func(s *scenario) {
+			s.advance(6 * time.Second)
+			s.putRule("cap", strings.Replace(formatCap(20), "safety", "utility", 1))
+			s.setLimit("b", 0)
+			s.setLimit("a", 10)
+			s.setLimit("b", 10)
+			s.advance(4 * time.Second)
+		}, expectedChecks: []string{"needless_stops"}},
+		{name: "a vehicle arrives while its standby current is withdrawn", record: stopOnArrival(0, 0), expectedChecks: []string{"needless_stops"}},
+		{name: "a slow charger had accepted the withdrawal", record: stopOnArrival(time.Second, time.Second), expectedExemption: "stop_on_arrival"},
+		{name: "that stop becomes a pause", record: stopOnArrival(time.Second, 12*time.Second), expectedChecks: []string{"needless_stops", "slow_chargers"}},
 		{name: "a slow neighbour and a safety cap", record: stopForSlowNeighbour("safety")},
 		{name: "a slow neighbour and a utility cap", record: stopForSlowNeighbour("utility"), expectedChecks: []string{"needless_stops"}},
 	})

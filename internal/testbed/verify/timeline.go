@@ -18,8 +18,9 @@ type timeline struct {
 	// isLoadCutOff is set if the history is checked only up to a time at which a client was still active.
 	isLoadCutOff bool
 	// unhealthy covers each fault and the recovery time after it.
-	unhealthy intervalSet
-	faults    []fault
+	unhealthy  intervalSet
+	faults     []fault
+	hasMarkers bool
 	// unconfirmed covers the time from each restore until its confirmation was sent.
 	unconfirmed intervalSet
 }
@@ -48,6 +49,7 @@ func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
 // applyMarkers takes the first measure_start and the last measure_end, because
 // each of several load generators records its own.
 func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
+	t.hasMarkers = len(markers) > 0
 	endedCount := 0
 	for _, m := range markers {
 		switch m.kind {

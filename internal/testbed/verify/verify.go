@@ -156,6 +156,7 @@ func (c *depotChecker) checkDepot() {
 		c.countExemption(exemptChargerWithoutState, len(events.states) == 0)
 		c.reversedCount += c.clocks.correctCharger(events, c.files)
 		c.checkCharger(events)
+		c.checkExpiries(events)
 		c.activity.countEvents(events, c.run.measured)
 		exposures = events.appendExposureChanges(exposures)
 		if c.options.MeasureRecovery && len(c.run.faults) > 0 {
