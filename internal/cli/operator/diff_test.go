@@ -117,6 +117,15 @@ func TestDiffTopologyComparesEachField(t *testing.T) {
 	}
 }
 
+func TestDiffTopologyNamesOCPPFieldsAsAFileDoes(t *testing.T) {
+	newFleet := func(model *topology.OCPPModel) *client.Fleet {
+		return &client.Fleet{Depots: []client.Depot{{Chargers: []client.Charger{{ID: "bus", Protocol: topology.ProtocolOCPP, OCPP: model}}}}}
+	}
+	changes := diffTopology(newFleet(nil), newFleet(&topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitAmps}))
+	require.Len(t, changes, 1)
+	assert.Equal(t, `ocpp {} -> {"trust":"leased"}`, changes[0].Detail)
+}
+
 func TestExportedTopologyParsesToTheSameFleet(t *testing.T) {
 	expected, err := topology.Parse([]byte(storedTopology))
 	require.NoError(t, err)

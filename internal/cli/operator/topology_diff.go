@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -67,9 +68,9 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 			for ancestor := parents[charger.Circuit]; ancestor != ""; ancestor = parents[ancestor] {
 				path = ancestor + "/" + path
 			}
-			hardwareMaxAmps, model := int32(0), ""
+			hardwareMaxAmps := int32(0)
 			if charger.Protocol == topology.ProtocolOCPP {
-				hardwareMaxAmps, model = charger.GetHardwareMaxAmps(), fmt.Sprintf("%+v", charger.GetOCPPModel())
+				hardwareMaxAmps = charger.GetHardwareMaxAmps()
 			}
 			elements[elementKey{kind: kindCharger, id: charger.ID}] = element{
 				depot: depot.ID,
@@ -80,12 +81,18 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 					{"max_amps", charger.MaxAmps}, {"min_amps", charger.GetMinAmps()}, {"fallback_amps", charger.FallbackAmps},
 					{"settle_seconds", charger.GetSettleSeconds()}, {"min_pause_seconds", charger.GetMinPauseSeconds()},
 					{"min_increase_interval_seconds", charger.GetMinIncreaseIntervalSeconds()},
-					{"hardware_max_amps", hardwareMaxAmps}, {"ocpp", model},
+					{"hardware_max_amps", hardwareMaxAmps}, {"ocpp", formatOCPPModel(charger.GetOCPPModel())},
 				},
 			}
 		}
 	}
 	return elements
+}
+
+// formatOCPPModel lists the fields that differ from their defaults, by their names in a file.
+func formatOCPPModel(model topology.OCPPModel) string {
+	text, _ := json.Marshal(cmp.Or(model.OmitDefaults(), &topology.OCPPModel{})) // It has only strings and integers.
+	return string(text)
 }
 
 // quoteLabels is formatLabels with an unambiguous result.
@@ -133,7 +140,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 var unremarkableValues = map[string]any{
 	"voltage": int32(topology.DefaultVoltage), "max_base_load_amps": int32(0),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
-	"hardware_max_amps": int32(0), "ocpp": "",
+	"hardware_max_amps": int32(0), "ocpp": "{}",
 }
 
 func formatAttributes(e element) string {
