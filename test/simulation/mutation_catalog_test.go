@@ -106,7 +106,7 @@ var mutations = []mutation{
 		{grantFile, "amps-exposureAmps))", "amps-exposureAmps)); break"},
 		removeAssertions,
 	}},
-	{"S5 grant undoes an unacknowledged cut above a cap", []edit{
+	{"admission of a grant that undoes an unacknowledged cut above a cap", []edit{
 		{grantFile, "(isDiscarded || !slices", "(true || isDiscarded || !slices"},
 	}},
 	{"S6 unconfirmed anchor is used", []edit{
@@ -274,10 +274,10 @@ var mutations = []mutation{
 	{"P8 vehicle stops to cover for a lagging charger", []edit{
 		{plannerFile, "amps = max(amps, p.getLowerAmps(index))", ""},
 	}},
-	{"P1 history ends an excess at an earlier confirmation", []edit{
+	{"history ends an excess at an earlier confirmation", []edit{
 		{historyFile, "case e.changedAt < confirmedAt && (", "case ("},
 	}},
-	{"P1 history omits what ended before the rule arrived", []edit{
+	{"history omits what ended before the rule arrived", []edit{
 		{historyFile, "r.measureRule(rule, period{since: u.since}), u.storeTime, true", "r.measureRule(rule, present), u.storeTime, true"},
 	}},
 	{"P8 withdrawal of standby current stops an arriving vehicle", []edit{
