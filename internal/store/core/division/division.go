@@ -45,6 +45,10 @@ type Claim struct {
 	// in one depot to start one in another.
 	PreviousAmps int32
 
+	// AlwaysTakesFixed takes all of StageFixed from each limit, even if another limit keeps the share
+	// below it. The depot draws that current anyway, so no other claim can have it.
+	AlwaysTakesFixed bool
+
 	// ShareAmps is the result.
 	ShareAmps int32
 }
@@ -82,6 +86,14 @@ func Divide(free Free, claims []*Claim) {
 			}
 		}
 		s.divideRemainder()
+		for _, claim := range claims {
+			if stage == StageFixed && claim.AlwaysTakesFixed {
+				free.Take(claim.Weights, s.getLackingAmps(claim))
+			}
+		}
+		for index := range free {
+			free[index] = max(free[index], 0)
+		}
 	}
 }
 

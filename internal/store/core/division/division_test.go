@@ -71,3 +71,10 @@ func TestSharesFitEveryLimitAndLeaveNothingUsable(t *testing.T) {
 		require.GreaterOrEqual(t, slices.Min(free), int64(0))
 	})
 }
+
+func TestFixedCurrentAboveOneTotalStillCountsInAnother(t *testing.T) {
+	blocked := &division.Claim{StageAmps: [...]int32{100, 100, 100, 100}, Weights: []division.Weight{{UnitsPerAmp: 1}, {LimitIndex: 1, UnitsPerAmp: 1}}, AlwaysTakesFixed: true}
+	other := &division.Claim{StageAmps: [...]int32{0, 6, 32, 32}, Weights: []division.Weight{{UnitsPerAmp: 1}}, AlwaysTakesFixed: true}
+	division.Divide(division.Free{107, 33}, []*division.Claim{blocked, other})
+	require.Equal(t, []int32{33, 7}, []int32{blocked.ShareAmps, other.ShareAmps})
+}

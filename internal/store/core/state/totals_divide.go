@@ -62,7 +62,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				activeClaims[depot.id] = claim
 			}
 			if len(claim.Weights) == 0 {
-				claims = append(claims, claim)
+				claims, claim.AlwaysTakesFixed = append(claims, claim), s.IsVersionAtLeast(Version3)
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
