@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
@@ -12,7 +13,20 @@ func ReplayToBackup(dataDirectory string) ([]byte, error) {
 	if _, err := replica.Replay(dataDirectory, replayed); err != nil {
 		return nil, err
 	}
+	return encodeBackup(replayed.takeSnapshot())
+}
+
+// RewriteBackup loads a backup file and saves the state again.
+func RewriteBackup(file []byte) ([]byte, error) {
+	loaded, err := decodeBackup(bytes.NewReader(file))
+	if err != nil {
+		return nil, err
+	}
+	return encodeBackup(loaded.TakeSnapshot())
+}
+
+func encodeBackup(snapshot *state.Snapshot) ([]byte, error) {
 	var file bytes.Buffer
-	err := writeBackup(&file, replayed.takeSnapshot())
+	err := writeBackup(&file, snapshot)
 	return file.Bytes(), err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store"
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
+	"github.com/veltra-depots/ampgrant/test/releases"
 )
 
 // releasedAddresses are those in the configuration of the released cluster.
@@ -63,6 +64,40 @@ func TestReleasedLogReplaysToTheReleasedState(t *testing.T) {
 		replayed, err := store.ReplayToBackup(filepath.Join(directory, name, "data"))
 		require.NoError(t, err)
 		assert.Equal(t, prototext.Format(expected), prototext.Format(decodeBackup(t, replayed)), name)
+	}
+}
+
+// The backup is the state that the released binary had reached by the same log. Both sides
+// are in this build's encoding; test/e2e checks that loading the backup loses nothing.
+func TestReleasedLogsReplayToTheStateInTheirBackups(t *testing.T) {
+	for _, commit := range releases.Commits {
+		directory := releases.Extract(t, commit)
+		expected, err := store.RewriteBackup(readReleasedBackup(t, directory))
+		require.NoError(t, err)
+		actual, err := store.ReplayToBackup(filepath.Join(directory, releases.StoreDirectory))
+		require.NoError(t, err)
+		assert.Equal(t, prototext.Format(decodeBackup(t, expected)), prototext.Format(decodeBackup(t, actual)), commit)
+	}
+}
+
+// These parts of the state are in no response of the REST API.
+func TestReleasedCeilingsDrainsReadingsAndBudgetsLoadUnchanged(t *testing.T) {
+	formatHiddenState := func(file []byte) string {
+		snapshot := decodeBackup(t, file)
+		hidden := &wire.Snapshot{Totals: snapshot.Totals, RemovedBindings: snapshot.RemovedBindings, ZoneOffsets: snapshot.ZoneOffsets}
+		for _, depot := range snapshot.Depots {
+			hidden.Depots = append(hidden.Depots, &wire.StoredDepot{
+				Id: depot.Id, Epoch: depot.Epoch, Revision: depot.Revision, Records: depot.Records, Readings: depot.Readings,
+				Draining: depot.Draining, RetiringChargerIds: depot.RetiringChargerIds, DepartedChargerIds: depot.DepartedChargerIds,
+			})
+		}
+		return prototext.Format(hidden)
+	}
+	for _, commit := range releases.Commits {
+		released := readReleasedBackup(t, releases.Extract(t, commit))
+		rewritten, err := store.RewriteBackup(released)
+		require.NoError(t, err)
+		assert.Equal(t, formatHiddenState(released), formatHiddenState(rewritten), commit)
 	}
 }
 

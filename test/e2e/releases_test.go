@@ -1,0 +1,112 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/provision"
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/pkg/client"
+	"github.com/veltra-depots/ampgrant/test/releases"
+)
+
+func TestReleasedDataOpensWhole(t *testing.T) {
+	t.Parallel()
+	for _, commit := range releases.Commits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			resumed := releases.Extract(t, commit)
+			basePort := reserveReleasedPorts(t, resumed)
+			t.Run("data directory", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) })
+			t.Run("second start", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) })
+			for name, directory := range map[string]string{"released backup": releases.Extract(t, commit), "upgraded backup": resumed} {
+				t.Run(name, func(t *testing.T) {
+					bearer, err := releases.RestoreBackup(binary, directory)
+					require.NoError(t, err)
+					confirmation := releases.Exchange{Request: releases.NewConfirmation(bearer), Response: releases.Response{Status: http.StatusOK, Body: object{}}}
+					checkExchanges(t, directory, slices.Insert(readExchanges(t, commit, releases.RestoredFile), 0, confirmation))
+				})
+			}
+			t.Run("dev", func(t *testing.T) {
+				checkDevResumes(devDirectory{t: t, path: releases.Extract(t, commit), basePort: basePort})
+			})
+		})
+	}
+}
+
+// reserveReleasedPorts waits because another run of the test may use the same ports.
+func reserveReleasedPorts(t *testing.T, directory string) (basePort int) {
+	layout, err := releases.ReadLayout(directory)
+	require.NoError(t, err)
+	waitUntil(t, func() error {
+		reservation, err := net.Listen("tcp", releases.FormatAddress(layout.BasePort+99))
+		if err == nil {
+			t.Cleanup(func() { reservation.Close() })
+		}
+		return err
+	})
+	return layout.BasePort
+}
+
+func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.Exchange) {
+	content, err := os.ReadFile(filepath.Join(releases.Extract(t, commit), fileName))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(content, &exchanges))
+	require.NotEmpty(t, exchanges)
+	for index, exchange := range exchanges {
+		// Since fbd6c88 a depot's write has one more field, and so another hash. Its old key is
+		// still known, and the repeat is refused instead of applied again.
+		if commit == "f5d0639" && exchange.Request.Header != nil && strings.Contains(exchange.Request.Route, " /v1/depots/") {
+			exchanges[index].Response = releases.Response{Status: http.StatusConflict, Body: object{"field": "Idempotency-Key"}}
+		}
+	}
+	return exchanges
+}
+
+// checkExchanges compares this build's responses with those of the released binary. It then
+// replaces the directory's backup by one of this build.
+func checkExchanges(t *testing.T, directory string, exchanges []releases.Exchange) {
+	nodes, err := releases.StartNodes(binary, directory, t.Output())
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, nodes.Kill()) }()
+
+	for _, exchange := range exchanges {
+		// The nodes are starting, and a history's last gap gets its cause from the new owner.
+		waitUntil(t, func() error {
+			actual, err := exchange.Request.Send(nodes.APIURL)
+			if differences := exchange.Response.ListDifferences(actual); err == nil && len(differences) > 0 {
+				return fmt.Errorf("%s:\n%s", exchange.Request.Route, strings.Join(differences, "\n"))
+			}
+			return err
+		})
+	}
+
+	tokens, err := provision.Directory(filepath.Join(directory, "nodes")).ReadTokens()
+	require.NoError(t, err)
+	backup, err := os.Create(filepath.Join(directory, releases.BackupFile))
+	require.NoError(t, err)
+	defer backup.Close()
+	require.NoError(t, client.New(nodes.APIURL, tokens[token.RoleAdmin]).DownloadBackup(t.Context(), backup))
+}
+
+// checkDevResumes requires that a charger with its old key follows a new rule, and that
+// the depots are as the released binary's API had left them.
+func checkDevResumes(directory devDirectory) {
+	run := directory.start("--idle")
+	assert.ErrorContains(run.t, run.call(http.MethodGet, "/v1/depots/b-closing", nil, nil), "status 404")
+	run.putRule("after-upgrade", newChargerCap("b-van", 13))
+	run.callSimulator(http.MethodPatch, "/v1/chargers/b-van", object{"demand_max_amps": 32}, nil)
+	run.waitForActiveAmps(13)
+	require.NoError(run.t, run.stop(syscall.SIGTERM))
+}

@@ -1,0 +1,84 @@
+package releases
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// Request is a request to the REST API or to a simulator.
+type Request struct {
+	// Route is the method and the path.
+	Route  string      `json:"route"`
+	Bearer string      `json:"bearer"`
+	Header http.Header `json:"header,omitempty"`
+	Body   any         `json:"body,omitempty"`
+}
+
+// Response has the body as decoded JSON.
+type Response struct {
+	Status int    `json:"status"`
+	ETag   string `json:"etag,omitempty"`
+	Body   any    `json:"body"`
+}
+
+// Exchange is a request with the response of a released binary. That lacks the fields
+// that depend on the time of the request, and sentences for people.
+type Exchange struct {
+	Request  Request  `json:"request"`
+	Response Response `json:"response"`
+}
+
+// Send makes one attempt.
+func (r Request) Send(baseURL string) (Response, error) {
+	var content []byte
+	if r.Body != nil {
+		content, _ = json.Marshal(r.Body) // It consists of maps, lists and scalars.
+	}
+	method, path, _ := strings.Cut(r.Route, " ")
+	request, err := http.NewRequest(method, baseURL+path, bytes.NewReader(content))
+	if err != nil {
+		return Response{}, err
+	}
+	maps.Copy(request.Header, r.Header)
+	request.Header.Set("Authorization", "Bearer "+r.Bearer)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return Response{}, err
+	}
+	defer response.Body.Close()
+	result := Response{Status: response.StatusCode, ETag: response.Header.Get("ETag")}
+	if content, err = io.ReadAll(response.Body); err == nil && len(content) > 0 {
+		err = json.Unmarshal(content, &result.Body)
+	}
+	return result, err
+}
+
+// ListDifferences returns a line for each value of r that actual lacks or has changed.
+// A later release may add fields to an object, but no element to a list.
+func (r Response) ListDifferences(actual Response) []string {
+	return slices.Concat(compareValues("status", r.Status, actual.Status), compareValues("ETag", r.ETag, actual.ETag), compareValues("body", r.Body, actual.Body))
+}
+
+func compareValues(path string, expected, actual any) (differences []string) {
+	expectedObject, isObject := expected.(map[string]any)
+	expectedList, isList := expected.([]any)
+	if actualObject, ok := actual.(map[string]any); isObject && ok {
+		for _, key := range slices.Sorted(maps.Keys(expectedObject)) {
+			differences = append(differences, compareValues(path+"."+key, expectedObject[key], actualObject[key])...)
+		}
+	} else if actualList, ok := actual.([]any); isList && ok && len(expectedList) == len(actualList) {
+		for index := range expectedList {
+			differences = append(differences, compareValues(fmt.Sprintf("%s[%d]", path, index), expectedList[index], actualList[index])...)
+		}
+	} else if !reflect.DeepEqual(expected, actual) {
+		differences = append(differences, fmt.Sprintf("%s is %v, expected %v", path, actual, expected))
+	}
+	return differences
+}

@@ -1,0 +1,105 @@
+package releases
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+)
+
+// Layout has the ports of a directory. The store's is part of the Raft membership.
+type Layout struct {
+	BasePort   int   `json:"base_port"`
+	StorePorts []int `json:"store_ports"`
+}
+
+// ReadLayout reads the file that "ampgrant dev" has written.
+func ReadLayout(directory string) (layout Layout, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, "layout.json"))
+	if err == nil {
+		err = json.Unmarshal(content, &layout)
+	}
+	return layout, err
+}
+
+// FormatAddress returns the loopback address with port.
+func FormatAddress(port int) string {
+	return fmt.Sprint("127.0.0.1:", port)
+}
+
+// RestoreBackup replaces the store's data by BackupFile. It returns the token that
+// confirms the restore, which is empty in the first release.
+func RestoreBackup(binary, directory string) (bearer string, err error) {
+	layout, err := ReadLayout(directory)
+	if err != nil {
+		return "", err
+	}
+	member := fmt.Sprintf("store-1=%s=%s", FormatAddress(layout.StorePorts[0]), filepath.Join(directory, StoreDirectory))
+	command := exec.Command(binary, "cluster", "restore", filepath.Join(directory, BackupFile), "--member", member, "--confirm-stopped", "--json")
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("cluster restore: %w", err)
+	}
+	var recovery struct{ Token string }
+	err = json.Unmarshal(output, &recovery)
+	return recovery.Token, err
+}
+
+// NewConfirmation takes the result of RestoreBackup.
+func NewConfirmation(bearer string) Request {
+	return Request{Route: "POST /v1/cluster/confirm", Bearer: bearer, Header: http.Header{"Idempotency-Key": {"confirm"}}}
+}
+
+// Nodes is a store, an api node and a controller. Without a gateway no charger can
+// connect, so all that they say of a charger comes from the stored data.
+type Nodes struct {
+	APIURL           string
+	runtimeDirectory string
+	processes        []*exec.Cmd
+}
+
+// StartNodes runs binary on directory, and does not wait for readiness. log gets the nodes' errors.
+func StartNodes(binary, directory string, log io.Writer) (*Nodes, error) {
+	layout, err := ReadLayout(directory)
+	if err != nil {
+		return nil, err
+	}
+	api, store, controller := FormatAddress(layout.BasePort), FormatAddress(layout.StorePorts[0]), FormatAddress(layout.StorePorts[0]+1)
+	nodes := &Nodes{APIURL: "http://" + api}
+	// A store requires tmpfs.
+	if nodes.runtimeDirectory, err = os.MkdirTemp("/dev/shm", "ampgrant-"); err != nil {
+		return nil, err
+	}
+	for _, arguments := range [][]string{
+		{"store", "--listen", store, "--peers", "store-1=" + store, "--data-dir", StoreDirectory, "--runtime-dir", nodes.runtimeDirectory},
+		{"api", "--listen", api, "--stores", store},
+		{"controller", "--listen", controller, "--advertise", controller, "--stores", store},
+	} {
+		command := exec.Command(binary, append(arguments, "--log-level", "error", "--credentials", "nodes/"+arguments[0]+"-1/credentials")...)
+		command.Dir, command.Stderr = directory, log
+		if err := command.Start(); err != nil {
+			return nil, errors.Join(err, nodes.Kill())
+		}
+		nodes.processes = append(nodes.processes, command)
+	}
+	return nodes, nil
+}
+
+// Kill ends the nodes, and reports those that had ended by themselves.
+func (n *Nodes) Kill() error {
+	var errs []error
+	for _, command := range n.processes {
+		// The wait status tells more than these two errors.
+		_, _ = command.Process.Kill(), command.Wait()
+		if command.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
+			errs = append(errs, fmt.Errorf("%s ended with %v", command.Args[1], command.ProcessState))
+		}
+	}
+	return errors.Join(append(errs, os.RemoveAll(n.runtimeDirectory))...)
+}
