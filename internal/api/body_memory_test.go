@@ -74,6 +74,7 @@ func TestEstimateCoversTheMemoryOfDecoding(t *testing.T) {
 			"{" + strings.Repeat("a,", count) + "}",
 			"{" + strings.Repeat("a: b,", count) + "}",
 			"[" + strings.Repeat("a: b,", count) + "]",
+			"{" + strings.Repeat("a: b,\n", count) + "}",
 			strings.Repeat("- - - a\n", count/3),
 			strings.Repeat("? &anchor !tag a\n", count),
 			strings.Repeat("#\n\n", count) + "a",

@@ -21,6 +21,8 @@ const (
 	// answerExpansion is the memory for each byte of an answer from the store or a
 	// controller: the decoded message, the document that is built from it, and its JSON.
 	answerExpansion = 24
+	// batchExpansion is the same for a batch of rules: its structs, its message and its encoding.
+	batchExpansion = 12
 	// adminRulesPool keeps an admin's backup or topology from refusing the same admin's safety cut.
 	adminRulesPool = "admin rule"
 )
@@ -82,6 +84,8 @@ type reservation struct {
 	// baseBytes counts against the token only. It is 0 for a write that does not wait:
 	// the store's lanes limit those, and only they know which ones are safety writes.
 	baseBytes int64
+	// initialUsage covers the request and its body.
+	initialUsage usage
 
 	// These are guarded by budget.mutex.
 	usage usage
@@ -113,7 +117,8 @@ func (b *memoryBudget) admitRequest(request *http.Request, op *operation, caller
 	if refusal := r.checkLimitsLocked(amounts); refusal != nil {
 		return nil, refusal
 	}
-	r.addLocked(amounts)
+	r.initialUsage = amounts
+	r.setUsageLocked(amounts)
 	return r, nil
 }
 
@@ -215,6 +220,19 @@ func reserveMemory(ctx context.Context, byteCount int) error {
 // reserveAnswer is reserveMemory for a response that is built from message.
 func reserveAnswer(ctx context.Context, message interface{ SizeVT() int }) error {
 	return reserveMemory(ctx, answerExpansion*message.SizeVT())
+}
+
+// releaseBatchTree lowers the request's memory to what a decoded batch keeps while it waits
+// for the store. That is a quarter of the estimate for its decoding.
+func releaseBatchTree(ctx context.Context, batch *wire.RuleBatch) {
+	r, batchBytes := getReservation(ctx), int64(batchExpansion*batch.SizeVT())
+	kept := r.initialUsage
+	kept[selectResource(kept.sumBytes()+batchBytes)] += batchBytes
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	if kept.sumBytes() < r.usage.sumBytes() {
+		r.setUsageLocked(kept)
+	}
 }
 
 // markMemory returns a function that releases all that the request reserves from now

@@ -110,6 +110,19 @@ func TestPollsOfAWaitDoNotAddUp(t *testing.T) {
 	assert.EqualValues(t, 11, budget.getReservedBytes())
 }
 
+func TestBatchThatWaitsForTheStoreKeepsNoMemoryForItsTree(t *testing.T) {
+	budget := newMemoryBudget()
+	memory, _ := admitTestRequest(budget, http.MethodPost, token.RoleOperator, "operator")
+	ctx := context.WithValue(t.Context(), reservationKey{}, memory)
+	require.NoError(t, reserveMemory(ctx, tokenBudgetBytes))
+	_, refusal := admitTestRequest(budget, http.MethodGet, token.RoleOperator, "operator")
+	require.NotNil(t, refusal)
+	releaseBatchTree(ctx, newTierBatch(1_000, "operator").GetRules())
+	_, refusal = admitTestRequest(budget, http.MethodGet, token.RoleOperator, "operator")
+	assert.Nil(t, refusal)
+	assert.Positive(t, budget.getReservedBytes())
+}
+
 func TestPacerForgetsRevokedTokens(t *testing.T) {
 	f := newUnstartedFixture(t)
 	s := newServer(f.node, f.store, nil, nil)

@@ -10,6 +10,9 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+// ruleQueryBytes is for the goroutines and calls of one rule, before their answers arrive.
+const ruleQueryBytes = 32 << 10
+
 type listRuleStatusesInput struct {
 	IDs   []string `query:"ids" required:"true" minItems:"1" maxItems:"100" doc:"Rule ids, separated by commas. Those that do not exist are left out"`
 	Depot string   `query:"depot" maxLength:"128" doc:"Limits each status to this depot"`
@@ -22,6 +25,9 @@ func (s *server) listRuleStatuses(ctx context.Context, caller *wire.Token, input
 		if err := s.checkDepotExists(ctx, caller, input.Depot); err != nil {
 			return nil, err
 		}
+	}
+	if err := reserveMemory(ctx, len(input.IDs)*ruleQueryBytes); err != nil {
+		return nil, err
 	}
 	statuses := make([]client.RuleStatus, len(input.IDs))
 	queries, ctx := errgroup.WithContext(ctx)

@@ -23,6 +23,9 @@ func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters 
 		write.IdempotencyKey, write.CallUnixMicros = parameters.IdempotencyKey, parameters.CallTime
 	}
 	endDecoding(ctx)
+	if batch := write.GetRules(); len(batch.GetOperations()) > 1 {
+		releaseBatchTree(ctx, batch)
+	}
 	write.Priority = choosePriority(caller, write)
 	if err := s.admitWrite(ctx, caller, write); err != nil {
 		return nil, err
