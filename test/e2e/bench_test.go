@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
@@ -19,8 +21,27 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
-// These tests are not parallel: every run is verified, and P4 does not hold on
-// a machine that other clusters overload.
+// coresPerVerifiedRun leaves a small cluster three times the processors that it uses.
+const coresPerVerifiedRun = 8
+
+// TestVerifiedRuns is not parallel: every run is verified, and P4 does not hold on a machine
+// that other clusters overload. Its runs overlap only as far as the machine has cores to spare.
+func TestVerifiedRuns(t *testing.T) {
+	var runs errgroup.Group
+	runs.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerVerifiedRun, 1))
+	startRun := func(name string, check func(*testing.T)) {
+		runs.Go(func() error { t.Run(name, check); return nil })
+	}
+	// The schedule workload is by far the longest, so it starts first.
+	otherNames := slices.DeleteFunc(slices.Clone(workload.Names), func(name string) bool { return name == workload.Schedule })
+	for _, name := range append([]string{workload.Schedule}, otherNames...) {
+		startRun("bench runs "+name, func(t *testing.T) { checkBenchRunsWorkload(t, name) })
+	}
+	startRun("bench splits the load of a running cluster", checkBenchSplitsTheLoad)
+	startRun("chaos verifies a partition", checkChaosVerifiesAPartition)
+	startRun("bench replays a trace and reports it again", checkBenchReplaysATrace)
+	require.NoError(t, runs.Wait())
+}
 
 // runToCompletion runs a command that must succeed, and returns its stdout.
 func runToCompletion(t *testing.T, arguments ...string) []byte {
@@ -38,7 +59,7 @@ func runForJSON[T any](t *testing.T, arguments ...string) (result T) {
 	return result
 }
 
-func TestBenchReplaysATraceAndReportsItAgain(t *testing.T) {
+func checkBenchReplaysATrace(t *testing.T) {
 	trace, history := filepath.Join(t.TempDir(), "trace"), t.TempDir()
 	runToCompletion(t, "bench", "--scale=0.005", "--seed=3", "--duration=4s", "--warm-up=1s", "--write-trace", trace, "--no-run")
 	result := runForJSON[bench.Result](t, "bench", "--trace", trace, "--history-dir", history)
@@ -53,7 +74,7 @@ func TestBenchReplaysATraceAndReportsItAgain(t *testing.T) {
 	assert.Equal(t, result, runForJSON[bench.Result](t, "bench", "report", history))
 }
 
-func TestBenchSplitsTheLoadOfARunningCluster(t *testing.T) {
+func checkBenchSplitsTheLoad(t *testing.T) {
 	fleet, history, directory := t.TempDir(), t.TempDir(), newDevDirectory(t)
 	workloadFlags := []string{"bench", "--scale=0.005", "--rate=100", "--duration=7s", "--warm-up=0s"}
 	runToCompletion(t, append(workloadFlags, "--write-topology", fleet)...)
@@ -80,22 +101,18 @@ func TestBenchSplitsTheLoadOfARunningCluster(t *testing.T) {
 	assert.Positive(t, result.PlugToLimitMs.Count)
 }
 
-func TestBenchRunsEveryWorkload(t *testing.T) {
-	for _, name := range workload.Names {
-		t.Run(name, func(t *testing.T) {
-			result := runForJSON[bench.Result](t, "bench", "--workload", name, "--scale=0.002", "--rate=100", "--duration=6s", "--warm-up=0s")
-			assert.Equal(t, name != workload.Curtail, result.ConvergenceMs.Count > 0)
-			assert.Equal(t, name == workload.Curtail, result.TotalEnforcedMs.Count > 0)
-			assert.Zero(t, result.LeaseExpiryCount)
-			assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
-			assert.Equal(t, name == workload.Outage, len(result.Outages) > 0)
-			assert.Equal(t, name == workload.Schedule, result.LateMs != nil)
-			assert.Positive(t, result.LinkBytesPerChargerDay)
-		})
-	}
+func checkBenchRunsWorkload(t *testing.T, name string) {
+	result := runForJSON[bench.Result](t, "bench", "--workload", name, "--scale=0.002", "--rate=100", "--duration=6s", "--warm-up=0s")
+	assert.Equal(t, name != workload.Curtail, result.ConvergenceMs.Count > 0)
+	assert.Equal(t, name == workload.Curtail, result.TotalEnforcedMs.Count > 0)
+	assert.Zero(t, result.LeaseExpiryCount)
+	assert.Equal(t, name == workload.Storm, result.RecoveryChargerCount > 0)
+	assert.Equal(t, name == workload.Outage, len(result.Outages) > 0)
+	assert.Equal(t, name == workload.Schedule, result.LateMs != nil)
+	assert.Positive(t, result.LinkBytesPerChargerDay)
 }
 
-func TestChaosVerifiesAPartition(t *testing.T) {
+func checkChaosVerifiesAPartition(t *testing.T) {
 	result := runForJSON[chaos.Result](t, "chaos", "--scenario=partition", "--scale=0.002", "--duration=1s")
 	assert.Equal(t, 1, result.FaultCount)
 	assert.Equal(t, 1, result.Expectations["no_lease_expiry"].CheckedCount)
