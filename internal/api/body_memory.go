@@ -11,7 +11,7 @@ import (
 )
 
 // maxDecodedBytes bounds the estimated memory of one body. It allows the largest batch, and
-// a topology of about 500,000 chargers in JSON.
+// a topology of about 600,000 chargers in JSON.
 const maxDecodedBytes = 1 << 30
 
 // newDecodingReserver returns the function that reserves the memory for decoding an Input's

@@ -103,7 +103,11 @@ func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tra
 			tracker.finish(client.RuleSuperseded)
 		}
 		remaining := time.Until(deadline)
-		if !tracker.isPending() || remaining <= 0 || s.isDraining() {
+		if !tracker.isPending() || remaining <= 0 {
+			return tracker.status
+		}
+		if s.isDraining() {
+			markDegraded(ctx)
 			return tracker.status
 		}
 		if wait.Sleep(ctx, min(intervals.NextBackOff(), remaining)) != nil {

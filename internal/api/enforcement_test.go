@@ -106,3 +106,17 @@ func TestDryRunCollectsEveryOwnersChanges(t *testing.T) {
 	}}, actual)
 	assert.Equal(t, revision, f.store.getRevision())
 }
+
+func TestResponseIsDegradedOnlyIfTheNodeMissedAnAnswer(t *testing.T) {
+	f := newFixture(t)
+	owner := f.startController("controller-1")
+	isDegraded := func(route, body string) bool {
+		return f.send("admin", route, body).header.Get(client.DegradedHeader) != ""
+	}
+	assert.False(t, isDegraded("GET /v1/identity", ""))
+	owner.isPaused.Store(true)
+	assert.True(t, isDegraded("GET /v1/depots", ""))
+	assert.True(t, isDegraded("PUT /v1/rules/cut?wait=enforced&timeout=20ms", northCapJSON))
+	f.store.setFaults(storeFaults{noQuorum: true})
+	assert.True(t, isDegraded("GET /v1/identity", ""))
+}

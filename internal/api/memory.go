@@ -101,7 +101,7 @@ func (b *memoryBudget) admitRequest(request *http.Request, op *operation, caller
 	if caller.Role == token.RoleAdmin && op.access == accessWriter {
 		r.pool = adminRulesPool
 	}
-	if isRead(request) || request.URL.RawQuery != "" && request.URL.Query().Has("wait") {
+	if isRead(request) || isWait(request) {
 		r.baseBytes = readCostBytes
 	}
 	bodyBytes := request.ContentLength

@@ -182,7 +182,7 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 		}
 		defer memory.releaseTo(usage{})
 		ctx = huma.WithValue(huma.WithValue(addReadCondition(ctx, request), callerKey{}, caller), reservationKey{}, memory)
-		if isRead(request) {
+		if isRead(request) || isWait(request) {
 			ctx = s.trackDegradation(ctx)
 		}
 		if paced := s.pacer.newRequest(request, &op, caller); paced != nil {
@@ -224,6 +224,10 @@ func (s *server) authorize(request *http.Request, op *operation) (*wire.Token, *
 
 func isRead(request *http.Request) bool {
 	return request.Method == http.MethodGet || request.Method == http.MethodHead
+}
+
+func isWait(request *http.Request) bool {
+	return request.URL.RawQuery != "" && request.URL.Query().Has("wait")
 }
 
 // checkRequest refuses a body that is announced as too large, and the forms of

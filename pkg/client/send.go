@@ -19,7 +19,7 @@ import (
 )
 
 // DegradedHeader marks the response of an api node that did not reach the store or a
-// controller. Another node may know more.
+// controller, or that ended a wait because it is stopping. Another node may know more.
 const DegradedHeader = "Ampgrant-Degraded"
 
 const (
@@ -186,6 +186,7 @@ func (c *call) selectAnswer(results <-chan nodeResult, nodeCount int) (*http.Res
 	var errs []error
 	var doubtful *nodeResult
 	var timeout <-chan time.Time
+	startTime := time.Now()
 	for range nodeCount {
 		select {
 		case <-timeout:
@@ -198,7 +199,7 @@ func (c *call) selectAnswer(results <-chan nodeResult, nodeCount int) (*http.Res
 				atomic.StoreInt32(&c.client.preferredIndex, int32(result.nodeIndex))
 				return result.response, result.err
 			case doubtful == nil:
-				doubtful, timeout = &result, time.After(betterAnswerTimeout)
+				doubtful, timeout = &result, time.After(c.getBetterAnswerTimeout(result, startTime))
 			case doubtful.err != nil:
 				doubtful = &result // A degraded answer is better than a 401.
 			}
@@ -208,6 +209,15 @@ func (c *call) selectAnswer(results <-chan nodeResult, nodeCount int) (*http.Res
 		return doubtful.response, doubtful.err
 	}
 	return nil, errors.Join(errs...)
+}
+
+// getBetterAnswerTimeout lets the other nodes finish a wait that one has ended early.
+func (c *call) getBetterAnswerTimeout(doubtful nodeResult, startTime time.Time) time.Duration {
+	if doubtful.err != nil || doubtful.response.StatusCode != http.StatusAccepted {
+		return betterAnswerTimeout
+	}
+	waitTimeout, _ := time.ParseDuration(c.query.Get("timeout")) // newWaitQuery has formatted it.
+	return betterAnswerTimeout + max(waitTimeout-time.Since(startTime), 0)
 }
 
 // sendToNode makes the attempts on one node, and calls onFailure after each that

@@ -178,6 +178,21 @@ func TestDoubtfulAnswerIsUsedOnlyIfNoNodeHasABetterOne(t *testing.T) {
 	}
 }
 
+func TestWaitOutlastsANodeThatStops(t *testing.T) {
+	t.Parallel()
+	stopping := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.DegradedHeader, "true")
+		respond(202, `{"status": "blocked"}`)(w, r)
+	})
+	waiting := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(2 * time.Second)
+		fmt.Fprint(w, `{"status": "enforced"}`)
+	})
+	result, err := newFailoverClient(t, stopping, waiting).PutRule(t.Context(), "cut", client.Rule{}, client.WriteOptions{WaitTimeout: time.Minute})
+	require.NoError(t, err)
+	assert.Equal(t, client.RuleEnforced, result.Status)
+}
+
 // newFailingHandler passes the probe, and then responds with status.
 func newFailingHandler(status int) http.Handler {
 	mux := http.NewServeMux()
