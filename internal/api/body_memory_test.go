@@ -3,6 +3,8 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
@@ -52,6 +54,16 @@ func measurePeakMemory(task func()) int {
 }
 
 func TestEstimateCoversTheMemoryOfDecoding(t *testing.T) {
+	t.Parallel()
+	// A concurrent collection also counts the garbage that arises while it marks, a third more on a
+	// busy machine. The runtime reads this setting only at its start.
+	const exactCollection = "gcstoptheworld=1"
+	if os.Getenv("GODEBUG") != exactCollection {
+		command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		command.Env, command.Stdout = append(os.Environ(), "GODEBUG="+exactCollection), t.Output()
+		assert.NoError(t, command.Run())
+		return
+	}
 	const count = 30_000
 	newTopologyDecoder := func(parse func([]byte) (*topology.Fleet, error)) func([]byte) {
 		return func(body []byte) {
