@@ -10,15 +10,22 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
 )
 
-// maxDecodedBytes bounds the estimated memory of one body. It allows the largest batch, and
-// a topology of about 600,000 chargers in JSON.
-const maxDecodedBytes = 1 << 30
+// These bound the estimated memory of one body. The first allows the largest batch. The second
+// allows a topology of about 900,000 chargers in JSON, or of 60,000 with many fields in YAML.
+const (
+	maxDecodedBytes      = 768 << 20
+	maxAdminDecodedBytes = 1536 << 20
+)
 
 // newDecodingReserver returns the function that reserves the memory for decoding an Input's
 // RawBody. An Input that accepts CSV also has the field ContentType.
 func newDecodingReserver[Input any](op *operation) func(context.Context, *Input) error {
 	bodyField, hasBody := reflect.TypeFor[Input]().FieldByName("RawBody")
 	contentTypeField, acceptsCSV := reflect.TypeFor[Input]().FieldByName("ContentType")
+	limitBytes := maxDecodedBytes
+	if op.access == accessAdmin {
+		limitBytes = maxAdminDecodedBytes
+	}
 	return func(ctx context.Context, input *Input) error {
 		if !hasBody {
 			return nil
@@ -34,10 +41,10 @@ func newDecodingReserver[Input any](op *operation) func(context.Context, *Input)
 			estimateMemory = topologycsv.EstimateMemory
 		}
 		byteCount := estimateMemory(body)
-		if byteCount > maxDecodedBytes {
+		if byteCount > limitBytes {
 			return newFieldProblem(http.StatusRequestEntityTooLarge, "body", "",
 				"has too many values: they would take %d MiB of memory, and the limit is %d MiB; send it in parts, as \"ampgrant topology apply\" does with PATCH /v1/topology",
-				byteCount>>20, maxDecodedBytes>>20)
+				byteCount>>20, limitBytes>>20)
 		}
 		return reserveMemory(ctx, byteCount)
 	}

@@ -122,7 +122,7 @@ func TestEstimateCoversTheMemoryOfDecoding(t *testing.T) {
 func TestBodyWithTooManyValuesIsRefusedInEveryFormat(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	values := strings.Repeat("1,", 4_200_000)
+	values := strings.Repeat("1,", 6_300_000)
 	for _, test := range []struct{ route, contentType, body string }{
 		{"PUT /v1/topology", "text/csv", values},
 		{"PATCH /v1/topology", "application/json", "[" + values + "1]"},
@@ -133,6 +133,12 @@ func TestBodyWithTooManyValuesIsRefusedInEveryFormat(t *testing.T) {
 		assert.Equal(t, http.StatusRequestEntityTooLarge, refusal.Status, test.route)
 		assert.Contains(t, refusal.Detail, "too many values", test.route)
 	}
+}
+
+func TestNominalFleetWithManyFieldsFitsInYAML(t *testing.T) {
+	const charger = `  - {id: north-%d, circuit: main, max_amps: 32, fallback_amps: 6, phases: [1, 2, 3], protocol: ocpp, ` +
+		`hardware_max_amps: 32, ocpp: {trust: leased, firmware_version: "1.0"}}` + "\n"
+	assert.Less(t, document.EstimateMemory([]byte(repeatNumbered(charger, 60_000))), maxAdminDecodedBytes)
 }
 
 func TestSheetMayHaveManyEmptyCellsButNoEndlessRow(t *testing.T) {
