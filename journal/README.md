@@ -54,6 +54,7 @@ then; [docs/](../docs) describes it as it is.
 - [Gateway I/O: an event loop instead of a goroutine for each connection](gateway-io.md)
 - [TLS resumption across gateways, and handshake admission](tls-resumption.md)
 - [Decoding and serving REST requests](rest-api.md)
+- [Bounding the memory of an api node](api-memory.md)
 - [Ten times the fleet](scale-out.md)
 - [Memory and disk over 30 minutes](soak.md)
 
@@ -67,6 +68,7 @@ then; [docs/](../docs) describes it as it is.
 ## Checks
 
 - [Simulation](simulation.md)
+- [Data of earlier releases as a test](released-data.md)
 - [The verifier](verifier.md)
 - [Injecting faults into real processes](chaos.md)
 - [The independent check](independent-check.md)

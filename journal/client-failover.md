@@ -65,3 +65,16 @@ The first version had two faults, both seen on real processes:
   The time is now only an identifier there, and each refused call has its own record.
 - The leader's own refusals, such as that of a past `end_time`, never reached the log. The caller corrected the date, and the late copy then passed as a write
   that only ends the rule, and lifted the safety cap. The leader now proposes its refusal, which also replaced its separate lookup of the key.
+
+## Answers that only one node would give
+
+"The first answer wins" assumed that every node gives the same one. A node that is cut off answers first, because it answers from its cache.
+
+| Stale answer | Fix |
+|---|---|
+| 401 for a new token, or 403 after a confirmed restore. It cancelled a safety write on the healthy node. | The node first checks that it reaches the store, and answers 503 otherwise. That also helps clients behind a balancer. |
+| An old list of tokens or revoked keys | The same check |
+| 200 with every depot `no_owner`, or with no quorum; 202 from a node that is stopping | The node cannot tell its own isolation from an outage, in which this answer is the right one. It marks the response, and the client asks the others. |
+| 200 from `/healthz`, so that backups and new tokens never left the node | The probe is a linearizable read. `/readyz` would pass for the first 2 s, in which a new token got a 504. |
+
+Waiting for every node after a doubtful answer would let a frozen node hold a mistyped token for the whole timeout. The others get 1 s.

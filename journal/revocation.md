@@ -43,6 +43,10 @@ OCPP requires ECDSA or RSA. Moving the whole cluster to P-256 would have made cr
 release, and would have needed a rotation before any OCPP. Instead there are two more CAs, which `init renew` of a gateway
 adds to an old authority. A gateway offers its Ed25519 certificate first.
 
+At first `crypto/tls` made that choice from a list. It also matches the server name, which only the P-256 certificate had, so a native charger that
+sent the name it had dialed got a certificate of the wrong CA (`openssl s_client`: verify error 21). Adding the names to the Ed25519 certificate alone would
+have needed a renewal of every gateway. The choice now follows the signature schemes only, and new certificates get the names too.
+
 ## Reload
 
 Nodes read their files every 500 ms. inotify misses a switched symbolic link, and a signal needs a step that people forget. A

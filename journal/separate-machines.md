@@ -142,3 +142,18 @@ load converges in 44 ms ([scale-out.md](scale-out.md)).
 
 Spreading the links over more machines removed the overflow: before its faults, run 301 converged in 52 ms on the unchanged
 build. The layout with two simulator machines was not repeated.
+
+## `TCP_USER_TIMEOUT` between nodes
+
+Streams between nodes had a user timeout of 5 s, so that a connection deep in retransmission backoff would be replaced. We had assumed that
+it counts only unacknowledged data. Linux also counts the time with a closed window: a follower that was stopped for 12 s while it received
+a snapshot lost the transfer after about 6 s. Now the transfer survives that pause.
+
+| Option | Result |
+|---|---|
+| A longer timeout for snapshots only | Not built. A controller that loads a large assignment stops reading too. |
+| A goroutine that always reads | Not built. It needs an unbounded buffer or flow control of its own, and adds a hand-off to each message. |
+| Read `TCP_INFO` twice a second, and count only unanswered segments and window probes | Chosen. With all packets dropped, the stream ends after 5.5 s, whether the window is open or closed. |
+
+The other uses stay. gRPC sets the option on its own connections, whose reader never stops. A charger should leave a gateway that reads nothing for 7 s.
+A peer that is frozen, and so sends no pings either, still loses a stream after 15 to 20 s.
