@@ -104,7 +104,7 @@ func (p *planner) planEvent(event workload.Event) (result change, err error) {
 	}
 	for _, depot := range slices.Compact(depots) {
 		previous := slices.Clone(depot.targets)
-		depot.allocator.Allocate(depot.limits, depot.demands, nil, depot.targets)
+		depot.allocator.Allocate(&depot.limits.Limits, depot.demands, nil, depot.targets)
 		if slices.Equal(previous, depot.targets) {
 			continue
 		}
