@@ -2,7 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
-	"fmt"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -28,7 +28,8 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			t.Parallel()
 			resumed := releases.Extract(t, commit)
 			basePort := reserveReleasedPorts(t, resumed)
-			t.Run("data directory", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) })
+			// After a difference, each further subtest would wait out its timeout too.
+			require.True(t, t.Run("data directory", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) }))
 			t.Run("second start", func(t *testing.T) { checkExchanges(t, resumed, readExchanges(t, commit, releases.ResumedFile)) })
 			for name, directory := range map[string]string{"released backup": releases.Extract(t, commit), "upgraded backup": resumed} {
 				t.Run(name, func(t *testing.T) {
@@ -70,8 +71,21 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 		if commit == "f5d0639" && exchange.Request.Header != nil && strings.Contains(exchange.Request.Route, " /v1/depots/") {
 			exchanges[index].Response = releases.Response{Status: http.StatusConflict, Body: object{"field": "Idempotency-Key"}}
 		}
+		if strings.Contains(exchange.Request.Route, "/history?") {
+			deleteChargersOfTotals(exchange.Response.Body.(object))
+		}
 	}
 	return exchanges
+}
+
+// deleteChargersOfTotals allows for one intended change. An excess of a total now names the
+// chargers from the depot's highest excess of its budget, and fbd6c88 those from the last.
+func deleteChargersOfTotals(history object) {
+	for _, interval := range history["intervals"].([]any) {
+		if excess, _ := interval.(object)["excess"].(object); excess["total"] != nil {
+			delete(excess, "chargers")
+		}
+	}
 }
 
 // checkExchanges compares this build's responses with those of the released binary. It then
@@ -81,16 +95,16 @@ func checkExchanges(t *testing.T, directory string, exchanges []releases.Exchang
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, nodes.Kill()) }()
 
-	for _, exchange := range exchanges {
-		// The nodes are starting, and a history's last gap gets its cause from the new owner.
-		waitUntil(t, func() error {
-			actual, err := exchange.Request.Send(nodes.APIURL)
-			if differences := exchange.Response.ListDifferences(actual); err == nil && len(differences) > 0 {
-				return fmt.Errorf("%s:\n%s", exchange.Request.Route, strings.Join(differences, "\n"))
-			}
-			return err
+	// The nodes are starting, and a history's last gap gets its cause from the new owner.
+	waitUntil(t, func() error {
+		var errs []error
+		exchanges = slices.DeleteFunc(exchanges, func(exchange releases.Exchange) bool {
+			err := exchange.Check(nodes.APIURL)
+			errs = append(errs, err)
+			return err == nil
 		})
-	}
+		return errors.Join(errs...)
+	})
 
 	tokens, err := provision.Directory(filepath.Join(directory, "nodes")).ReadTokens()
 	require.NoError(t, err)

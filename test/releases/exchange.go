@@ -60,10 +60,20 @@ func (r Request) Send(baseURL string) (Response, error) {
 	return result, err
 }
 
-// ListDifferences returns a line for each value of r that actual lacks or has changed.
+// Check sends the request, and lists each recorded value that the response lacks or has changed.
 // A later release may add fields to an object, but no element to a list.
-func (r Response) ListDifferences(actual Response) []string {
-	return slices.Concat(compareValues("status", r.Status, actual.Status), compareValues("ETag", r.ETag, actual.ETag), compareValues("body", r.Body, actual.Body))
+func (e Exchange) Check(baseURL string) error {
+	actual, err := e.Request.Send(baseURL)
+	if err != nil {
+		return err
+	}
+	expected := e.Response
+	differences := slices.Concat(compareValues("status", expected.Status, actual.Status),
+		compareValues("ETag", expected.ETag, actual.ETag), compareValues("body", expected.Body, actual.Body))
+	if len(differences) > 0 {
+		return fmt.Errorf("%s:\n%s", e.Request.Route, strings.Join(differences, "\n"))
+	}
+	return nil
 }
 
 func compareValues(path string, expected, actual any) (differences []string) {
@@ -73,12 +83,13 @@ func compareValues(path string, expected, actual any) (differences []string) {
 		for _, key := range slices.Sorted(maps.Keys(expectedObject)) {
 			differences = append(differences, compareValues(path+"."+key, expectedObject[key], actualObject[key])...)
 		}
-	} else if actualList, ok := actual.([]any); isList && ok && len(expectedList) == len(actualList) {
-		for index := range expectedList {
+	} else if actualList, ok := actual.([]any); isList && ok {
+		differences = compareValues("the length of "+path, len(expectedList), len(actualList))
+		for index := range min(len(expectedList), len(actualList)) {
 			differences = append(differences, compareValues(fmt.Sprintf("%s[%d]", path, index), expectedList[index], actualList[index])...)
 		}
 	} else if !reflect.DeepEqual(expected, actual) {
-		differences = append(differences, fmt.Sprintf("%s is %v, expected %v", path, actual, expected))
+		differences = append(differences, fmt.Sprintf("%s is %.2000s, expected %.2000s", path, fmt.Sprint(actual), fmt.Sprint(expected)))
 	}
 	return differences
 }
