@@ -82,7 +82,7 @@ var mutations = []mutation{
 		{grantFile, "\tc.grantedAmps = grant.LimitAmps\n", "\tc.grantedAmps = grant.LimitAmps; c.authority.ledger.Supersede(now, c.index, c.sequence)\n"},
 	}},
 	{"S4 disconnect releases the reservations", []edit{
-		{progressFile, "p.IsConnected = false", "p.IsConnected = false; p.depot.Authority.AcceptReboot(p.heardAt, p.Index, authority.Report{})"},
+		{progressFile, "p.IsConnected = false", "p.IsConnected = false; p.Authority.AcceptReboot(p.heardAt, authority.Report{})"},
 	}},
 	{"S4 expiry releases the fallback", []edit{
 		{ledgerFile, "e.FallbackAmps, false, hasLostLease || !e.isSuperseded()", "0, false, true; e.FallbackAmps = 0"},
