@@ -12,6 +12,7 @@
 package charger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -68,7 +69,8 @@ type Charger struct {
 
 // transition is an accepted Grant or Fence.
 type transition struct {
-	inForceAt int64
+	inForceAt    int64
+	requiresIdle bool
 	terms
 }
 
@@ -127,6 +129,8 @@ func (c *Charger) HandleDisconnect(now int64) Actions {
 // HandleDemand is called when the vehicle's demand or session energy changes.
 func (c *Charger) HandleDemand(now int64, demand Demand) Actions {
 	c.reporter.setDemand(demand)
+	// P8: the owner takes the Status with this vehicle as proof that such a grant will not come into force.
+	c.pending = slices.DeleteFunc(c.pending, func(t transition) bool { return t.requiresIdle && demand.MaxAmps > 0 })
 	return c.Advance(now)
 }
 
@@ -150,7 +154,7 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 	isOutdated := grant.RequiresIdle && c.reporter.demand.MaxAmps > 0
 
 	if isLive && isNewer && isWellFormed && !isOutdated && len(c.pending) < maxPendingGrants {
-		c.pending = append(c.pending, transition{inForceAt, terms{Limit{
+		c.pending = append(c.pending, transition{inForceAt, grant.RequiresIdle, terms{Limit{
 			Epoch:        grant.Epoch,
 			Sequence:     grant.Sequence,
 			RuleVersion:  grant.RuleVersion,

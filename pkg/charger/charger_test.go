@@ -94,6 +94,18 @@ func TestGrantIsPersistedAndReportedOnlyOnceInForce(t *testing.T) {
 	require.EqualValues(t, 32, actions.Status.LimitAmps)
 }
 
+func TestArrivalDiscardsPendingGrantThatRequiresIdle(t *testing.T) {
+	device := bootConnected(2 * time.Second)
+	device.HandleGrant(second, newGrant(1, 1, 6, 6))
+	device.Advance(3 * second)
+	withdrawal := newGrant(1, 2, 0, 0)
+	withdrawal.RequiresIdle = true
+	require.Zero(t, device.HandleGrant(4*second, withdrawal).CommandAmps)
+	require.EqualValues(t, 6, device.HandleDemand(5*second, charger.Demand{MaxAmps: 32}).CommandAmps)
+	device.Advance(7 * second)
+	require.EqualValues(t, 6, device.GetLimit().ActiveAmps)
+}
+
 func TestGrantThatExpiresWithinApplyDelayIsDiscarded(t *testing.T) {
 	device := bootConnected(2 * time.Second)
 	require.Zero(t, device.HandleGrant(28*second, newGrant(1, 1, 32, 6)).CommandAmps)
