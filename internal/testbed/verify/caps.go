@@ -168,6 +168,10 @@ func (c *capChecker) applyChange(change exposureChange) {
 	if change.raisingGrant == nil || c.countExemption(exemptRenewal, change.isRenewal) {
 		return
 	}
+	// By the time that a revised cut raises the limit, the limit from before the cut has ended.
+	for i := range sums {
+		sums[i] -= max(change.amps-max(change.raisingGrant.limitAmps, change.raisingGrant.fallbackAmps), 0)
+	}
 	c.raises = append(c.raises, raise{change.raisingGrant, sums})
 	if len(c.run.unconfirmed) > 0 && c.countCheck(checkRestoreIncreases, c.run.unconfirmed.overlaps(interval{change.time, change.time + 1})) {
 		c.addViolation(checkRestoreIncreases, change.time, "grant %s raised charger %s to %d A before the restore was confirmed",

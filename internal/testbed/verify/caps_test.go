@@ -134,6 +134,11 @@ func TestRaisingGrants(t *testing.T) {
 			s.sendGrant("a", 6)
 			s.sendGrant("a", 10)
 		}, expectedChecks: raising},
+		{name: "cut is revised within the cap", record: func(s *scenario) {
+			s.putRule("cap", formatCap(30))
+			s.sendGrant("a", 6)
+			s.sendGrant("a", 10)
+		}},
 		{name: "renewal crosses an expiry", record: func(s *scenario) {
 			seenClock := s.elapsed.Microseconds()
 			s.cutOffA()

@@ -94,7 +94,6 @@ type state struct {
 	hasExactStatusClock                      bool
 	// slowAnswerMs is the time to answer a grant if that is the only impairment, and otherwise 0.
 	slowAnswerMs int16
-	applyDelayMs int16
 	hasSlowLink  bool
 }
 
@@ -107,7 +106,7 @@ func newState(from origin, s *historypb.ChargerState) state {
 		demandMinAmps: s.DemandMinAmps, demandMaxAmps: s.DemandMaxAmps, energyStep: int32(s.SessionEnergyWh / energyStepWh),
 		minStatusClock: max(s.Clock, s.PreviousStatusClock+1), hasExactStatusClock: s.PreviousStatusClock > 0,
 		grantIndex: noGrant, isConnected: s.Connected, isImpaired: s.Impaired, hasLeaseExpired: s.LeaseExpired,
-		slowAnswerMs: getSlowAnswerMs(s), applyDelayMs: int16(min(s.ApplyDelayMs, maxApplyDelayMs)), hasSlowLink: s.RoundTripMs > 0,
+		slowAnswerMs: getSlowAnswerMs(s), hasSlowLink: s.RoundTripMs > 0,
 	}
 }
 

@@ -146,12 +146,11 @@ func (c *stopChecker) checkStop(stopped *charger, g *grant, stop *state) {
 	}
 }
 
-// isBriefStopOnArrival reports whether the vehicle arrived when its charger could no longer discard
+// isBriefStopOnArrival reports whether the vehicle arrived at an OCPP charger, which cannot discard
 // the withdrawal of its standby current, and started again as soon as the others could be cut.
 func (c *stopChecker) isBriefStopOnArrival(stopped *charger, g *grant, stop *state) bool {
-	committedAt := stop.time - int64(stop.applyDelayMs)*int64(time.Millisecond)
-	if stopped.ocpp != nil {
-		committedAt = g.time - maxInputAge
+	if stopped.ocpp == nil {
+		return false
 	}
 	var cutTime int64
 	for i := range c.chargers {
@@ -161,7 +160,7 @@ func (c *stopChecker) isBriefStopOnArrival(stopped *charger, g *grant, stop *sta
 		}
 	}
 	events, restartDeadline := &c.chargers[stopped.index], stop.time+maxInputAge+max(cutTime, stopped.minIncreaseInterval)
-	return slices.ContainsFunc(events.listStates(interval{committedAt, stop.time}), func(s state) bool { return s.demandMaxAmps == 0 }) &&
+	return slices.ContainsFunc(events.listStates(interval{g.time - maxInputAge, stop.time}), func(s state) bool { return s.demandMaxAmps == 0 }) &&
 		(restartDeadline > c.run.clientEnd || slices.ContainsFunc(events.listStates(interval{stop.time, restartDeadline}), func(s state) bool {
 			return s.activeAmps > 0 || s.demandMaxAmps == 0 || !s.isHealthy()
 		}))

@@ -29,10 +29,10 @@ func TestNeedlessStops(t *testing.T) {
 			s.setLimit("b", 10)
 		}
 	}
-	stopOnArrival := func(applyDelay, duration time.Duration) func(*scenario) {
+	stopOnArrival := func(isOCPP bool, duration time.Duration) func(*scenario) {
 		return func(s *scenario) {
-			if applyDelay > 0 {
-				s.slowDown("a", applyDelay)
+			if isOCPP {
+				s.useOCPPForA("leased")
 			}
 			s.updateState("a", func(state *historypb.ChargerState) { state.DemandMaxAmps = 0 })
 			s.setLimit("a", 6)
@@ -71,9 +71,9 @@ func TestNeedlessStops(t *testing.T) {
 			s.setLimit("b", 10)
 			s.advance(4 * time.Second)
 		}, expectedChecks: []string{"needless_stops"}},
-		{name: "a vehicle arrives while its standby current is withdrawn", record: stopOnArrival(0, 0), expectedChecks: []string{"needless_stops"}},
-		{name: "a slow charger had accepted the withdrawal", record: stopOnArrival(time.Second, time.Second), expectedExemption: "stop_on_arrival"},
-		{name: "that stop becomes a pause", record: stopOnArrival(time.Second, 12*time.Second), expectedChecks: []string{"needless_stops", "slow_chargers"}},
+		{name: "a vehicle arrives while its standby current is withdrawn", record: stopOnArrival(false, 0), expectedChecks: []string{"needless_stops"}},
+		{name: "an OCPP charger cannot discard the withdrawal", record: stopOnArrival(true, time.Second), expectedExemption: "stop_on_arrival"},
+		{name: "that stop becomes a pause", record: stopOnArrival(true, 12*time.Second), expectedChecks: []string{"needless_stops"}},
 		{name: "a slow neighbour and a safety cap", record: stopForSlowNeighbour("safety")},
 		{name: "a slow neighbour and a utility cap", record: stopForSlowNeighbour("utility"), expectedChecks: []string{"needless_stops"}},
 	})
