@@ -21,8 +21,12 @@ func (s *State) recordTotalExcesses() {
 		s.recordTotalPeak(open, total)
 		previous, measured := open.TotalExcess, s.measureTotalExcess(total)
 		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
-			return !budget.IsScheduled && (budget.IsEstimate || budget.ReportedVersion == 0)
+			return !budget.IsScheduled && budget.IsEstimate || isUnreported(budget)
 		})
+		// Until a depot has reported, the store knows neither its base load nor its uncontrolled chargers.
+		if measured == nil && isEstimate && slices.ContainsFunc(total.budgets, isUnreported) {
+			measured = &wire.TotalExcess{}
+		}
 		switch {
 		case previous == nil && measured == nil:
 			continue
@@ -42,6 +46,10 @@ func (s *State) recordTotalExcesses() {
 		}
 		s.capHistory.saveOpenPeriod(open)
 	}
+}
+
+func isUnreported(budget *wire.Budget) bool {
+	return !budget.IsScheduled && budget.ReportedVersion == 0
 }
 
 // recordTotalPeak records the time from a depot's rise until this division, by which its cuts may have ended the excess.

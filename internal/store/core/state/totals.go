@@ -234,10 +234,19 @@ func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
 }
 
 func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage) (hasChanged bool) {
+	if budget.IsScheduled != (usage.HeldFromUnixMicros != 0) {
+		return false
+	}
+	// The first report after a start that a jump has brought forward is about the time from that start.
+	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros, s.clock.unixMicros)
+	hasRisen := !budget.IsScheduled && usage.HeldAmps > budget.HeldAmps && s.IsVersionAtLeast(Version3)
+	if hasRisen {
+		budget.RaisedUnixMicros, budget.PeakHeldAmps, budget.HeldAmps = cmp.Or(budget.RaisedUnixMicros, raisedMicros), max(budget.PeakHeldAmps, usage.HeldAmps), usage.HeldAmps
+	}
 	// The value of a late report may be that of the present budget, and yet the owner
 	// has been allowed more in between.
-	if usage.Version < budget.RaisedVersion || budget.IsScheduled != (usage.HeldFromUnixMicros != 0) {
-		return false
+	if usage.Version < budget.RaisedVersion {
+		return hasRisen
 	}
 	heldAmps := max(usage.HeldAmps, budget.Amps)
 	// In version 2, a new owner reported its inherited ceilings, though the grants below them had fitted.
@@ -252,12 +261,8 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 		heldAmps = min(heldAmps, budget.HeldAmps+addedAmps)
 	}
 	isEstimate := usage.IsEstimate && heldAmps > budget.Amps
-	hasChanged = heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion || isEstimate != budget.IsEstimate
-	// The first report after a start that a jump has brought forward is about the time from that start.
-	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros)
-	if budget.IsEstimate = isEstimate; raisedMicros != 0 && !budget.IsScheduled && heldAmps > budget.HeldAmps && s.IsVersionAtLeast(Version3) {
-		budget.RaisedUnixMicros, budget.PeakHeldAmps = cmp.Or(budget.RaisedUnixMicros, raisedMicros), max(budget.PeakHeldAmps, heldAmps)
-	}
+	hasChanged = hasRisen || heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion || isEstimate != budget.IsEstimate
+	budget.IsEstimate = isEstimate
 	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
 	budget.ReportedVersion, budget.BaseLoadAmps, budget.MaxBaseLoadAmps = usage.Version, usage.BaseLoadAmps, usage.MaxBaseLoadAmps
 	return hasChanged

@@ -90,7 +90,7 @@ func newDepotEstimate(d *depot) *depotEstimate {
 
 // estimateBudget counts a depot at its stored ceilings (S7) while its owner cannot report:
 // before it has applied the budget, and after the depot was removed.
-func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
+func (d *depotEstimate) estimateBudget(budget *wire.Budget, usesReportedBaseLoad bool) {
 	switch {
 	case d.summary == nil:
 		// All its chargers drain, so no ceiling rises.
@@ -101,8 +101,12 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
 		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
 	case budget.ReportedVersion == 0:
-		budget.HeldAmps = max(budget.HeldAmps, d.loads.baseLoadAmps+d.getCeilingAmps())
-		budget.FixedAmps = d.loads.baseLoadAmps + d.getSilentAmps()
+		baseLoadAmps := d.loads.baseLoadAmps
+		if usesReportedBaseLoad { // After a restore, the backup's report still includes that of the circuits below the root.
+			baseLoadAmps = max(baseLoadAmps, budget.MaxBaseLoadAmps)
+		}
+		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())
+		budget.FixedAmps = baseLoadAmps + d.getSilentAmps()
 	}
 }
 

@@ -35,8 +35,8 @@ type budgetEntry struct {
 	claim *division.Claim
 	// goalAmps is the claim's share and a part of what no depot asks for.
 	goalAmps int32
-	// isJoining is set for the first budget of a depot whose current no other depot counts.
-	isJoining bool
+	// mayUseHeld is set for the first budget, or a scheduled one, of a depot whose current no other depot counts.
+	mayUseHeld bool
 }
 
 func (s *State) planBudgets(totals []*total) *budgetPlan {
@@ -52,7 +52,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				depot = newDepotEstimate(s.depots[budget.DepotId])
 				estimates[depot.id] = depot
 			}
-			depot.estimateBudget(budget)
+			depot.estimateBudget(budget, s.IsVersionAtLeast(Version3))
 			claim := activeClaims[depot.id]
 			if budget.IsScheduled {
 				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot.depot))
@@ -66,8 +66,8 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
-			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
-			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining})
+			mayUseHeld := (budget.RaisedVersion == 0 || budget.IsScheduled && s.IsVersionAtLeast(Version3)) && !depot.loads.hasForeignSlots
+			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, mayUseHeld: mayUseHeld})
 		}
 	}
 	spare := append(division.Free(nil), plan.limits...)
@@ -167,9 +167,9 @@ func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
 		return
 	}
 	// While the total is exceeded, what a depot holds is no current that it may use. But a
-	// first budget of 0 A would stop its vehicles.
+	// first budget of 0 A would stop its vehicles, and so would a scheduled one that stays below the base load.
 	headroomAmps := free.GetHeadroom(e.weights)
-	if headroomAmps < 0 && !e.isJoining {
+	if headroomAmps < 0 && !e.mayUseHeld {
 		return
 	}
 	addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)
