@@ -96,3 +96,8 @@ func (c *Charger) IsFenced() bool {
 func (c *Charger) fail(format string, arguments ...any) {
 	panic(fmt.Sprintf("charger %s: %s", c.config.ID, fmt.Sprintf(format, arguments...)))
 }
+
+// IsUnconfirmed is Authority.IsUnconfirmed.
+func (c *Charger) IsUnconfirmed() bool {
+	return c.authority.isUnconfirmed
+}

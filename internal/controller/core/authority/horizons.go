@@ -90,6 +90,8 @@ func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
 // a later and higher cap stays secured while the horizon's is not.
 func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	at.Nominal = max(at.Nominal, h.at.Nominal)
+	// Once the depot's last reading is dropped, the ceilings for after the readings are the ones to keep.
+	at.IsAfterReadings = at.IsAfterReadings || c.authority.horizons[0].From != ledger.ReadingsEnd
 	keptAmps := c.usable.GetAmpsAt(at, unit.DistantPast)
 	if h.From == ledger.ReadingsEnd && c.share != shareStored {
 		keptAmps = min(keptAmps, c.getKnownShare())
@@ -114,6 +116,12 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 	candidates := append(buffer[:0], written.Steps...)
 	for _, h := range a.horizons {
 		candidates = append(candidates, ledger.NewStep(h.From, unit.Unlimited))
+	}
+	// A stored step also bounds the time after the readings, and that bound must stay if the step itself rises.
+	for _, step := range written.Steps {
+		if from := (ledger.Breakpoint{Nominal: step.From.Nominal, IsAfterReadings: true}); from != step.From && c.findHorizon(from) != nil {
+			candidates = append(candidates, ledger.NewStep(from, step.Amps))
+		}
 	}
 	steps := candidates[:0]
 	for _, step := range candidates {
@@ -147,9 +155,15 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 	}
 }
 
-// AwaitsStepCeilings reports whether a write is about to change the steps that Offer applies.
-func (c *Charger) AwaitsStepCeilings() bool {
-	return len(c.usable.Steps) > 0 && (c.authority.writer.urgent.Contains(c.index) || !slices.Equal(c.usable.Steps, c.written.ceiling.Steps))
+// GetTargetAt returns the charger's target from a breakpoint on.
+func (c *Charger) GetTargetAt(at ledger.Breakpoint) unit.Amps {
+	amps := c.goal.TargetAmps
+	for _, h := range c.authority.horizons {
+		if h.isCovered[c.index] && h.From.IsReachedBy(at) {
+			amps = min(amps, h.Targets[c.index])
+		}
+	}
+	return amps
 }
 
 // checkStepCeilings verifies that the ceiling of a write withdraws no secured cap, unless the charger's exposure has.

@@ -119,6 +119,8 @@ type Depot struct {
 	NeedsRationing bool
 
 	roundTrips roundTrips
+	// StepsProvisionalUntil allows for the store's second division of a scheduled total, the first that knows the depot's base load.
+	StepsProvisionalUntil unit.Instant
 }
 
 // GetJitter returns a pseudorandom value below spread. It is the same in every replay.

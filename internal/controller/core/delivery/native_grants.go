@@ -61,12 +61,10 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure()))
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	if n.lease.isHeldBack = n.wouldStopForWrite(limitAmps, &terms); n.lease.isHeldBack {
-		return
-	}
+	n.lease.isHeldBack = n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && !n.isLive(now, n.lease.anchor)
-	if needsGrant && n.sendGrant(now, limitAmps, lane) {
+	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {
 		return
 	}
 	isPromoted := n.IsAwaiting() && !n.isProbe && lane > n.lane
@@ -106,12 +104,12 @@ func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
 // sendGrant reports false if no anchor can carry limitAmps yet.
 func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane) (isSent bool) {
 	a, from := n.Authority, n.chooseAnchor(now, limitAmps)
-	if !n.isLive(now, from) || !a.AllowsLease(limitAmps, n.getHoldEnd(from)) {
+	terms := n.offerTerms(now, limitAmps, from)
+	if !n.isLive(now, from) || !a.AllowsLease(limitAmps, n.getHoldEnd(from)) || n.needsNewerAnchor(&terms, from) {
 		n.depot.Unanchored.Add(n.Index)
 		n.depot.NeedsConfirmation = n.depot.NeedsConfirmation || n.anchors.unconfirmed != anchor{}
 		return false
 	}
-	terms := n.offerTerms(now, limitAmps, from)
 	grant := &chargerpb.Grant{
 		RuleVersion:  uint64(n.depot.Revision),
 		LimitAmps:    int32(terms.LimitAmps),
@@ -170,7 +168,14 @@ func (n *native) mayExtendLease(now unit.Instant, limitAmps unit.Amps) bool {
 func (n *native) scheduleRenewal() {
 	if newest := n.anchors.newest; n.lease.anchor.bootID == newest.bootID {
 		n.lease.renewAt = newest.receivedAt.Add(n.lease.renewalAge - n.anchors.getAge(newest.receivedAt, n.lease.anchor))
+		if n.hasEarlySteps(newest) {
+			n.lease.renewAt = newest.receivedAt
+		}
 	}
+}
+
+func (n *native) hasEarlySteps(newer anchor) bool {
+	return len(n.lease.terms.Steps) > 0 && n.lease.anchor.arrivedLate(newer)
 }
 
 // canRenew reports whether a grant now would make the lease usefully longer.
@@ -179,5 +184,5 @@ func (n *native) canRenew(now unit.Instant) bool {
 		return false
 	}
 	confirmed := n.anchors.confirm(n.depot.Clock.GetConfirmedAt())
-	return confirmed.bootID != n.lease.anchor.bootID || confirmed.getTimeSince(n.lease.anchor) >= charger.StatusPeriod/2
+	return confirmed.bootID != n.lease.anchor.bootID || confirmed.getTimeSince(n.lease.anchor) >= charger.StatusPeriod/2 || n.hasEarlySteps(confirmed)
 }

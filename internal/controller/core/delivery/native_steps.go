@@ -53,9 +53,11 @@ func (n *native) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) 
 func (n *native) getImminentTime(now unit.Instant) ledger.Breakpoint {
 	lead := stepLead
 	if n.LacksSteps {
-		lead = truncationLead
+		lead = truncationLead + n.usualAnswerTime
+	} else if !n.isAnswerTimeUncertain { // After an outage of 15 s, the vehicle would step down that much early.
+		lead += n.usualAnswerTime
 	}
-	return ledger.Breakpoint{Nominal: n.depot.Clock.GetStoreTime(now.Add(lead + n.usualAnswerTime + n.getConfig().Settle))}
+	return ledger.Breakpoint{Nominal: n.depot.Clock.GetStoreTime(now.Add(lead + n.getConfig().Settle))}
 }
 
 // needsNewTerms reports whether offered terms are worth a grant. A higher worst-case share
@@ -147,14 +149,17 @@ func (n *native) hasTruncatedLease() bool {
 }
 
 // getReadingsEnd gives a silent charger no later end, so that a dead downlink cannot hold the current for ever.
+// One that has only its fallback holds that in any case.
 func (n *native) getReadingsEnd() unit.Instant {
-	switch {
-	case !n.IsFast() || n.state == Silent && !n.lease.terms.IsMetered():
+	switch account := n.Authority.GetAccount(); {
+	case !n.IsFast():
 		return unit.DistantPast
-	case n.state == Silent:
+	case n.state != Silent || account.GetExposure() <= account.GetFallbackExposure():
+		return n.Authority.GetReadingsEnd()
+	case n.lease.terms.IsMetered():
 		return min(n.Authority.GetReadingsEnd(), n.lease.readingsEnd)
 	}
-	return n.Authority.GetReadingsEnd()
+	return unit.DistantPast
 }
 
 // mayBeMetered reports whether a grant may exceed the charger's worst-case share.
@@ -165,6 +170,20 @@ func (n *native) mayBeMetered(now unit.Instant) bool {
 // getReadingsDelay returns the time from an anchor to the step. The owner's clock may be 1% fast.
 func (n *native) getReadingsDelay(from anchor) time.Duration {
 	return shortenStepDelay(n.getReadingsEnd().Sub(from.receivedAt) / 100 * 99)
+}
+
+// needsNewerAnchor reports whether terms should wait for the confirmation of the newest Status, because their
+// steps would be early. A cut waits only if its step would be due at once.
+func (n *native) needsNewerAnchor(terms *ledger.Profile, from anchor) bool {
+	newest := n.anchors.newest
+	return len(terms.Steps) > 0 && terms.LimitAmps >= n.GrantedAmps && from.arrivedLate(newest) ||
+		terms.IsMetered() && from != newest && n.getReadingsDelay(from) < newest.getTimeSince(from)
+}
+
+// arrivedLate reports whether steps that are timed from a would be much earlier than
+// from newer. A gateway hands a new owner a Status that may be 5 s old.
+func (a anchor) arrivedLate(newer anchor) bool {
+	return a.bootID == newer.bootID && newer.getTimeSince(a)-newer.receivedAt.Sub(a.receivedAt) > stepLead
 }
 
 // getMeteredRenewalTime goes by the newest Status, because the anchor that a gateway hands

@@ -108,6 +108,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.readAcceptance(now)
 	o.readRefusal(now)
 	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
+	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting()
 	if o.refusal != nil {
 		o.Reported.LimitAmps = a.GetAccount().GetStandingLimit()
 	}

@@ -69,7 +69,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	if o.wouldStopForWrite(allowedAmps, &terms) {
+	if o.wouldStopNeedlessly(now, allowedAmps, &terms, o.getImminentTime(now)) {
 		return
 	}
 	lane := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now))
@@ -92,17 +92,25 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 }
 
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut
-// until the other chargers' answers have freed their ceilings. A pending cap never waits.
+// until the other chargers' answers have freed their ceilings. A pending cap never waits for a cut that it needs.
 func (o *ocpp) awaitsHeadroom(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, timeout := o.Authority, o.depot.Config.AcknowledgementTimeout
-	if o.frame != nil || a.IsUnderPendingCap() {
+	wouldStop := allowedAmps == 0 && o.GrantedAmps > 0
+	if a.IsUnderPendingCap() {
+		return wouldStop && a.GetGoal().TargetAmps >= a.GetAccount().GetExposure() && !a.ExceedsSafetyCap()
+	}
+	// Until a restore is confirmed, a limit that the charger is not known to have cannot be renewed (S15). It keeps its lease instead.
+	if wouldStop && a.IsUnconfirmed() && !a.ExceedsSafetyCap() {
+		return true
+	}
+	if o.frame != nil {
 		return false
 	}
 	if o.accepted == nil && a.IsConfigured() {
 		// The gateway has changed too, so the others may still be reconnecting.
 		timeout += reconnectSpread
 	}
-	if allowedAmps == 0 && o.GrantedAmps > 0 && a.IsConfigured() {
+	if wouldStop && a.IsConfigured() {
 		// The grant would stop the vehicle, so it also waits for slow and settling neighbours (P8).
 		timeout += maxAnswerTime
 	}

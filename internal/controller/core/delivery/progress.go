@@ -43,6 +43,8 @@ type Progress struct {
 	// Reported and RuleVersion are from the newest Status.
 	Reported    authority.Report
 	RuleVersion unit.Revision
+	// IsLimitUnknown is set if Reported is only a lower bound, as on an OCPP charger's new connection.
+	IsLimitUnknown bool
 	// GrantedAmps is the latest limit that was sent or adopted.
 	GrantedAmps unit.Amps
 	LacksSteps  bool
@@ -261,14 +263,14 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 	}
 }
 
-// wouldStopForWrite reports whether terms stop a running vehicle that may have limitAmps, only because its worst-case
-// share is not stored yet, or because a jump of the store's clock has passed a step ceiling that is being replaced (P8).
-func (p *Progress) wouldStopForWrite(limitAmps unit.Amps, terms *ledger.Profile) bool {
+// wouldStopNeedlessly reports whether terms stop a running vehicle that may have limitAmps, although its target
+// at imminent is not 0 A. Its worst-case share or a step ceiling then only waits for a write or for headroom (P8).
+func (p *Progress) wouldStopNeedlessly(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
 	a := p.Authority
-	if terms.LimitAmps > 0 || min(limitAmps, p.GrantedAmps) == 0 || a.GetAccount().GetStandingLimit() == 0 || a.ExceedsSafetyCap() {
+	if terms.LimitAmps > 0 || min(limitAmps, p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
 		return false
 	}
-	return a.AwaitsStepCeilings() || a.RoundToMinimum(a.GetWorstCaseShare()) == 0
+	return a.GetTargetAt(imminent) > 0 || now < p.depot.StepsProvisionalUntil
 }
 
 // requiresIdle reports whether a vehicle that arrives while a grant of limitAmps is on its way
@@ -280,7 +282,7 @@ func (p *Progress) requiresIdle(limitAmps unit.Amps, lane wire.Lane) bool {
 // readDiscard follows a Status with this sequence, and reports whether it shows a vehicle that voids the latest grant.
 func (p *Progress) readDiscard(sequence uint64) (isDiscarded bool) {
 	grant := p.frame.GetGrant()
-	if isDiscarded = grant.GetRequiresIdle() && p.Demand.MaxAmps > 0 && sequence < grant.Sequence; isDiscarded {
+	if isDiscarded = grant.GetRequiresIdle() && !p.LacksSteps && p.Demand.MaxAmps > 0 && sequence < grant.Sequence; isDiscarded {
 		p.GrantedAmps = p.Reported.LimitAmps
 		p.Authority.RecordDiscard()
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/storeclock"
@@ -70,6 +72,8 @@ func (v *View) ComputeExcess(c Constraint) Excess {
 	if at.IsAfterReadings {
 		later.baseLoadAmps = v.worstBaseLoad.Get(c.Counter)
 	}
+	// All present readings end before a distant start, so a meter that fails now must not withdraw that cap.
+	at.IsAfterReadings = at.IsAfterReadings || at.Nominal.Sub(v.clock.GetPassedTime()) > wire.ReadingDuration+caphistory.MaxConfirmationInterval
 	at.Nominal = max(at.Nominal, v.clock.GetSteadyTime())
 	earliest := v.clock.GetEarliest(c.From.Nominal)
 	for charger := range v.layout.IterateChargers(c.Counter) {

@@ -57,6 +57,14 @@ func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
 	return clock.GetEarliest(unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration))
 }
 
+// MarkInherited gives a reading of an assignment the grace of one of unknown age. A controller that
+// has just returned from a partition dates even a fresh reading by its last confirmation before that.
+func (r *Reading) MarkInherited(now unit.Instant) {
+	if r.EndsAt < now.Add(takeoverGrace) {
+		r.EndsAt = unit.DistantPast
+	}
+}
+
 // Readings has the latest reading of each metered circuit of a depot.
 type Readings struct {
 	layout *layout.Layout

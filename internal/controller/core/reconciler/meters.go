@@ -25,6 +25,9 @@ type meters struct {
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.
 func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) {
 	for _, reading := range readings {
+		if !r.clock.IsKnown() {
+			reading.MarkInherited(now)
+		}
 		r.meters.hasNewReading = r.meters.readings.Add(now, reading) || r.meters.hasNewReading
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
@@ -72,7 +75,11 @@ func (r *Reconciler) applyBaseLoad(now unit.Instant) {
 	r.schedule.needsTargets = r.schedule.needsTargets || !slices.Equal(previousWorst, r.policy.WorstBaseLoad)
 	r.authority.SetBaseLoad(now, r.meters.readings.SumBaseLoad(meter.Ended))
 	for counter, amps := range r.policy.BaseLoad {
-		if amps > previous[counter] && r.ledger.GetBound(int32(counter)) > r.policy.SafetyCaps[counter] {
+		if amps <= previous[counter] {
+			continue
+		}
+		// The ledger drops a stale reading only later, but the cap history must have the excess from its end.
+		if r.authority.RecordRise(int32(counter)); r.ledger.GetBound(int32(counter)) > r.policy.SafetyCaps[counter] {
 			r.hasNewSafetyRule, r.shared.IsSafetyRuleLocal = true, true
 		}
 	}

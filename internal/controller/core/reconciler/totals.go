@@ -15,6 +15,9 @@ import (
 // budgetReportInterval keeps a cut of many chargers from causing a write for each answer.
 const budgetReportInterval = 50 * time.Millisecond
 
+// maxDivisionDelay is the time within which the store answers a report with new budgets.
+const maxDivisionDelay = time.Second
+
 // totals is what the reconciler knows of the caps across depots. A budget is an ordinary
 // rule to everything else; this file only tells the store what the depot needs and holds.
 type totals struct {
@@ -54,7 +57,7 @@ func (r *Reconciler) keepVehiclesUntilDivision() {
 	p := r.planner
 	var ids []string
 	for _, id := range r.totals.budgetIDs {
-		if budget := r.policy.GetRule(id); budget.GetFitsMinimums() && !budget.IsSafety() {
+		if budget := r.policy.GetRule(id); budget.GetFitsMinimums() {
 			ids = append(ids, id)
 		}
 	}
@@ -127,10 +130,13 @@ func (r *Reconciler) reportBudgets(now unit.Instant, raisedSince unit.StoreTime)
 // keepPeak dates a rise of what the depot holds, and repeats it until the store has it. since is a time before the rise.
 func (t *totals) keepPeak(usage *wire.BudgetUsage, since unit.StoreTime) {
 	index := slices.IndexFunc(t.report.GetUsages(), func(previous *wire.BudgetUsage) bool { return previous.RuleId == usage.RuleId })
-	if index < 0 || usage.HeldFromUnixMicros != 0 {
+	if usage.HeldFromUnixMicros != 0 {
 		return
 	}
-	previous := t.report.Usages[index]
+	previous := &wire.BudgetUsage{}
+	if index >= 0 {
+		previous = t.report.Usages[index]
+	}
 	if t.rise.exists && previous.RaisedUnixMicros != 0 {
 		usage.RaisedUnixMicros, usage.HeldAmps = previous.RaisedUnixMicros, max(usage.HeldAmps, previous.HeldAmps)
 	}
@@ -191,6 +197,11 @@ func (s *Snapshot) describeCapRule(id string) (ruleID, capScope string) {
 	default:
 		return id, ""
 	}
+}
+
+func (r *Reconciler) isNewScheduledBudget(rule *wire.Rule) bool {
+	previous := r.schedule.rules.GetRule(rule.Id)
+	return isBudgetRule(rule) && (previous == nil || previous.GetSchedule() != rule.GetSchedule())
 }
 
 func isBudgetRule(rule *wire.Rule) bool {

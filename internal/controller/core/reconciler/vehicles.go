@@ -73,6 +73,9 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 		return
 	}
 	limitAmps := min(c.progress.Reported.LimitAmps, r.getLimitInForce(index))
+	if c.progress.IsLimitUnknown { // A pause would stop a vehicle that may never have stopped.
+		limitAmps = min(c.progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
+	}
 	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.IsAwaiting())
 	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), c.vehicle.GetDeadline(now)
 }
@@ -84,7 +87,7 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	if status.Ocpp != nil {
 		amps, sampleClock = status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt
 	}
-	if amps == nil || sampleClock == c.sampleClock || !r.authority.GetCharger(index).IsFenced() {
+	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || !r.authority.GetCharger(index).IsFenced() {
 		return
 	}
 	if c.vehicle == nil {

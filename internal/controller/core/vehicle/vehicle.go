@@ -23,6 +23,8 @@ type Vehicle struct {
 	GrantedAmps unit.Amps
 
 	isOn bool
+	// isStopGranted is set from a grant of 0 A until all grants are answered.
+	isStopGranted bool
 	// isWithdrawing is set until an idle charger has answered a grant of 0 A. A vehicle that
 	// arrives meanwhile has not really started, so its stop begins no pause.
 	isWithdrawing bool
@@ -45,15 +47,17 @@ func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand a
 		v.PausedUntil = now.Add(config.MinPause)
 	}
 	v.isWithdrawing = v.isWithdrawing || amps == 0 && demand.MaxAmps == 0
-	v.GrantedAmps = amps
+	v.GrantedAmps, v.isStopGranted = amps, v.isStopGranted || amps == 0
 }
 
 // RecordLimit follows the limit in force, which an expiry, a step or a reboot also lowers.
 func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand allocator.Demand, limitAmps, exposureAmps unit.Amps, isAwaiting bool) {
 	isPlugged := demand.MaxAmps > 0
-	if v.isOn && isPlugged && limitAmps == 0 {
+	// A charger that takes longer than the pause to apply a limit reports its stop after the restart was granted.
+	if v.isOn && isPlugged && limitAmps == 0 && (!v.isStopGranted || v.GrantedAmps == 0) {
 		v.PausedUntil = now.Add(config.MinPause)
 	}
+	v.isStopGranted = v.isStopGranted && isAwaiting
 	v.isWithdrawing = v.isWithdrawing && isAwaiting
 	if v.isOn = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
 		v.UsageAmps, v.usage = 0, usageWindow{}
