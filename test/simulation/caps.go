@@ -232,7 +232,9 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 				o.recordSecured(&c.promise, owner, owner.revision, depot.confirmedAt)
 			}
 		case !c.isActive:
-			if isReviewDue && o.mayWithdrawUntil < c.secured.confirmedAt && depot.isConfirmed {
+			// Limits that rest on a reading can reach a near start, so there the report follows the readings.
+			followsReadings := o.HasMeters && c.secured.startsAt-o.now < maxReadingAge+pollPeriod
+			if isReviewDue && !followsReadings && o.mayWithdrawUntil < c.secured.confirmedAt && depot.isConfirmed {
 				if report := getSnapshot().GetEnforcement(c.rule); report.Scheduled && !report.Secured {
 					o.reportViolation(PropertyStatus, "%v reports %s as not secured, although it was secured", owner, c.name)
 				}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,12 +58,17 @@ func (o *oracle) checkHistory() {
 	}
 }
 
-// checkExcessIsRecorded requires a gap, or an excess that is no smaller, for all of e. intervals is ordered by start.
+// checkExcessIsRecorded requires a gap, or an excess that is no smaller, for all of e. For a total, the
+// gap may be in any depot, since the cause of the excess may be there. intervals is ordered by start.
 func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interval) {
+	// One depot's report of a rise can reach the store after another's report of a later decrease.
+	if e.rule.IsTotal() && o.HasMeters && e.end-e.start < caphistory.MinLastingExcess {
+		return
+	}
 	// The store's clock is rounded to microseconds.
 	coveredUntil, end := e.start+time.Microsecond, min(e.end-time.Microsecond, o.now-maxReportAge)
 	for _, interval := range intervals {
-		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && interval.DepotID == e.depotID
+		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && (interval.DepotID == e.depotID || e.rule.IsTotal() && interval.Gap != nil)
 		isSufficient := interval.Gap != nil || interval.Excess.GetExcessAmps() >= e.amps || interval.Excess.GetTotal() != nil
 		// For a rule that changes often, the state briefly_exceeded stands for all excesses under a second.
 		isCounted := interval.Period.GetBriefExcessCount() > 0 && e.end-e.start < caphistory.MinLastingExcess
@@ -79,7 +85,8 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 // checkExcessHasEvidence rejects a recorded excess that no limits of that time add up to. The
 // ceilings that an owner has stored count as limits, and those that a restore assumes do not.
 func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
-	start, end := o.store.getTime(interval.Start), o.store.getTime(interval.End)+caphistory.HeartbeatPeriod
+	// An excess has one amount, its peak, even if the timeline shows it in several intervals.
+	start, end := o.store.getTime(interval.Excess.Start), o.store.getTime(cmp.Or(interval.Excess.End, o.store.readWallClock()))+caphistory.HeartbeatPeriod
 	var boundAmps int32
 	for _, circuits := range o.computeHighestBaseLoad(0) {
 		boundAmps = max(boundAmps, slices.Max(circuits[0][:]))

@@ -216,7 +216,7 @@ func (o *oracle) checkSafety() {
 				o.markSitePending(depotIndex)
 			}
 		}
-		if d.slot.record.GetStepDelayMs() > 0 {
+		if d.slot.record.GetStepDelayMs() > 0 || o.store.isUnconfirmed {
 			o.allowWithdrawal(o.now)
 		}
 		o.checkPause(d)

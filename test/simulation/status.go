@@ -18,7 +18,9 @@ func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 			if d.logic == nil { // A new connection takes many round trips to set up.
 				start -= maxLease
 			}
-			if d.slot.id == blocker.ChargerId && !seen.hadState(start, func(s *deviceState) bool { return !s.isActive || !s.isReachable }) && len(seen.listTakeovers(start)) == 0 {
+			// Under a pending safety cap, one late answer is enough.
+			mayBeLate := o.maxRoundTrip > maxPromptResponse && o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, start)
+			if d.slot.id == blocker.ChargerId && !mayBeLate && !seen.hadState(start, func(s *deviceState) bool { return !s.isActive || !s.isReachable }) && len(seen.listTakeovers(start)) == 0 {
 				o.reportViolation(PropertyStatus, "%v is reported as unreachable, although it answers", d)
 			}
 		}

@@ -35,8 +35,11 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 	if isLeaseEnding := d.getTime(expiresAt) <= o.now+d.getAnswerTime()+time.Second; isLeaseEnding && o.mayLoseLease(d) {
 		return
 	}
-	wasBelowMinimum := func(s *deviceState) bool { return s.limitAmps > 0 && s.isPaused() }
-	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), wasBelowMinimum) ||
+	// The owner may know of an earlier vehicle, which was paused or had a lower minimum.
+	explainsLimit := func(s *deviceState) bool {
+		return s.limitAmps > 0 && s.isPaused() || !s.isIdle() && getLowerAmps(s.demand) <= d.commandAmps
+	}
+	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), explainsLimit) ||
 		o.mayPause(d, o.now, false) || d.lacksSteps && o.observeStopOnArrival(d) {
 		return
 	}
@@ -46,7 +49,7 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 // checkStationGrant judges an OCPP charger's stop when it is sent, since a reboot or a step of its clock stops it too.
 func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	state := d.observation.getState()
-	isNewStop := grant.LimitAmps == 0 && !slices.Contains(d.observation.grants, grant)
+	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && !slices.Contains(d.observation.grants, grant)
 	if isNewStop && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
@@ -55,7 +58,7 @@ func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 // observeStopOnArrival reports whether the vehicle may have arrived while its standby current was being
 // withdrawn. Old firmware and OCPP chargers cannot discard that grant, so checkPause requires a prompt restart instead.
 func (o *oracle) observeStopOnArrival(d *device) bool {
-	d.observation.isStoppedOnArrival = d.observation.hadState(d.findOldestInput(o.now), func(s *deviceState) bool { return s.demand.MaxAmps == 0 })
+	d.observation.isStoppedOnArrival = d.observation.hadState(d.findOldestInput(o.now), (*deviceState).isIdle)
 	return d.observation.isStoppedOnArrival
 }
 
@@ -117,7 +120,11 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	p := pauseInputs{oracle: o, paused: d, decidedAt: decidedAt, start: d.findOldestInput(decidedAt), isWaiting: isWaiting}
 	// A grant that was under way can restart a vehicle before its owner learns that it had stopped.
 	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, (*deviceState).isPaused)
-	if continuesPause || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
+	// A secured total cannot give current in time to a vehicle that arrives in the seconds before its start.
+	isTooLate := o.HasTotals && !isWaiting && d.observation.hadState(p.start, (*deviceState).isIdle) && slices.ContainsFunc(o.totals, func(t *total) bool {
+		return t.isScheduled() && findNextChange(t.rule, o.store.readWallClock()-(o.now-p.start).Microseconds()) < o.store.readWallClock()+o.getStepLead().Microseconds()
+	})
+	if continuesPause || isTooLate || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
 		return true
 	}
 	p.isForSafetyCap = true
@@ -237,8 +244,11 @@ func (p *pauseInputs) mayCountCeilings(d *device, start time.Duration) bool {
 	if d.observation.hadState(start, func(s *deviceState) bool { return s.isDraining }) {
 		return true // Another depot counts it too.
 	}
-	if len(takeovers) == 0 {
-		return false
+	if len(p.restoreTimes) > 0 { // A charger that an edit adds after a restore may be one that the backup lacks.
+		takeovers = append(takeovers, start)
+	}
+	if d.logic == nil || len(takeovers) == 0 { // An OCPP charger's refusals and reboots release nothing (O2).
+		return d.logic == nil
 	}
 	return p.isWaiting || p.wasPendingSince(&p.pendingAt, p.paused.slot.placement, p.paused.findOldestInput(takeovers[0])) ||
 		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool {

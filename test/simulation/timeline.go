@@ -85,6 +85,10 @@ func (s *deviceState) isUnserved() bool {
 	return !s.isActive || s.uncontrolledAmps > 0
 }
 
+func (s *deviceState) isIdle() bool {
+	return s.demand.MaxAmps == 0
+}
+
 func (s *deviceState) isPaused() bool {
 	return s.demand.MaxAmps > 0 && s.limitAmps < getLowerAmps(s.demand)
 }

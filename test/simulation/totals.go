@@ -136,7 +136,7 @@ func (o *oracle) pollTotal(t *total) {
 		o.logf(o.store, "reports %s enforced at %d A", t.name, t.savedAmps)
 		t.enforcedAmps, t.reportedRevision = t.savedAmps, t.rule.Version
 		o.statistics.EnforcedTotalCount++
-	case !t.isActive && status.GetIsSecured():
+	case !t.isActive && status.GetIsSecured() && !o.mayLackReportOfJump():
 		o.recordSecured(&t.promise, o.store, t.rule.Version, o.now)
 	}
 }
@@ -279,4 +279,10 @@ func (w *world) findTotalMismatch() string {
 		}
 	}
 	return ""
+}
+
+// mayLackReportOfJump reports whether the store may still go by reports from before its clock jumped.
+func (o *oracle) mayLackReportOfJump() bool {
+	jumps := o.store.clockJumps
+	return len(jumps) > 0 && o.now-jumps[len(jumps)-1].at < maxReportAge
 }
