@@ -22,7 +22,7 @@ var binary string
 
 // The tests mostly wait for leases and schedules, so a small machine runs more than one for
 // each core. Each cluster preallocates 370 MB of disk, which bounds the count on a large one.
-const minParallelCount, maxParallelCount = 4, 24
+const minParallelCount, maxParallelCount = 4, 16
 
 func TestMain(m *testing.M) {
 	// m.Run parses the command line, where -parallel overrides this default.
