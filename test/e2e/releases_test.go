@@ -72,18 +72,26 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 			exchanges[index].Response = releases.Response{Status: http.StatusConflict, Body: object{"field": "Idempotency-Key"}}
 		}
 		if strings.Contains(exchange.Request.Route, "/history?") {
-			deleteChargersOfTotals(exchange.Response.Body.(object))
+			deleteUnstableHistoryFields(exchange.Response.Body.(object))
 		}
 	}
 	return exchanges
 }
 
-// deleteChargersOfTotals allows for one intended change. An excess of a total now names the
-// chargers from the depot's highest excess of its budget, and fbd6c88 those from the last.
-func deleteChargersOfTotals(history object) {
-	for _, interval := range history["intervals"].([]any) {
-		if excess, _ := interval.(object)["excess"].(object); excess["total"] != nil {
+func deleteUnstableHistoryFields(history object) {
+	for _, element := range history["intervals"].([]any) {
+		interval := element.(object)
+		// An excess of a total now names the chargers from the depot's highest excess of its
+		// budget, and fbd6c88 those from the last.
+		if excess, _ := interval["excess"].(object); excess["total"] != nil {
 			delete(excess, "chargers")
+		}
+		// A rule that changes often has one count of brief excesses for its whole current version, which
+		// a restore may raise. The counts of its merged versions are final.
+		if ruleID, _ := interval["rule"].(string); strings.HasSuffix(ruleID, "-volatile") && interval["merged"] == nil {
+			if delete(interval, "brief_excesses"); interval["state"] == "enforced" {
+				delete(interval, "state")
+			}
 		}
 	}
 }
