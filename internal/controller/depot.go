@@ -34,10 +34,11 @@ type depot struct {
 	deadline atomic.Int64
 	events   eventQueue
 
-	mutex      sync.Mutex
-	reconciler *reconciler.Reconciler // nil once the epoch has ended.
-	samples    []sample
-	paths      []chargerPaths // By reconciler.Handle.
+	mutex        sync.Mutex
+	reconciler   *reconciler.Reconciler // nil once the epoch has ended.
+	samples      []sample
+	nextSampleAt time.Duration
+	paths        []chargerPaths // By reconciler.Handle.
 }
 
 // getRouteLocked returns what the reconciler knows of a charger's paths. It changes when
@@ -196,9 +197,10 @@ func (c *Controller) queueDeliveriesLocked(d *depot, deliveries []delivery.Deliv
 }
 
 func (d *depot) takeSampleLocked(now time.Duration) {
-	if count := len(d.samples); count > 0 && now-d.samples[count-1].takenAt < samplePeriod {
+	if now < d.nextSampleAt {
 		return
 	}
+	d.nextSampleAt = now + samplePeriod
 	capAmps, exposureAmps := d.reconciler.GetRootLoad()
 	d.samples = append(d.samples[max(len(d.samples)+1-maxSampleCount, 0):], sample{now, int32(capAmps), int32(exposureAmps)})
 }

@@ -145,7 +145,7 @@ func (c *Controller) replaceDepot(id string, next *depot) {
 		previous.mutex.Lock()
 		previous.reconciler = nil
 		if next != nil {
-			next.samples = previous.samples
+			next.samples, next.nextSampleAt = previous.samples, previous.nextSampleAt
 		}
 		previous.mutex.Unlock()
 		claim = &wire.Claim{DepotId: id, Epoch: previous.claim.Epoch, Released: true}

@@ -66,12 +66,13 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 	r := c.addRelay(gateway.Name, stream)
 	defer r.close()
 	r.outbox.sendPing()
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
+	for batch := new(wire.RelayUplink); ; {
+		if err := stream.RecvMsg(batch); err != nil {
 			return err
 		}
 		r.applyBatch(batch)
+		clear(batch.Statuses)
+		*batch = wire.RelayUplink{Statuses: batch.Statuses[:0]} // Decoding appends.
 	}
 }
 

@@ -31,9 +31,13 @@ func (k admissionKey) hasSamePriority(other admissionKey) bool {
 // sortAdmissionOrder starts from the previous order. Few keys change at a time,
 // which makes the sort nearly linear.
 func (a *Allocator) sortAdmissionOrder(limits []policy.Charger, demands []Demand) {
+	hasChanged := false
 	for position, key := range a.order {
 		index := key.getIndex()
 		a.order[position] = newAdmissionKey(limits[index].Priority, demands[index].EnergyWh, index)
+		hasChanged = hasChanged || a.order[position] != key
 	}
-	slices.Sort(a.order)
+	if hasChanged {
+		slices.Sort(a.order)
+	}
 }

@@ -36,6 +36,9 @@ type Account struct {
 	exposureAmps, fallbackAmps unit.Amps
 	// steppedAmps is the exposure less the steps that have passed but are not released.
 	steppedAmps unit.Amps
+	// standingAmps is the highest limit of the entries that are not superseded, before their steps.
+	standingAmps unit.Amps
+	hasSteps     bool
 	// floorAmps is what the charger may draw whatever it is granted.
 	floorAmps  unit.Amps
 	isEstimate bool
@@ -127,6 +130,9 @@ func (a *Account) GetRebootLimit() unit.Amps {
 
 // GetStandingLimit returns the highest limit that the charger may have in force now.
 func (a *Account) GetStandingLimit() unit.Amps {
+	if !a.hasSteps {
+		return a.standingAmps
+	}
 	amps, _ := a.GetStanding(unit.DistantPast)
 	return amps
 }

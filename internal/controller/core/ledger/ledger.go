@@ -162,17 +162,20 @@ func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 	a := &l.accounts[charger]
 	exposureAmps, isEstimate, hasSteps := a.floorAmps, false, len(a.ceiling.Steps) > 0
-	a.fallbackAmps = a.floorAmps
+	a.fallbackAmps, a.standingAmps = a.floorAmps, 0
 	for index := range a.entries {
 		e := &a.entries[index]
 		exposureAmps, a.fallbackAmps = max(exposureAmps, e.LimitAmps), max(a.fallbackAmps, e.FallbackAmps)
 		isEstimate, hasSteps = isEstimate || e.IsEstimate, hasSteps || len(e.Steps) > 0
+		if !e.isSuperseded() {
+			a.standingAmps = max(a.standingAmps, e.LimitAmps)
+		}
 		if l.nextRelease = min(l.nextRelease, e.settledAt); e.LimitAmps > e.FallbackAmps {
 			l.nextRelease = min(l.nextRelease, e.HeldUntil)
 		}
 	}
 	steppedAmps := exposureAmps
-	if hasSteps {
+	if a.hasSteps = hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)
 	}
 	if exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isEstimate == a.isEstimate {

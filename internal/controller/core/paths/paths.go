@@ -65,6 +65,8 @@ type Charger[G Gateway] struct {
 	generation uint64
 	// unanswered is the latest frame, until a Status answers it.
 	unanswered Transmission[G]
+	// These are copied from that frame, which has left the CPU's cache by then. A Fence has sequence 0.
+	awaitedEpoch, awaitedSequence uint64
 	// silentFrameCount counts the frames since the latest Status.
 	silentFrameCount int
 	// isConnectionPending is set from a frame on the connection until a Status on it.
@@ -114,16 +116,9 @@ func (c *Charger[G]) HandleStatus(path Path[G], isStandby bool, status *chargerp
 	c.silentFrameCount = 0
 	c.isConnectionPending = c.isConnectionPending && isStandby
 	c.prefersStandby = c.isConnectionPending
-	if isAnswer(status, c.unanswered.Frame) {
+	if status.Epoch == c.awaitedEpoch && status.Sequence >= c.awaitedSequence {
 		c.unanswered = Transmission[G]{}
 	}
-}
-
-func isAnswer(status *chargerpb.Status, frame *chargerpb.Downlink) bool {
-	if grant := frame.GetGrant(); grant != nil {
-		return status.Epoch == grant.Epoch && status.Sequence >= grant.Sequence
-	}
-	return status.Epoch == frame.GetFence().GetEpoch()
 }
 
 // RemovePath forgets a path that has ended, and reports whether it was one of the charger's two.
@@ -152,6 +147,7 @@ func (c *Charger[G]) SendFrame(lane wire.Lane, frame *chargerpb.Downlink, isRepe
 	c.silentFrameCount++
 	c.isConnectionPending = c.isConnectionPending || path == c.connection.path
 	c.unanswered = Transmission[G]{path, lane, frame}
+	c.awaitedEpoch, c.awaitedSequence = max(frame.GetGrant().GetEpoch(), frame.GetFence().GetEpoch()), frame.GetGrant().GetSequence()
 	return c.unanswered
 }
 

@@ -165,6 +165,9 @@ func (p *Policy) changeIndex(rule *wire.Rule, change func(scopeIndex int, ruleID
 	}
 }
 
+// maxRetainedChangeCount keeps one large batch from holding memory in every depot.
+const maxRetainedChangeCount = 16
+
 // updateChangedScopes derives the exported fields from the index.
 func (p *Policy) updateChangedScopes() (changed bool) {
 	slices.SortStableFunc(p.previous, func(a, b scopeEffects) int { return a.scopeIndex - b.scopeIndex })
@@ -188,7 +191,9 @@ func (p *Policy) updateChangedScopes() (changed bool) {
 	if remainingCount < 0 {
 		changed = p.updateAllChargers() || changed
 	}
-	p.previous = nil
+	if p.previous = p.previous[:0]; cap(p.previous) > maxRetainedChangeCount {
+		p.previous = nil
+	}
 	return changed
 }
 

@@ -56,11 +56,11 @@ func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete 
 		return r.measureRule(rule, period{since: u.since.Add(-caphistory.MaxConfirmationInterval)}).Amps > 0
 	}
 	for _, puts := range u.puts {
-		rules := slices.Values(puts.own)
+		rules := puts.own
 		if puts.wide != nil && slices.ContainsFunc(puts.wide.ListLowestPutRules(), isExceeded) {
-			rules = puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone)
+			rules = slices.Collect(puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone))
 		}
-		for rule := range rules {
+		for _, rule := range rules {
 			if rule.HasCapHistory() && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
 				return false
 			}
