@@ -86,13 +86,6 @@ func deleteUnstableHistoryFields(history object) {
 		if excess, _ := interval["excess"].(object); excess["total"] != nil {
 			delete(excess, "chargers")
 		}
-		// A rule that changes often has one count of brief excesses for its whole current version, which
-		// a restore may raise. The counts of its merged versions are final.
-		if ruleID, _ := interval["rule"].(string); strings.HasSuffix(ruleID, "-volatile") && interval["merged"] == nil {
-			if delete(interval, "brief_excesses"); interval["state"] == "enforced" {
-				delete(interval, "state")
-			}
-		}
 	}
 }
 

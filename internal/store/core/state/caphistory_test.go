@@ -214,3 +214,17 @@ func TestUpgradeStartsTheHistoryAndARestoreLeavesAGap(t *testing.T) {
 	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
 	assert.Equal(t, []string{"NOT_RECORDED", "RESTORED", "Jan 7 13:00:00 1h0m0s north NO_OWNER"}, h.formatTimeline("recovery", &wire.CapHistoryFilter{RuleId: "old"}))
 }
+
+func TestBriefEstimateUnderARuleThatChangesConstantlyIsAGap(t *testing.T) {
+	h := newFleetHarness(t)
+	var version uint64
+	for range 100 {
+		version = h.requireSaved(newRuleWrite("utility", "churn", newRule("utility", northScope)))
+		h.now = h.now.Add(time.Minute)
+	}
+	estimate := h.newExcess("churn", version, 10*time.Millisecond)
+	estimate.IsEstimate = true
+	h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{estimate}, EndedCount: 1})
+	lines := h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "churn"})
+	assert.Equal(t, []string{"Jan 7 13:39:00 59.99s north enforced", "Jan 7 13:39:59 10ms north UNCONFIRMED_LIMITS"}, lines[len(lines)-2:])
+}

@@ -159,14 +159,12 @@ func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire
 	durationMicros := excess.End - excess.Start
 	isBrief := durationMicros < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
 	switch {
-	case isBrief && hasRun:
+	case isBrief && hasRun && !excess.IsEstimate: // An estimate is shown as a gap, which a count cannot express.
 		period := open.Current
 		if isInRun {
 			period = open.Run
 		}
-		if addBriefExcesses(period, 1, durationMicros, 0); !excess.IsEstimate {
-			period.BriefExcessAmps = max(period.BriefExcessAmps, excess.ExcessAmps)
-		}
+		addBriefExcesses(period, 1, durationMicros, excess.ExcessAmps)
 		return true
 	case isBrief:
 		record.Class = briefExcess
