@@ -693,7 +693,9 @@ type OcppHandover struct {
 	// Why the charger may drop billing messages whatever its settings say, until its next boot.
 	BillingRisk string `protobuf:"bytes,4,opt,name=billing_risk,json=billingRisk,proto3" json:"billing_risk,omitempty"`
 	// The charger has a call that waits for the CSMS.
-	HasBacklog    bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	HasBacklog bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	// When the accepted profile reaches 0 A, in Unix seconds, or 0. The store does not get it.
+	PauseStart    int64 `protobuf:"varint,6,opt,name=pause_start,json=pauseStart,proto3" json:"pause_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *OcppHandover) GetHasBacklog() bool {
 	return false
 }
 
+func (x *OcppHandover) GetPauseStart() int64 {
+	if x != nil {
+		return x.PauseStart
+	}
+	return 0
+}
+
 type OcppTransaction struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
@@ -770,7 +779,9 @@ type OcppTransaction struct {
 	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	IdToken       string `protobuf:"bytes,3,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// The gateway has asked for its end.
-	IsStopping    bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// Nobody has watched its outlet for long enough that another vehicle may be there.
+	MayBeReplaced bool `protobuf:"varint,5,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +840,13 @@ func (x *OcppTransaction) GetIdToken() string {
 func (x *OcppTransaction) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *OcppTransaction) GetMayBeReplaced() bool {
+	if x != nil {
+		return x.MayBeReplaced
 	}
 	return false
 }
@@ -1046,20 +1064,23 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuardB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\x83\x02\n" +
+	"\x10_scheduled_watts\"\xa4\x02\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
 	"\x0funrelayed_calls\x18\x03 \x03(\fR\x0eunrelayedCalls\x12!\n" +
 	"\fbilling_risk\x18\x04 \x01(\tR\vbillingRisk\x12\x1f\n" +
 	"\vhas_backlog\x18\x05 \x01(\bR\n" +
-	"hasBacklog\"\x91\x01\n" +
+	"hasBacklog\x12\x1f\n" +
+	"\vpause_start\x18\x06 \x01(\x03R\n" +
+	"pauseStart\"\xb9\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
-	"isStopping\"\x94\x02\n" +
+	"isStopping\x12&\n" +
+	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\"\x94\x02\n" +
 	"\n" +
 	"OcppMemory\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +

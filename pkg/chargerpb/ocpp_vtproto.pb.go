@@ -152,6 +152,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r := new(OcppHandover)
 	r.BillingRisk = m.BillingRisk
 	r.HasBacklog = m.HasBacklog
+	r.PauseStart = m.PauseStart
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -195,6 +196,7 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r.TransactionId = m.TransactionId
 	r.IdToken = m.IdToken
 	r.IsStopping = m.IsStopping
+	r.MayBeReplaced = m.MayBeReplaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -513,6 +515,9 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 	if this.HasBacklog != that.HasBacklog {
 		return false
 	}
+	if this.PauseStart != that.PauseStart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -539,6 +544,9 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 		return false
 	}
 	if this.IsStopping != that.IsStopping {
+		return false
+	}
+	if this.MayBeReplaced != that.MayBeReplaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1134,6 +1142,11 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseStart))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasBacklog {
 		i--
 		if m.HasBacklog {
@@ -1216,6 +1229,16 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeReplaced {
+		i--
+		if m.MayBeReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsStopping {
 		i--
@@ -1599,6 +1622,9 @@ func (m *OcppHandover) SizeVT() (n int) {
 	if m.HasBacklog {
 		n += 2
 	}
+	if m.PauseStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseStart))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1621,6 +1647,9 @@ func (m *OcppTransaction) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsStopping {
+		n += 2
+	}
+	if m.MayBeReplaced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3081,6 +3110,25 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasBacklog = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseStart", wireType)
+			}
+			m.PauseStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PauseStart |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3235,6 +3283,26 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,6 +119,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 
 // startConnection takes the first Status of a connection.
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
+	o.prepareHandover(now)
 	o.energyBaseWh, o.suspicion, o.showsWrongLimit = o.Demand.EnergyWh-status.SessionEnergyWh, nil, false
 	// The last connection may have been dead for long, and an earlier owner have cut the limit since (O5).
 	if !o.isOwn(o.accepted.GetEpoch()) {

@@ -250,7 +250,7 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 		},
 	}
 	if o.status.Ocpp.Handover == nil {
-		grant.Ocpp.Handover = o.getHandover()
+		grant.Ocpp.Handover, o.handoverConnectionID = o.handover, from.bootID
 	}
 	reservation := terms
 	reservation.Steps = nil

@@ -14,6 +14,8 @@ import (
 const (
 	// guardStartSeconds is 2020-01-01 in Unix seconds. No power flows by an earlier clock (A3).
 	guardStartSeconds = 1_577_836_800
+	// maxUnobservedTime allows for a reconnect after the longest period between two readings.
+	maxUnobservedTime = 40 * time.Second
 	// After maxAbortedSetupCount, each further setup waits for abortedSetupDelay.
 	maxAbortedSetupCount = 3
 	abortedSetupDelay    = time.Minute
@@ -24,6 +26,8 @@ type ocppTrust struct {
 	// memory is what the store gets. handover also has the running transactions.
 	memory   *chargerpb.OcppMemory
 	handover *chargerpb.OcppHandover
+	// handoverConnectionID is the latest connection that was sent handover.
+	handoverConnectionID uint64
 	// bootAcceptance, unless it is nil, goes to bootRoute once the store has memory.
 	bootAcceptance *chargerpb.OcppBootAcceptance
 	bootRoute      Route
@@ -64,7 +68,9 @@ func (o *ocpp) loadMemory(now unit.Instant) {
 // updateMemory keeps what status shows beyond the end of its connection (O9).
 func (o *ocpp) updateMemory(status *chargerpb.Status) {
 	m, reported := o.memory, status.Ocpp
-	hasNewHandover := reported.Handover != nil && !reported.Handover.EqualVT(o.handover)
+	// A new owner also gets the last Status of connections that have long been dead.
+	isCurrent := status.BootId == o.handoverConnectionID || o.isOwn(status.Epoch) || o.isOwn(reported.Refusal.GetEpoch())
+	hasNewHandover := isCurrent && reported.Handover != nil && !reported.Handover.EqualVT(o.handover)
 	wasReset := m.HasLostProfiles && !o.hasLostProfiles()
 	// After a restore, the store may lack a boot that has been accepted. An own grant shows that its connection is live.
 	hasNewFirmware := reported.AwaitsBootAcceptance || reported.FirmwareVersion != "" && reported.FirmwareVersion != m.FirmwareVersion &&
@@ -78,20 +84,26 @@ func (o *ocpp) updateMemory(status *chargerpb.Status) {
 	}
 	if hasNewHandover {
 		o.handover, m.Handover = reported.Handover, reported.Handover.CloneVT()
+		m.Handover.PauseStart = 0
 		m.Handover.Running = slices.DeleteFunc(m.Handover.Running, func(t *chargerpb.OcppTransaction) bool { return !t.IsStopping })
 	}
 	o.storeMemory()
 }
 
-// getHandover returns what the first grant of a connection tells the gateway.
-func (o *ocpp) getHandover() *chargerpb.OcppHandover {
-	if o.Demand.MaxAmps == 0 || o.getConfig().OCPP.Connectors > 1 || o.handover != o.memory.Handover || len(o.handover.GetRunning())+len(o.handover.GetInterrupted()) > 0 {
-		return o.handover
+// prepareHandover adds what the owner knows of the time before a new connection.
+func (o *ocpp) prepareHandover(now unit.Instant) {
+	config, handover := o.getConfig(), cmp.Or(o.handover.CloneVT(), &chargerpb.OcppHandover{})
+	for _, interrupted := range handover.Interrupted {
+		interrupted.MayBeReplaced = interrupted.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
 	}
 	// Of an earlier owner's running transaction, the store has only the demand.
-	handover := cmp.Or(o.handover.CloneVT(), &chargerpb.OcppHandover{})
-	handover.Running = []*chargerpb.OcppTransaction{{OutletId: 1}}
-	return handover
+	if o.status == nil && o.Demand.MaxAmps > 0 && config.OCPP.Connectors == 1 && len(handover.Running)+len(handover.Interrupted) == 0 {
+		handover.Running = []*chargerpb.OcppTransaction{{OutletId: 1}}
+	}
+	if o.status == nil && o.Demand.MaxAmps > 0 && min(config.FallbackAmps, o.GrantedAmps) == 0 {
+		handover.PauseStart = guardStartSeconds // It may have begun at any time.
+	}
+	o.handover = handover
 }
 
 // recordFirmware takes the trusted version only from a connection that is certainly not older

@@ -44,6 +44,10 @@ type authorization struct {
 	TransactionID jsontext.Value `json:"transactionId"`
 }
 
+func (a authorization) getStatus() text {
+	return cmp.Or(a.Info16.Status, a.Info201.Status)
+}
+
 func parseAuthorization(reply Frame) (parsed authorization) {
 	_ = decodeLeniently(reply.Payload, &parsed) // What cannot be read authorizes nothing.
 	return parsed
@@ -55,8 +59,9 @@ func (s *Session) observeAuthorize(now time.Time, _ *report) {
 
 // replyToCharger answers a CALL of the charger, as soon as the owner allows that.
 func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
-	if o := s.station.getOutlet(s.station.startingOutletID); action == "StartTransaction" && o != nil {
-		o.transaction.id = copyValue(parseAuthorization(reply).TransactionID)
+	if o := s.station.getOutlet(s.station.startingOutletID); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
+		t, parsed := &o.transaction, parseAuthorization(reply)
+		t.id, t.isVetoed = cmp.Or(copyValue(parsed.TransactionID), t.id), t.isVetoed || cmp.Or(parsed.getStatus(), "Accepted") != "Accepted"
 	}
 	held := heldReply{action, reply, now}
 	if !s.mustHold(&held) {
@@ -80,8 +85,7 @@ func (s *Session) mustHold(held *heldReply) bool {
 	case held.action != "Authorize":
 		return false
 	}
-	parsed := parseAuthorization(held.frame)
-	return cmp.Or(parsed.Info16.Status, parsed.Info201.Status) == "Accepted"
+	return parseAuthorization(held.frame).getStatus() == "Accepted"
 }
 
 func (s *Session) releaseReplies(now time.Time) {

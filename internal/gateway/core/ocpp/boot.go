@@ -41,6 +41,9 @@ func (s *Session) observeBoot(now time.Time, boot *report) {
 	s.boot = bootState{firmwareVersion: fmt.Sprintf("%.*s", maxFirmwareVersionLength, version), awaitsOwner: true, reportAt: now}
 	s.outage.lastingRisk = ""
 	s.resetSetup()
+	for id := range s.station.outlets {
+		s.station.outlets[id].transaction.mayBeReplaced = true
+	}
 }
 
 func (s *Session) stepBoot(now time.Time) {

@@ -88,6 +88,9 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		s.sendToUpstream(refusal)
 		return
 	}
+	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset"}, request.Action) {
+		s.vetoResume(request)
+	}
 	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {
 		if request.Action == "ChangeConfiguration" || request.Action == "SetVariables" {
 			s.prepareForOutage()
@@ -140,7 +143,7 @@ func (s *Session) isHarmless(profile *profileHeader) bool {
 }
 
 func isOwnProfile(id *int32) bool {
-	return id != nil && (*id == GuardProfileID || *id == LeaseProfileID)
+	return id != nil && *id >= GuardProfileID && *id <= singleProfileID
 }
 
 // filterClear narrows a ClearChargingProfile to the CSMS's own profiles, which takes
@@ -174,12 +177,12 @@ func (c *clearCall) narrow(version Version) (payloads []jsontext.Value) {
 		if isOwnProfile(id) || *id <= 0 {
 			return nil
 		}
-		return []jsontext.Value{formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), *id)}
+		return []jsontext.Value{clearCriteria{id: *id}.encode(version)}
 	}
 	criteria := cmp.Or(c.Criteria, &c.criteriaFields)
 	for _, purpose := range []string{purposeTransactionDefault, purposeTransaction} {
 		if criteria.Purpose == "" || criteria.Purpose == purpose {
-			payloads = append(payloads, clearCriteria{purpose, criteria.Level, cmp.Or(criteria.ConnectorID, criteria.EVSEID)}.encode(version))
+			payloads = append(payloads, clearCriteria{purpose: purpose, level: criteria.Level, connector: cmp.Or(criteria.ConnectorID, criteria.EVSEID)}.encode(version))
 		}
 	}
 	return payloads

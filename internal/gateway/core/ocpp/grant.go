@@ -28,8 +28,8 @@ type grantState struct {
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
 	pauseStart time.Time
-	// These are the latest acceptances that replaced a limit of 0 A, and a higher one.
-	pausedUntil, runningUntil time.Time
+	// The latest pause that has ended ran from lastPauseStart to lastPauseEnd.
+	lastPauseStart, lastPauseEnd time.Time
 }
 
 // HandleGrant queues a grant from the depot's owner, and retains it. It replaces an
@@ -64,6 +64,10 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 }
 
 func (s *Session) isGrantDue(now time.Time) bool {
+	// The owner withdrew this current before it knew of the vehicle, and decides again once it does (P8).
+	if s.grants.unsent.GetRequiresIdle() && s.station.hasVehicle() && !s.clock.isStuck {
+		return false
+	}
 	blocking := s.grants.blockingCall
 	return s.grants.unsent != nil && (blocking == nil || !blocking.answeredAt.IsZero() || s.isDue(now, blocking.sentAt.Add(ReplyTimeout)))
 }
@@ -137,19 +141,32 @@ func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form p
 	}
 }
 
-// recordPause precedes the acceptance of a profile that reaches 0 A at nextPauseStart.
-func (g *grantState) recordPause(now, nextPauseStart time.Time) {
-	if g.isPaused(now) {
-		g.pausedUntil = now
-	} else {
-		g.runningUntil = now
+// recordPause follows the acceptance of a profile that reaches 0 A at start, or never if that is zero.
+func (g *grantState) recordPause(now, start time.Time) {
+	switch isPaused := !start.IsZero() && !start.After(now); {
+	case isPaused && !g.isPaused(now):
+		g.pauseStart = now
+	case isPaused:
+	case g.isPaused(now):
+		g.lastPauseStart, g.lastPauseEnd, g.pauseStart = g.pauseStart, now, start
+	default:
+		g.pauseStart = start
 	}
-	g.pauseStart = nextPauseStart
 }
 
-// isPaused reports whether the limit may be 0 A.
 func (g *grantState) isPaused(now time.Time) bool {
-	return g.accepted == nil || g.refusal != nil || !g.pauseStart.IsZero() && !now.Add(maxClockOffset).Before(g.pauseStart)
+	return !g.pauseStart.IsZero() && !now.Before(g.pauseStart)
+}
+
+// findPauseStart returns the start of the pause that lasted until about instant, or the zero time.
+func (g *grantState) findPauseStart(instant time.Time) time.Time {
+	switch latest := instant.Add(maxClockOffset); {
+	case g.isPaused(latest):
+		return g.pauseStart
+	case !latest.Before(g.lastPauseStart) && instant.Sub(g.lastPauseEnd) <= maxClockOffset:
+		return g.lastPauseStart
+	}
+	return time.Time{}
 }
 
 func (s *Session) recordRefusal(grant *chargerpb.Grant, reply Frame) {

@@ -12,18 +12,25 @@ import (
 const maxHandoverBytes = 4 << 10
 
 // buildHandover returns what the charger's next connection must know, or nil before the first grant.
-func (s *Session) buildHandover() *chargerpb.OcppHandover {
+func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	if s.grants.encoding == nil {
 		return nil
 	}
 	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.lastingRisk, HasBacklog: s.outage.failed != nil}
+	if !s.grants.pauseStart.IsZero() {
+		handover.PauseStart = s.grants.pauseStart.Unix()
+	}
 	for id := 1; id < len(s.station.outlets); id++ {
 		t := &s.station.outlets[id].transaction
 		if !t.isInterrupted && !t.isRunning {
 			continue
 		}
 		known := &chargerpb.OcppTransaction{
-			OutletId: int32(id), TransactionId: t.id, IdToken: t.getResumeToken(), IsStopping: s.admission.refusesSessions || !t.stopSentAt.IsZero(),
+			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced,
+			IsStopping: !t.isVetoed && (s.admission.refusesSessions || cmp.Or(t.endedAt, now).Sub(t.stopSentAt) <= maxStopDelay),
+		}
+		if !t.isEndUnseen && !t.isVetoed {
+			known.IdToken = t.idToken
 		}
 		if t.isRunning {
 			handover.Running = append(handover.Running, known)
@@ -44,6 +51,9 @@ func (s *Session) buildHandover() *chargerpb.OcppHandover {
 
 // applyHandover adds what earlier connections have learned, unless this one has newer reports.
 func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover) {
+	if handover.GetPauseStart() != 0 {
+		s.grants.pauseStart = time.Unix(handover.PauseStart, 0)
+	}
 	for _, earlier := range handover.GetRunning() {
 		s.inheritTransaction(now, earlier, true)
 	}
@@ -73,10 +83,10 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 	switch {
 	case !wasRunning:
 		if t.isInterrupted = !t.isRunning; t.isInterrupted {
-			t.id = earlier.TransactionId
+			t.id, t.mayBeReplaced = earlier.TransactionId, earlier.MayBeReplaced || s.boot.firmwareVersion != ""
 		}
 	case t.endReason != "":
-		t.isInterrupted = t.isInterrupted || earlier.IsStopping && (t.endReason == "Remote" || t.endReason == "DeAuthorized")
+		s.judgeEnd(o)
 	case o.demand == demandNone:
 		// The connector has reported Finishing already.
 		t.id, t.isRunning = earlier.TransactionId, true

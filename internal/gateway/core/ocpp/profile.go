@@ -15,6 +15,8 @@ import (
 const (
 	GuardProfileID = 2_000_000_000
 	LeaseProfileID = 2_000_000_001
+	// singleProfileID is for a charger that refuses those two. With one of their ids, a failed write could delete that one.
+	singleProfileID = 2_000_000_002
 
 	guardLevel = 0
 	leaseLevel = 1
@@ -50,7 +52,7 @@ func newGuardProfile() Profile {
 
 // profileForm is a way to write a grant.
 type profileForm struct {
-	// isSingle takes the guard's id and level, so that a later guard replaces it.
+	// isSingle puts the profile at the guard's level.
 	isSingle bool
 	// usesTransactionDefault overrides the purpose of the grant's encoding.
 	usesTransactionDefault bool
@@ -74,7 +76,7 @@ func (f profileForm) newProfile(grant *chargerpb.Grant) Profile {
 	anchor := time.Unix(grant.Ocpp.Anchor, 0)
 	profile := Profile{ID: LeaseProfileID, Level: leaseLevel, Start: anchor.Add(-leaseBackdating), Periods: []Period{{0, grant.LimitAmps}}}
 	if f.isSingle {
-		profile.ID, profile.Level, profile.Start = GuardProfileID, guardLevel, anchor.Add(-singleBackdating)
+		profile.ID, profile.Level, profile.Start = singleProfileID, guardLevel, anchor.Add(-singleBackdating)
 	}
 	if f.isConstant {
 		return profile
@@ -171,14 +173,18 @@ func getPurpose(version Version, encoding *chargerpb.OcppEncoding) string {
 	return version.choose("ChargePointMaxProfile", "ChargingStationMaxProfile")
 }
 
-// clearCriteria selects profiles by purpose and by each further field that is set.
+// clearCriteria selects a profile by id, or else profiles by purpose and by each further field that is set.
 type clearCriteria struct {
+	id        int32
 	purpose   string
 	level     *int32
 	connector *int32
 }
 
 func (c clearCriteria) encode(version Version) jsontext.Value {
+	if c.id != 0 {
+		return formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), c.id)
+	}
 	fields := fmt.Sprintf(`"chargingProfilePurpose":%q`, c.purpose)
 	if c.level != nil {
 		fields += fmt.Sprintf(`,"stackLevel":%d`, *c.level)

@@ -165,7 +165,7 @@ func (q *qualifier) testForeignProfile() error {
 		return err
 	}
 	failure := q.checkLowDraw(q.link.Now())
-	if err := q.callCharger(clearProfileAction, formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), foreignProfileID)); err != nil {
+	if err := q.callCharger(clearProfileAction, clearCriteria{id: foreignProfileID}.encode(version)); err != nil {
 		return err
 	}
 	return failure

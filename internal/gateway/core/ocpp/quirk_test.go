@@ -245,3 +245,17 @@ func TestCutReachesAChargerThatWasBusyWithACallOfTheCSMS(t *testing.T) {
 		h.requireLimit(0)
 	}
 }
+
+func TestStandbyCurrentIsNotWithdrawnFromAVehicleThatHasJustArrived(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(6, 6)
+	withdrawal := h.newGrant(0, 0)
+	withdrawal.RequiresIdle = true
+	h.plug()
+	h.session.HandleGrant(h.now, withdrawal)
+	h.advance(time.Second)
+	h.requireDraw(6)
+	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+	h.exchange()
+	h.requireLimit(0)
+}

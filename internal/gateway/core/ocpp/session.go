@@ -202,7 +202,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			IsClockStuck:         s.clock.isStuck,
 			RefusesSessions:      s.admission.refusesSessions,
 			Activity:             s.getActivity(now),
-			Handover:             s.buildHandover(),
+			Handover:             s.buildHandover(now),
 			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.station.findResumeFault()}, isEmpty),
 			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.malformedWarning}, isEmpty),
 		},

@@ -175,8 +175,9 @@ func (s *Session) selectLevel(level int32) clearCriteria {
 	return clearCriteria{purpose: getPurpose(s.config.Version, s.grants.encoding), level: &level}
 }
 
-// listForeignProfiles selects every profile that would take precedence over the lease.
-func (s *Session) listForeignProfiles(highestLevel int32) (list []clearCriteria) {
+// listForeignProfiles selects every profile that would override the lease.
+func (s *Session) listForeignProfiles(highestLevel int32) []clearCriteria {
+	list := []clearCriteria{{id: singleProfileID}}
 	for level := int32(leaseLevel + 1); level <= highestLevel; level++ {
 		list = append(list, s.selectLevel(level))
 	}

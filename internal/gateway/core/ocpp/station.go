@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,6 +60,10 @@ func (s *station) getOutlet(id int32) *outlet {
 		s.outlets = append(s.outlets, outlet{})
 	}
 	return &s.outlets[id]
+}
+
+func (s *station) hasVehicle() bool {
+	return len(s.outlets) > 1 && slices.ContainsFunc(s.outlets[1:], func(o outlet) bool { return o.demand == demandMaximum })
 }
 
 // report has the fields of all the calls that the session observes, in both versions.
@@ -202,6 +207,7 @@ func getDemand(state text) chargerpb.OcppDemand {
 // recordState takes a state in which a vehicle is present.
 func (o *outlet) recordState(now time.Time, state text) {
 	o.setDemand(getDemand(state))
+	o.transaction.isFinishing = false
 	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
 	if o.isVacant = false; state == "Charging" || state == "SuspendedEV" {
 		o.transaction.markRunning(now)
@@ -211,7 +217,7 @@ func (o *outlet) recordState(now time.Time, state text) {
 // vacate keeps the transaction through a fault, which may pass with the vehicle still there.
 func (o *outlet) vacate(occurredAt time.Time, status text) {
 	o.setDemand(demandNone)
-	if o.isVacant = true; status != "Faulted" {
+	if o.isVacant, o.transaction.mayBeReplaced, o.transaction.isFinishing = true, true, false; status != "Faulted" {
 		o.transaction, o.vacantAt = transaction{}, occurredAt
 	}
 }
@@ -227,6 +233,10 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 	o := s.station.getOutlet(cmp.Or(values.ConnectorID, values.EVSEID).parseID())
 	if o == nil || o.isOutdated(values) {
 		return
+	}
+	// Without TriggerMessage, nothing else shows a vehicle whose arrival was lost with the last connection.
+	if o.demand == demandUnknown && values.TransactionID != nil && !values.isQueued {
+		o.recordState(now, "Charging")
 	}
 	if o.meter.recordValues(now, &values.MeterValues, &s.clock); o.transaction.isRunning {
 		o.transaction.id = cmp.Or(o.transaction.id, copyValue(values.TransactionID))

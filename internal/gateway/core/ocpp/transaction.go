@@ -14,7 +14,11 @@ import (
 
 const (
 	// maxEndDelay is how long after a limit of 0 A the end of a transaction is blamed on it.
-	maxEndDelay = 10 * time.Second
+	maxEndDelay = 5 * time.Second
+	// maxStopDelay is the same for the session's own stop.
+	maxStopDelay = 15 * time.Second
+	// minReplacementTime is the least in which one vehicle leaves and another plugs in.
+	minReplacementTime = 30 * time.Second
 	// An interrupted transaction has firstResumeDelay to restart by itself once it has current.
 	// The delay doubles after each of maxResumeCount remote starts.
 	firstResumeDelay = 2 * time.Second
@@ -34,6 +38,12 @@ type transaction struct {
 
 	// endReason is empty until it has ended.
 	endReason text
+	endedAt   time.Time
+	// isVetoed is set once the CSMS has refused or ended it.
+	isVetoed bool
+	// mayBeReplaced is set if the outlet has not been watched since its end. isFinishing disproves
+	// that in OCPP 1.6, where another vehicle would make it Preparing.
+	mayBeReplaced, isFinishing bool
 	// isEndUnseen is set if endReason is a guess.
 	isEndUnseen bool
 	// isInterrupted is set if a limit has ended it, and not the driver or the vehicle.
@@ -59,7 +69,7 @@ func copyValue(values ...jsontext.Value) string {
 
 // getResumeToken returns the id token under which the transaction may be resumed, or "".
 func (t *transaction) getResumeToken() string {
-	if t.isEndUnseen {
+	if t.isEndUnseen || t.mayBeReplaced && !t.isFinishing {
 		return ""
 	}
 	return t.idToken
@@ -75,7 +85,9 @@ func (s *Session) observeStart(now time.Time, start *report) {
 	s.station.startingOutletID = -1
 	if o := s.station.getOutlet(start.ConnectorID.parseID()); o != nil && !o.isOutdated(start) {
 		registerWh, _ := start.MeterStart.parseNumber()
-		o.meter.startSession(registerWh)
+		if o.meter.startSession(registerWh); o.demand == demandUnknown {
+			o.recordEventDemand(start, demandMaximum)
+		}
 		o.transaction.isRunning = false
 		o.transaction.markRunning(now)
 		o.transaction.idToken, s.station.startingOutletID = copyValue(start.IDTag), start.ConnectorID.parseID()
@@ -146,11 +158,11 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 // corrects that, but may wait in the charger for a whole outage of the CSMS.
 func (s *Session) recordFinishing(now time.Time, o *outlet) {
 	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now}
-	if o.isVacant = false; t.isRunning {
-		if !t.stopSentAt.IsZero() {
+	if o.isVacant, t.isFinishing = false, true; t.isRunning {
+		if now.Sub(t.stopSentAt) <= maxStopDelay {
 			end.Reason = "Remote"
 		} else if o.demand <= demandNone && t.startedAt.IsZero() {
-			// It has ended before this connection. If its driver did that, they must not be billed for another.
+			// It has ended before this connection, perhaps by its driver's choice.
 			end.Reason, t.isEndUnseen = "Other", true
 		}
 		s.endTransaction(now, o, end)
@@ -160,8 +172,9 @@ func (s *Session) recordFinishing(now time.Time, o *outlet) {
 
 func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
 	t := &o.transaction
-	t.isRunning, t.endReason, t.idToken = false, cmp.Or(end.getStopReason(), "Other"), cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken))
-	if t.isInterrupted = !o.isVacant && s.isEndedByLimit(now, t, end); t.isInterrupted {
+	t.isRunning, t.endReason, t.endedAt = false, end.getStopReason(), end.occurredAt
+	t.idToken, t.mayBeReplaced = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken)), t.mayBeReplaced || now.Sub(t.endedAt) > minReplacementTime
+	if s.judgeEnd(o); t.isInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()
 		o.meter = meter{}
 	}
@@ -171,33 +184,48 @@ func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
 	}
 }
 
-// getStopReason tells a driver's badge from the other causes that chargers call "Local".
+func (s *Session) judgeEnd(o *outlet) {
+	o.transaction.isInterrupted = !o.isVacant && !o.transaction.isVetoed && s.isEndedByLimit(&o.transaction)
+}
+
+// getStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
 func (r *report) getStopReason() text {
-	switch reason := cmp.Or(r.Reason, r.TransactionInfo.StoppedReason); {
-	case r.TriggerReason == "StopAuthorized" || reason == "Local" && r.IDTag != nil:
-		return "StopAuthorized"
+	switch {
+	case r.TriggerReason == "StopAuthorized":
+		return r.TriggerReason
 	case r.TriggerReason == "ChargingStateChanged" && r.TransactionInfo.ChargingState == "SuspendedEVSE":
 		return "Other"
-	default:
-		return reason
 	}
+	return cmp.Or(r.Reason, r.TransactionInfo.StoppedReason, "Local")
 }
 
 // isEndedByLimit is true for a model that ends its transaction at 0 A, and after the session's own stop.
-func (s *Session) isEndedByLimit(now time.Time, t *transaction, end *report) bool {
-	g := &s.grants
-	wasPaused := g.isPaused(now) || end.occurredAt.Sub(g.pausedUntil) <= maxEndDelay
-	switch end.getStopReason() {
+// A doubt counts against it, because the driver pays for a resumed transaction.
+func (s *Session) isEndedByLimit(t *transaction) bool {
+	isOwnStop, pauseStart := t.endedAt.Sub(t.stopSentAt) <= maxStopDelay, s.grants.findPauseStart(t.endedAt)
+	switch t.endReason {
 	case "Remote", "DeAuthorized":
-		return !t.stopSentAt.IsZero()
-	case "", "Other", "StoppedByEV":
-		return wasPaused || !t.stopSentAt.IsZero()
-	case "Local":
-		// Later in a pause, it is the stop button.
-		isNear := func(instant time.Time) bool { return end.occurredAt.Sub(instant).Abs() <= maxEndDelay }
-		return wasPaused && (isNear(g.runningUntil) || isNear(g.pauseStart) || isNear(t.startedAt))
+		return isOwnStop
+	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
+		return isOwnStop || !pauseStart.IsZero()
+	case "Local", "EVDisconnected":
+		// Later in a pause, it is the driver.
+		return !pauseStart.IsZero() && min(t.endedAt.Sub(pauseStart), t.endedAt.Sub(t.startedAt)) <= maxEndDelay
 	}
 	return false
+}
+
+// vetoResume follows a call with which the CSMS ends transactions.
+func (s *Session) vetoResume(request Frame) {
+	var target report
+	_ = decodeLeniently(request.Payload, &target) // A call that names nothing applies to every outlet.
+	transactionID, outletID := copyValue(target.TransactionID), cmp.Or(target.EVSEID, target.ConnectorID).parseID()
+	for id := range s.station.outlets {
+		t := &s.station.outlets[id].transaction
+		if (outletID <= 0 || int(outletID) == id) && (transactionID == "" || t.id == "" || t.id == transactionID) {
+			t.isInterrupted, t.isVetoed, s.isStatusDue = false, true, true
+		}
+	}
 }
 
 // awaitsResume reports whether the outlet needs current although it has no transaction.
@@ -235,7 +263,7 @@ func (s *Session) resumeTransaction(now time.Time, outletID int) {
 		idToken = cmp.Or(idToken, version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
 	}
 	if idToken == "" {
-		t.resumeOutcome = "its id tag or the reason for its end is unknown"
+		t.resumeOutcome = "its driver is not certain"
 	}
 	if idToken == "" || t.resumeCount > maxResumeCount {
 		return
