@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -174,5 +175,28 @@ func TestProxyAuthenticatesToACSMSOverTLS(t *testing.T) {
 			require.JSONEq(t, `{"idTagInfo":{"status":"Blocked"}}`, string(frame.Payload))
 			return
 		}
+	}
+}
+
+func TestCSMSChoosesTheVersionOfAChargerThatOffersBoth(t *testing.T) {
+	t.Parallel()
+	var csmsVersion atomic.Value
+	csms := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{csmsVersion.Load().(string)}}); err == nil {
+			_ = socket.CloseNow()
+		}
+	}))
+	t.Cleanup(csms.Close)
+	c := startUnverifiedCluster(t, newDepot("north", 40, "native"))
+	password, gateway := c.createPassword("van"), c.GetNodes(localcluster.RoleGateway)[0]
+	require.NoError(t, gateway.Terminate())
+	gateway.Command = append(gateway.Command, "--csms", "ws://"+csms.Listener.Addr().String())
+	require.NoError(t, gateway.Start())
+	require.NoError(t, gateway.WaitUntilReady(newWaitContext(t)))
+	for _, version := range []string{"ocpp1.6", "ocpp2.0.1"} {
+		csmsVersion.Store(version)
+		socket := c.waitForOCPPConnection("van", password, "ocpp2.0.1")
+		require.Equal(t, version, socket.Subprotocol())
+		require.NoError(t, socket.CloseNow())
 	}
 }

@@ -61,6 +61,12 @@ func TestOnlyALeasedChargerReleasesCurrentWhileItIsCutOff(t *testing.T) {
 	useOCPP(north, 0, leased)
 	useOCPP(south, 0, topology.OCPPModel{Trust: topology.TrustAcknowledged})
 	c := startCluster(t, north, south)
+	// The native chargers get 32 A only once a setup has released the hardware maximum.
+	c.plug("a", "b")
+	c.waitForLimits(limits{"a": 32, "b": 32})
+	for _, chargerID := range []string{"a", "b"} {
+		c.patchCharger(chargerID, object{"demand_max_amps": 0})
+	}
 	c.plug("leased", "acknowledged")
 	c.waitForLimits(limits{"leased": 32, "acknowledged": 32})
 	c.setLinkLoss("acknowledged", 1)
@@ -114,13 +120,13 @@ func (c *testCluster) createPassword(chargerID string) string {
 	return strings.TrimSpace(c.runCLI("init charger-password "+chargerID+" --output-dir", string(c.GetFiles())))
 }
 
-func (c *testCluster) dialOCPP(chargerID, password string) (*websocket.Conn, int) {
-	return c.dialOCPPAt(c.GetNodes(localcluster.RoleGateway)[0].OCPPAddress, chargerID, password)
+func (c *testCluster) dialOCPP(chargerID, password string, otherVersions ...string) (*websocket.Conn, int) {
+	return c.dialOCPPAt(c.GetNodes(localcluster.RoleGateway)[0].OCPPAddress, chargerID, password, otherVersions...)
 }
 
-func (c *testCluster) waitForOCPPConnection(chargerID, password string) (socket *websocket.Conn) {
+func (c *testCluster) waitForOCPPConnection(chargerID, password string, otherVersions ...string) (socket *websocket.Conn) {
 	waitUntil(c.t, func() error {
-		if socket, _ = c.dialOCPP(chargerID, password); socket == nil {
+		if socket, _ = c.dialOCPP(chargerID, password, otherVersions...); socket == nil {
 			return errors.New("the gateway refuses the upgrade")
 		}
 		return nil
@@ -128,8 +134,8 @@ func (c *testCluster) waitForOCPPConnection(chargerID, password string) (socket 
 	return socket
 }
 
-// dialOCPPAt returns the status of a refused upgrade, or a connection.
-func (c *testCluster) dialOCPPAt(address, chargerID, password string) (*websocket.Conn, int) {
+// dialOCPPAt returns the status of a refused upgrade, or a connection. It offers OCPP 1.6 last.
+func (c *testCluster) dialOCPPAt(address, chargerID, password string, otherVersions ...string) (*websocket.Conn, int) {
 	issuer, err := pki.LoadChargerIssuer(c.GetFiles().GetChargerIssuerPath())
 	require.NoError(c.t, err)
 	request := http.Request{Header: http.Header{}}
@@ -138,7 +144,7 @@ func (c *testCluster) dialOCPPAt(address, chargerID, password string) (*websocke
 	socket, response, err := websocket.Dial(c.t.Context(), "wss://"+address+"/"+chargerID, &websocket.DialOptions{
 		HTTPClient:   &http.Client{Transport: &http.Transport{TLSClientConfig: issuer.OCPPClientConfig()}},
 		HTTPHeader:   request.Header,
-		Subprotocols: []string{string(ocpp.Version16)},
+		Subprotocols: append(otherVersions, string(ocpp.Version16)),
 	})
 	require.NotNil(c.t, response, err)
 	return socket, response.StatusCode

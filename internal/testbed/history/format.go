@@ -17,6 +17,8 @@ const (
 	MarkerMeasureEnd   = "measure_end"
 	MarkerFaultStart   = "fault_start"
 	MarkerFaultEnd     = "fault_end"
+	// MarkerGatewayFailure precedes the failure of a gateway within a fault. Its description is the gateway's OCPP address.
+	MarkerGatewayFailure = "gateway_failure"
 	// MarkerRestore precedes the start of restored stores, and MarkerRestoreConfirmation the request that confirms them.
 	MarkerRestore             = "restore"
 	MarkerRestoreConfirmation = "restore_confirmation"

@@ -101,7 +101,7 @@ type laggingState struct {
 
 // New returns a charger that has just been switched on, and holds no profile.
 func New(config Config) *Charger {
-	c := &Charger{Config: config, Fault: NoFault, connectors: make([]connector, config.ConnectorCount)}
+	c := &Charger{Config: config, Fault: NoFault, Quirks: parseQuirks(config.FirmwareVersion), connectors: make([]connector, config.ConnectorCount)}
 	c.link.maxAttemptCount, c.link.retrySeconds = defaultAttemptCount, defaultRetrySeconds
 	c.Reboot()
 	return c
@@ -114,7 +114,7 @@ func (c *Charger) Reboot() {
 	c.clock.isSet, c.link.isAccepted = false, false
 	c.inForce.LimitAmps, c.lagging = 0, nil
 	if c.HasQuirk(VolatileProfiles) {
-		c.profiles = nil
+		c.profiles, c.stored = nil, State{}
 	}
 	for index := range c.connectors {
 		c.connectors[index].reportedStatus = ""

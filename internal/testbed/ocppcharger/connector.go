@@ -44,6 +44,11 @@ func (c *Charger) SetVehicle(index int, vehicle Vehicle) {
 	}
 }
 
+// IsStopped reports whether the vehicle at a connector waits for a new transaction.
+func (c *Charger) IsStopped(index int) bool {
+	return c.connectors[index].stopReason != ""
+}
+
 func (v Vehicle) isPlugged() bool {
 	return v.MaxAmps > 0 || v.IsFull
 }
@@ -66,7 +71,7 @@ func (c *Charger) reportVehicles(now time.Time) time.Time {
 
 func (c *Charger) reportVehicle(now time.Time, index int) {
 	o, timestamp := &c.connectors[index], c.formatTimestamp(now)
-	if c.HasQuirk(EndsAtZero) && o.reported.isPlugged() && c.inForce.LimitAmps == 0 && !o.hasLeft {
+	if c.HasQuirk(EndsAtZero) && c.isCommissioned && o.reported.isPlugged() && c.inForce.LimitAmps == 0 && !o.hasLeft {
 		o.stopReason = cmp.Or(o.stopReason, "Other")
 	}
 	if o.hasLeft || o.stopReason != "" && o.reported.isPlugged() {

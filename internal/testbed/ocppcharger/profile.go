@@ -119,7 +119,7 @@ func (c *Charger) RestoreMemory(memory Memory, usesTransactionDefault bool) {
 
 // findLimitAmps returns what all connectors together may draw when the clock shows reading.
 func (c *Charger) findLimitAmps(reading time.Time) int32 {
-	if c.Config.AwaitsFirstProfile && !c.isCommissioned {
+	if c.Config.AwaitsFirstProfile && !c.isCommissioned && !c.HasQuirk(AcceptsNoProfile) {
 		return 0
 	}
 	stationAmps := c.findProfileAmps(reading, (*profile).isStationMaximum)

@@ -3,6 +3,7 @@ package ocppcharger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
@@ -24,6 +25,8 @@ const (
 	SingleStackLevel Quirk = "single_stack_level"
 	// LacksMaximumProfile rejects the purpose that limits the whole station.
 	LacksMaximumProfile Quirk = "lacks_maximum_profile"
+	// AcceptsNoProfile rejects every profile.
+	AcceptsNoProfile Quirk = "accepts_no_profile"
 	// IgnoresScheduleCall never answers GetCompositeSchedule.
 	IgnoresScheduleCall Quirk = "ignores_schedule_call"
 	// ShortScheduleError answers it with an error of four elements.
@@ -43,13 +46,36 @@ const (
 // localTimeOffset is that of NonstandardSamples.
 const localTimeOffset = 2 * time.Hour
 
+// parseQuirks returns the quirks that a firmware version lists, as in "1.0+ends_at_zero+lacks_trigger".
+func parseQuirks(firmwareVersion string) (quirks []Quirk) {
+	for _, name := range strings.Split(firmwareVersion, "+")[1:] {
+		quirks = append(quirks, Quirk(name))
+	}
+	return quirks
+}
+
+// FormatFirmwareVersion returns the version of a charger that has quirks from its first boot on.
+func FormatFirmwareVersion(quirks ...Quirk) string {
+	version := "1.0"
+	for _, quirk := range quirks {
+		version += "+" + string(quirk)
+	}
+	return version
+}
+
+// CanBeTrusted is false if a quirk makes the charger count at its hardware maximum.
+func (c *Charger) CanBeTrusted() bool {
+	return !slices.ContainsFunc([]Quirk{ExtraConnector, VolatileProfiles, SingleStackLevel, LacksMaximumProfile, AcceptsNoProfile, MalformedSettings}, c.HasQuirk)
+}
+
 // HasQuirk reports whether Quirks lists quirk.
 func (c *Charger) HasQuirk(quirk Quirk) bool {
 	return slices.Contains(c.Quirks, quirk)
 }
 
 func (c *Charger) canStore(added *profile) bool {
-	return (added.level == 0 || !c.HasQuirk(SingleStackLevel)) && (!added.isStationMaximum() || !c.HasQuirk(LacksMaximumProfile))
+	return !c.HasQuirk(AcceptsNoProfile) &&
+		(added.level == 0 || !c.HasQuirk(SingleStackLevel)) && (!added.isStationMaximum() || !c.HasQuirk(LacksMaximumProfile))
 }
 
 // encodeReply returns the message that answers a call of action, or nil.

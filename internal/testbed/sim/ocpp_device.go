@@ -62,6 +62,7 @@ type ocppObservation struct {
 	connectionID            uint64
 	driftPPM                int32
 	demand                  charger.Demand
+	gatewayAddress          string
 	isConnected, isImpaired bool
 }
 
@@ -201,7 +202,10 @@ func (d *ocppDevice) recordStateLocked(now time.Time) {
 		driftPPM:     d.driftPPM,
 		isConnected:  d.connection != nil,
 		isImpaired: d.applyDelay > 0 || d.uplink.impairment != impairment{} || d.downlink.impairment != impairment{} ||
-			d.logic.Fault != ocppcharger.NoFault,
+			d.logic.Fault != ocppcharger.NoFault || !d.logic.CanBeTrusted(),
+	}
+	if d.connection != nil {
+		observed.gatewayAddress = d.connection.address
 	}
 	// OCPP tells only whether a vehicle wants current, and not how much.
 	if d.demand.MaxAmps > 0 {
@@ -236,6 +240,7 @@ func (d *ocppDevice) recordStateLocked(now time.Time) {
 		SessionEnergyWh: observed.demand.SessionEnergyWh,
 		Connected:       observed.isConnected,
 		Impaired:        observed.isImpaired,
+		OcppGateway:     observed.gatewayAddress,
 		LeaseExpired:    hasExpired,
 	}})
 }
@@ -289,7 +294,6 @@ func (d *ocppDevice) applyPatch(patch *ChargerPatch) {
 		patchValue(&d.driftPPM, patch.ClockDriftPPM)
 		d.logic.SetDrift(now, d.driftPPM)
 		patchValue(&d.logic.Fault, patch.ProfileFault)
-		patchValue(&d.logic.Quirks, patch.Quirks)
 		patchDuration(&d.logic.Config.MeterPeriod, patch.MeterPeriodMs)
 		patchValue(&d.logic.Config.FirmwareVersion, patch.FirmwareVersion)
 		var step time.Duration

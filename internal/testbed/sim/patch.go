@@ -24,12 +24,10 @@ type ChargerPatch struct {
 	MeasuredAmps *int32 `json:"measured_amps,omitempty" minimum:"0" maximum:"100000"`
 
 	// Only OCPP chargers use these.
-	ProfileFault *ocppcharger.ProfileFault `json:"profile_fault,omitempty" enum:"none,ignore,reject,fail_write,unsupported"`
-	// Quirks replaces the previous list.
-	Quirks          *[]ocppcharger.Quirk `json:"quirks,omitempty" enum:"lacks_trigger,extra_connector,volatile_profiles,single_stack_level,lacks_maximum_profile,ignores_schedule_call,short_schedule_error,malformed_settings,stuck_clock,ends_at_zero,nonstandard_samples,fixed_attempts"`
-	ClockStepMs     *float64             `json:"clock_step_ms,omitempty" minimum:"-86400000" maximum:"86400000"`
-	MeterPeriodMs   *float64             `json:"meter_period_ms,omitempty" minimum:"0" maximum:"3600000"`
-	FirmwareVersion *string              `json:"firmware_version,omitempty" pattern:"^[ -~]{1,50}$"`
+	ProfileFault    *ocppcharger.ProfileFault `json:"profile_fault,omitempty" enum:"none,ignore,reject,fail_write,unsupported"`
+	ClockStepMs     *float64                  `json:"clock_step_ms,omitempty" minimum:"-86400000" maximum:"86400000"`
+	MeterPeriodMs   *float64                  `json:"meter_period_ms,omitempty" minimum:"0" maximum:"3600000"`
+	FirmwareVersion *string                   `json:"firmware_version,omitempty" pattern:"^[ -~]{1,50}$"`
 }
 
 func (d *device) applyPatch(patch *ChargerPatch) {

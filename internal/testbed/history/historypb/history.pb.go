@@ -207,9 +207,11 @@ type ChargerState struct {
 	PreviousStatusClock int64 `protobuf:"varint,16,opt,name=previous_status_clock,json=previousStatusClock,proto3" json:"previous_status_clock,omitempty"`
 	// These say how an impaired charger is impaired: the time to put a grant in force,
 	// the longest round trip that is added to its link, and whether the link loses messages.
-	ApplyDelayMs  int32 `protobuf:"varint,17,opt,name=apply_delay_ms,json=applyDelayMs,proto3" json:"apply_delay_ms,omitempty"`
-	RoundTripMs   int32 `protobuf:"varint,18,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	Lossy         bool  `protobuf:"varint,19,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	ApplyDelayMs int32 `protobuf:"varint,17,opt,name=apply_delay_ms,json=applyDelayMs,proto3" json:"apply_delay_ms,omitempty"`
+	RoundTripMs  int32 `protobuf:"varint,18,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	Lossy        bool  `protobuf:"varint,19,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	// The address that an OCPP charger is connected to.
+	OcppGateway   string `protobuf:"bytes,30,opt,name=ocpp_gateway,json=ocppGateway,proto3" json:"ocpp_gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *ChargerState) GetLossy() bool {
 		return x.Lossy
 	}
 	return false
+}
+
+func (x *ChargerState) GetOcppGateway() string {
+	if x != nil {
+		return x.OcppGateway
+	}
+	return ""
 }
 
 // Request is one call of the REST API, as the client saw it.
@@ -554,7 +563,7 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\x0fstatus_received\x18\a \x01(\v2\".ampgrant.history.v1.StatusReceiptR\x0estatusReceived\">\n" +
 	"\rStatusReceipt\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\x8e\x05\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xb1\x05\n" +
 	"\fChargerState\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -577,7 +586,8 @@ const file_ampgrant_history_v1_history_proto_rawDesc = "" +
 	"\x15previous_status_clock\x18\x10 \x01(\x03R\x13previousStatusClock\x12$\n" +
 	"\x0eapply_delay_ms\x18\x11 \x01(\x05R\fapplyDelayMs\x12\"\n" +
 	"\rround_trip_ms\x18\x12 \x01(\x05R\vroundTripMs\x12\x14\n" +
-	"\x05lossy\x18\x13 \x01(\bR\x05lossy\"\x84\x02\n" +
+	"\x05lossy\x18\x13 \x01(\bR\x05lossy\x12!\n" +
+	"\focpp_gateway\x18\x1e \x01(\tR\vocppGateway\"\x84\x02\n" +
 	"\aRequest\x120\n" +
 	"\x14scheduled_unix_nanos\x18\x01 \x01(\x03R\x12scheduledUnixNanos\x12&\n" +
 	"\x0fsent_unix_nanos\x18\x02 \x01(\x03R\rsentUnixNanos\x12\x16\n" +

@@ -91,6 +91,7 @@ func (m *ChargerState) CloneVT() *ChargerState {
 	r.ApplyDelayMs = m.ApplyDelayMs
 	r.RoundTripMs = m.RoundTripMs
 	r.Lossy = m.Lossy
+	r.OcppGateway = m.OcppGateway
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -276,6 +277,9 @@ func (this *ChargerState) EqualVT(that *ChargerState) bool {
 		return false
 	}
 	if this.Lossy != that.Lossy {
+		return false
+	}
+	if this.OcppGateway != that.OcppGateway {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -529,6 +533,15 @@ func (m *ChargerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OcppGateway) > 0 {
+		i -= len(m.OcppGateway)
+		copy(dAtA[i:], m.OcppGateway)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OcppGateway)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Lossy {
 		i--
@@ -907,6 +920,10 @@ func (m *ChargerState) SizeVT() (n int) {
 	}
 	if m.Lossy {
 		n += 3
+	}
+	l = len(m.OcppGateway)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1742,6 +1759,38 @@ func (m *ChargerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lossy = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OcppGateway", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OcppGateway = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
