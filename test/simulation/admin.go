@@ -229,6 +229,7 @@ func (w *world) takeOrRestoreBackup() {
 		w.logf(label("admin"), "restores the backup of revision %d", w.backup.snapshot.Revision)
 		w.store.restoreBackup(w.backup.snapshot)
 		w.site.rules = w.backup.rules
+		w.hasLostHandovers = true
 		for index, m := range w.meters {
 			w.recordStaleReading(m, w.backup.readings[index])
 		}

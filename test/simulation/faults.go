@@ -70,6 +70,9 @@ func (w *world) listActions() []action {
 	addIf(w.HasMeters, meterActions)
 	addIf(w.HasTotals, totalActions)
 	addIf(w.HasOverdraw, overdrawActions)
+	if w.HasQuirks {
+		available = removeNonQuirkActions(available)
+	}
 	if w.HasMeters {
 		// A reading ends by the store's clock or by the owner's, so one of them must run.
 		excluded := drawOne(w.scheduler, []string{"set store clock"}, []string{"pause controller", "freeze controller clock"})

@@ -6,6 +6,7 @@ const (
 	ocppGrantsFile    = "internal/controller/core/delivery/ocpp_grants.go"
 	ocppTrustFile     = "internal/controller/core/delivery/ocpp_trust.go"
 	sessionBootFile   = "internal/gateway/core/ocpp/boot.go"
+	ocppRationingFile = "internal/controller/core/delivery/ocpp_rationing.go"
 	ocppStoreFile     = "internal/store/core/state/ocpp.go"
 	sessionGrantFile  = "internal/gateway/core/ocpp/grant.go"
 	sessionClockFile  = "internal/gateway/core/ocpp/clock.go"
@@ -64,4 +65,35 @@ var ocppMutations = []mutation{
 	{"O8 the CSMS clears every profile", []edit{
 		{sessionFilterFile, "payloads = fields.narrow(s.config.Version)", "payloads = append(payloads, request.Payload)"},
 	}},
+	{"O9 the store gets nothing of what a device has shown", []edit{
+		{ocppTrustFile, "o.depot.Authority.SetMemory(o.Index, encoded)", "_ = encoded"},
+	}},
+	{"O9 connectors count for one connection", []edit{
+		{ocppTrustFile, "return o.memory.ConnectorCount > model.Connectors", "return o.status.GetOcpp().GetConnectorCount() > model.Connectors"},
+	}},
+	{"O9 a boot is accepted before the store has its firmware", []edit{
+		{ocppTrustFile, " && o.depot.Authority.IsMemoryStored(o.Index)", ""},
+	}},
+	{"O9 a new guard restores trust after a loss of profiles", []edit{
+		{ocppTrustFile, "a.RecordOverdraw(now, o.Index)", ""},
+	}},
+	{"O10 expiry frees current without a clock reading", []edit{
+		{ocppMachineFile, "o.clockMissingAt = now", ""},
+	}},
+	{"O10 a grant waits for a clock reading", []edit{
+		{sessionClockFile, "if s.recordReading(now, r, compositeSchedule{}); ", "if "},
+	}},
+	{"O11 a refused lease is tried in no other form, and no session is refused", []edit{
+		{sessionSetupFile, "case u.formIndex+1 < len(profileForms):", "case false:"},
+		admitEverySession,
+	}},
+	{"O11 a charger without a guard rises before another has fallen", []edit{
+		{ocppRationingFile, "min(drawAmps+o.getLowest(headroom), ", "min("},
+	}},
+	{"O11 every session is admitted", []edit{admitEverySession}},
+	{"O11 an uncontrolled charger keeps its share beside one without a limit", []edit{
+		{ocppRationingFile, "\tr.lowerLimitable()", ""},
+	}},
 }
+
+var admitEverySession = edit{ocppRationingFile, "fits := fixedAmps == 0 ||", "fits := true ||"}

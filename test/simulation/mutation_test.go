@@ -46,6 +46,9 @@ func (m *mutation) getTestPattern() string {
 	if strings.HasPrefix(m.name, "S17 ") {
 		return "^TestMeterSchedules$"
 	}
+	if slices.Contains([]string{"O9", "O10", "O11"}, strings.Fields(m.name)[0]) {
+		return "^TestQuirkSchedules$"
+	}
 	if strings.HasPrefix(m.name, "O") {
 		return "^TestOCPPSchedules$"
 	}
@@ -87,7 +90,7 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	for number := 1; number <= 17; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("S%d", number))
 	}
-	for number := 1; number <= 8; number++ {
+	for number := 1; number <= 11; number++ {
 		require.Contains(t, coveredRules, fmt.Sprintf("O%d", number))
 	}
 }

@@ -27,6 +27,10 @@ type ocppSite struct {
 	hasCSMS            bool
 	gatewayClockErrors [gatewayCount]time.Duration
 	longestOCPPLease   time.Duration
+	// hasLostHandovers is set by a restore.
+	hasLostHandovers bool
+	// mustKeepQuirkCap is set while checkQuirkDraw applies.
+	mustKeepQuirkCap bool
 }
 
 // ocppActions are added to the actions that change no wiring and no device.
@@ -75,6 +79,9 @@ func (w *world) drawOCPPCharger(target *slot) *wire.Charger {
 			Unit:                drawOne(w.scheduler, topology.UnitAmps, topology.UnitWatts),
 		},
 	}}}
+	if model := depot.Chargers[0].OCPP; w.HasQuirks {
+		model.Trust, model.FirmwareVersion = w.drawTrust(), "1.0"
+	}
 	return wire.EncodeDepot(&depot).Chargers[0]
 }
 
@@ -133,8 +140,11 @@ func (w *world) disconnectStation(until time.Duration) {
 }
 
 func (w *world) rebootStation(until time.Duration) {
-	s := w.drawStation()
-	s.disconnect(drawOne(w.scheduler, 0, until-w.now))
+	w.drawStation().reboot(drawOne(w.scheduler, 0, until-w.now))
+}
+
+func (s *station) reboot(downtime time.Duration) {
+	s.disconnect(downtime)
 	s.charger.Reboot()
 	s.step()
 }
@@ -209,4 +219,14 @@ func (w *world) getOCPPStepLead() (lead time.Duration) {
 		lead = max(lead, s.charger.Config.ReplyTimeout+s.slot.settle+5*time.Second)
 	}
 	return lead
+}
+
+// replugStoppedVehicles is what drivers must do after a restore, which may lose the record that a session was stopped for a cap.
+func (w *world) replugStoppedVehicles() {
+	for _, s := range w.stations {
+		if w.hasLostHandovers && s.charger.IsStopped(0) {
+			s.setDemand(0)
+			s.setDemand(ocppMaxAmps)
+		}
+	}
 }

@@ -56,11 +56,12 @@ func (w *world) addStation(target *slot, config *wire.Charger, isSpare bool) {
 			WattsPerAmp:        float64(model.GetMilliwattsPerAmp(topology.PhaseCount, topology.DefaultVoltage)) / 1000,
 			VehicleLag:         drawOne(w.scheduler, 0, target.settle*98/100),
 			ReplyTimeout:       time.Duration(model.ReplyTimeoutSeconds) * time.Second,
+			FirmwareVersion:    model.FirmwareVersion,
 			AwaitsFirstProfile: isSpare,
 		}),
 	}
 	s.charger.SetDrift(w.getTimeOfDay(), int32(w.newClock().driftPPM))
-	if w.drawBool(0.3) {
+	if w.drawBool(0.3) && !w.HasQuirks {
 		s.charger.AddForeignProfile(1, w.random.IntN(4), s.getMaximumPurpose(), 1e6)
 	}
 	if model.Trust == topology.TrustUncontrolled {
@@ -78,7 +79,11 @@ func (s *station) getMaximumPurpose() string {
 }
 
 func (s *station) changeDemand() {
-	s.demand.MaxAmps = drawOne(s.scheduler, 0, ocppMaxAmps, ocppMaxAmps, ocppMaxAmps)
+	s.setDemand(drawOne(s.scheduler, 0, ocppMaxAmps, ocppMaxAmps, ocppMaxAmps))
+}
+
+func (s *station) setDemand(amps int32) {
+	s.demand.MaxAmps = amps
 	s.logf(s, "demands %d A", s.demand.MaxAmps)
 	s.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: s.demand.MaxAmps})
 	s.step()

@@ -192,6 +192,10 @@ func (o *oracle) observeConfirmation() {
 
 // checkSafety runs after every event.
 func (o *oracle) checkSafety() {
+	if o.HasQuirks {
+		o.checkQuirkDraw()
+		return
+	}
 	o.followSchedules()
 	for _, d := range o.devices {
 		o.updateExposure(d)

@@ -37,6 +37,8 @@ type Features struct {
 	// HasOverdraw gives native chargers a meter, and lets some ignore their limits.
 	HasOverdraw bool
 	HasMinPause bool
+	// HasQuirks, which no seed draws, selects the schedules of ocpp_quirks.go. It needs HasOCPP.
+	HasQuirks bool
 }
 
 // Statistics show what schedules have exercised.
@@ -122,6 +124,10 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 		w.startGateway(index)
 	}
 	w.createSite()
+	if w.HasQuirks {
+		w.runQuirkSchedule()
+		return statistics, violation
+	}
 	w.runUntil(w.drawDuration(0, 8*time.Second))
 	if w.HasTotals {
 		w.changeTotal()
@@ -164,7 +170,7 @@ func newWorld(options Options) *world {
 	}
 	probability := drawOne(s, 0, 0.2, 0.2, 0.5, 0.9)
 	drawFeature := func() bool { return s.drawBool(probability) }
-	w.Features = cmp.Or(options.Features, Features{drawFeature(), drawFeature(), drawFeature() && s.drawBool(0.5), drawFeature(), drawFeature(), drawFeature()})
+	w.Features = cmp.Or(options.Features, Features{drawFeature(), drawFeature(), drawFeature() && s.drawBool(0.5), drawFeature(), drawFeature(), drawFeature(), false})
 	if w.isSitePrompt = w.HasMeters && !w.HasOCPP && s.drawBool(0.5); w.isSitePrompt {
 		w.tickPeriod, w.maxApplyDelay, w.maxSettle, w.deferralProbability = 100*time.Millisecond, min(w.maxApplyDelay, 200*time.Millisecond), 0, 0
 		w.maxNodeLatency, w.maxChargerLatency = min(w.maxNodeLatency, 50*time.Millisecond), min(w.maxChargerLatency, 100*time.Millisecond)
@@ -189,6 +195,7 @@ func (w *world) endFaults() {
 	w.logf(label("schedule"), "all faults have ended")
 	w.isHealed = true
 	w.store.confirmRestore()
+	w.replugStoppedVehicles()
 	w.settleMeters()
 	w.maxNodeLatency = min(w.maxNodeLatency, 50*time.Millisecond)
 	w.maxChargerLatency = min(w.maxChargerLatency, 200*time.Millisecond)

@@ -147,6 +147,10 @@ func TestOCPPSchedules(t *testing.T) {
 	checkSchedules(t, (*scheduleCount+4)/5, Features{HasOCPP: true})
 }
 
+func TestQuirkSchedules(t *testing.T) {
+	checkSchedules(t, (*scheduleCount+9)/10, Features{HasOCPP: true, HasQuirks: true})
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	previousTrace := ""
