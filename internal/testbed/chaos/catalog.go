@@ -71,6 +71,7 @@ var catalog = []faultKind{
 	{name: "charger-loss", summary: "lose, delay, duplicate and reorder chargers' messages", weight: 5, inject: (*injection).impairChargers},
 	{name: "charger-cutoff", summary: "cut chargers with drifting clocks off for longer than a lease", weight: 1, inject: (*injection).cutChargersOff},
 	{name: "ocpp-faults", summary: "make OCPP chargers reject or lose profiles, and step their clocks", weight: 5, inject: (*injection).breakOCPPChargers, needsOCPP: true},
+	{name: "ocpp-quirks", summary: "reboot OCPP chargers that cannot be trusted, and cap them at 0 A", weight: 4, inject: (*injection).disturbQuirkDepot, needsOCPP: true},
 	{name: meterScenario, summary: "stop meters while chargers are cut off (in the mix with --meters)", weight: 5, inject: (*injection).silenceMeters},
 	{name: "dark-depot", summary: "cut off a depot that shares a feeder", weight: 3, inject: (*injection).darkenFeederDepot},
 	{name: "charger-reboot", summary: "reboot chargers", weight: 4, inject: (*injection).rebootChargers},

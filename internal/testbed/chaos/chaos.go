@@ -46,8 +46,12 @@ type Config struct {
 type run struct {
 	config bench.Config
 	// faultPeriod is how long after the start of the load new faults start.
-	faultPeriod  time.Duration
-	hasOCPP      bool
+	faultPeriod time.Duration
+	hasOCPP     bool
+	// depots are those of the workload, without quirkDepotID.
+	depots []topology.Depot
+	// quirkExcess is the first excess in that depot since the last check, or nil.
+	quirkExcess  atomic.Pointer[error]
 	kinds        []faultKind
 	network      *proxy.Network
 	cluster      *localcluster.Cluster
@@ -90,8 +94,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	r.config.Workload.UseProtocol(config.Cluster.Protocol)
+	r.depots = r.config.Workload.Fleet.Depots
 	r.labelFeederDepots()
 	r.lengthenOCPPLeases()
+	r.addQuirks()
 	// Writes must keep reaching the cluster while a fault stalls earlier ones.
 	r.config.ConnectionCount = min(minConnectionCount+connectionsPerDepot*len(r.getBusyDepots()), maxConnectionCount)
 	if err := r.runOnCluster(ctx, config.Cluster); err != nil {
@@ -191,12 +197,11 @@ func (r *run) takeCrashes() error {
 }
 
 func (r *run) getBusyDepots() []topology.Depot {
-	depots := r.config.Workload.Fleet.Depots
-	return depots[:len(depots)-idleDepotCount-feederDepotCount]
+	return r.depots[:len(r.depots)-idleDepotCount-feederDepotCount]
 }
 
 func (r *run) getIdleDepots() []topology.Depot {
-	return r.config.Workload.Fleet.Depots[len(r.getBusyDepots()):][:idleDepotCount]
+	return r.depots[len(r.getBusyDepots()):][:idleDepotCount]
 }
 
 func (r *run) evaluateHistory() (*Result, error) {
@@ -210,7 +215,7 @@ func (r *run) evaluateHistory() (*Result, error) {
 	if report.SkippedEventCount > 0 {
 		return nil, fmt.Errorf("%d events were not verified, because a process still has its event file open", report.SkippedEventCount)
 	}
-	checkSingleFailures(r.faults, report.Outages, r.hasOCPP, &r.expectations)
+	checkSingleFailures(r.faults, report.Outages, &r.expectations)
 	r.expectations.addCapAccount(report.CapAccount)
 	report.ViolationCount += len(r.expectations.failures)
 	return &Result{

@@ -4,15 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
-	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 	"github.com/veltra-depots/ampgrant/internal/testbed/verify"
 )
 
@@ -27,6 +24,8 @@ const (
 	expectSlowConvergence = "slow_chargers_converge"
 	expectRefusal         = "writes_refused_within_5s"
 	expectConvergence     = "converges_within_1s"
+	expectQuirksWithinCap = "untrusted_chargers_within_cap"
+	expectQuirksCharge    = "untrusted_chargers_charge"
 	expectFallback        = "fallbacks_within_30s"
 )
 
@@ -53,11 +52,9 @@ func (l *expectationLog) countCheck(expectation string, fault *FaultRecord, err 
 const maxConvergenceMs = 1000
 
 // checkSingleFailures checks P7. outages has one entry for each fault.
-func checkSingleFailures(faults []*FaultRecord, outages []verify.Outage, hasOCPP bool, log *expectationLog) {
+func checkSingleFailures(faults []*FaultRecord, outages []verify.Outage, log *expectationLog) {
 	for index, fault := range faults {
-		// An OCPP charger has no second path, so P7 does not cover the failure of its gateway.
-		namesGateway := func(step string) bool { return strings.Contains(step, string(localcluster.RoleGateway)+"-") }
-		if !fault.kind.isSingleFailure || hasOCPP && slices.ContainsFunc(fault.Steps, namesGateway) {
+		if !fault.kind.isSingleFailure {
 			continue
 		}
 		var err error

@@ -32,8 +32,7 @@ var (
 )
 
 func (r *run) getFeederDepots() []topology.Depot {
-	depots := r.config.Workload.Fleet.Depots
-	return depots[len(depots)-feederDepotCount:]
+	return r.depots[len(r.depots)-feederDepotCount:]
 }
 
 func (r *run) labelFeederDepots() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/testbed/bench"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -46,6 +47,15 @@ func (i *injection) logStep(format string, arguments ...any) {
 func (i *injection) apply(verb string, action func(*node) error, nodes ...*node) error {
 	i.logStep("%s %s", verb, joinNames(nodes))
 	return bench.ForEachNode(nodes, action)
+}
+
+// recordGatewayFailures tells the verifier which OCPP chargers P7 does not cover in this fault.
+func (i *injection) recordGatewayFailures(failed ...*node) {
+	for _, n := range failed {
+		if n.Role == localcluster.RoleGateway {
+			i.generator.RecordMarker(history.MarkerGatewayFailure, n.OCPPAddress)
+		}
+	}
 }
 
 func joinNames(nodes []*node) string {
@@ -116,16 +126,19 @@ func excludeNodes(nodes []*node, excluded ...*node) []*node {
 type disruption func(nodes ...*node) (undo func() error, err error)
 
 func (i *injection) killNodes(nodes ...*node) (func() error, error) {
+	i.recordGatewayFailures(nodes...)
 	return func() error { return i.apply("start", (*node).Start, nodes...) }, i.apply("kill", (*node).Kill, nodes...)
 }
 
 func (i *injection) pauseNodes(nodes ...*node) (func() error, error) {
+	i.recordGatewayFailures(nodes...)
 	return func() error { return i.apply("resume", (*node).Resume, nodes...) }, i.apply("pause", (*node).Pause, nodes...)
 }
 
 // isolateNodes cuts each node off from all other servers.
 func (i *injection) isolateNodes(nodes ...*node) (func() error, error) {
 	servers := i.cluster.GetNodes(serverRoles...)
+	i.recordGatewayFailures(nodes...)
 	i.logStep("isolate %s", joinNames(nodes))
 	return i.blockLinks(append(localcluster.ListLinks(nodes, servers), localcluster.ListLinks(servers, nodes)...)), nil
 }

@@ -44,6 +44,7 @@ func (i *injection) blockOneDirection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	i.recordGatewayFailures(server)
 	senders, receivers := []*node{server}, excludeNodes(i.cluster.GetNodes(serverRoles...), server)
 	if i.drawBool() {
 		senders, receivers = receivers, senders
@@ -58,7 +59,10 @@ func (i *injection) blockOneDirection(ctx context.Context) error {
 // from a gateway to a controller.
 func (i *injection) cutOneLink(ctx context.Context) error {
 	if i.random.IntN(4) == 0 {
-		return i.separateFor(ctx, i.drawPartitionDuration(), i.drawNode(localcluster.RoleGateway), i.drawNode(localcluster.RoleController))
+		// For the depots of that controller, the gateway has failed.
+		duration, gateway := i.drawPartitionDuration(), i.drawNode(localcluster.RoleGateway)
+		i.recordGatewayFailures(gateway)
+		return i.separateFor(ctx, duration, gateway, i.drawNode(localcluster.RoleController))
 	}
 	leader, err := i.cluster.FindStoreLeader(ctx)
 	if err != nil {

@@ -40,6 +40,7 @@ func (i *injection) restartServersInTurn(ctx context.Context) error {
 }
 
 func (i *injection) restartGracefully(ctx context.Context, server *node) error {
+	i.recordGatewayFailures(server)
 	i.check(expectCleanExit, i.apply("terminate", (*node).Terminate, server))
 	if err := server.Start(); err != nil {
 		return err

@@ -31,6 +31,9 @@ func (r *run) newRandom(stream int) *rand.Rand {
 }
 
 func (r *run) runLoadAndFaults(ctx context.Context) error {
+	if err := r.startQuirkDepot(ctx); err != nil {
+		return err
+	}
 	loadContext, stopLoad := context.WithCancelCause(ctx)
 	var clients sync.WaitGroup
 	var loadErr error
@@ -46,6 +49,7 @@ func (r *run) runLoadAndFaults(ctx context.Context) error {
 	for index, run := range []func(ctx, loadContext context.Context, random *rand.Rand){r.enforceFeederTotal, r.scheduleBranchTotal, r.moveFeederDemand} {
 		clients.Go(func() { run(ctx, loadContext, r.newRandom(feederRandomStream-index)) })
 	}
+	clients.Go(func() { r.watchQuirkDepot(ctx, loadContext) })
 	err := r.injectFaults(ctx)
 	stopLoad(errLoadStopped)
 	clients.Wait()
@@ -106,6 +110,7 @@ func (i *injection) runFault(ctx context.Context) (hasRecovered bool, err error)
 	if err := wait.Sleep(ctx, healthyInterval); err != nil {
 		return false, err
 	}
+	i.checkQuirkDepot(ctx)
 	crashErr := i.takeCrashes()
 	i.check(expectNoCrash, crashErr)
 	if !i.record.kind.isOutage && !i.record.kind.mayFailWrites {

@@ -99,7 +99,7 @@ func (c *depotChecker) replayReference(exposures []exposureChange, steps []ruleS
 			}
 		}
 	}
-	for _, s := range c.listStatesByTime() {
+	for _, s := range c.impairBehindFailedGateways(c.listStatesByTime()) {
 		applyInputs(s.time)
 		r.applyState(s)
 	}

@@ -95,6 +95,8 @@ type state struct {
 	// slowAnswerMs is the time to answer a grant if that is the only impairment, and otherwise 0.
 	slowAnswerMs int16
 	hasSlowLink  bool
+	// gatewayHash identifies the gateway of a connected OCPP charger, and is otherwise 0.
+	gatewayHash uint32
 }
 
 const noGrant = -1
@@ -107,6 +109,7 @@ func newState(from origin, s *historypb.ChargerState) state {
 		minStatusClock: max(s.Clock, s.PreviousStatusClock+1), hasExactStatusClock: s.PreviousStatusClock > 0,
 		grantIndex: noGrant, isConnected: s.Connected, isImpaired: s.Impaired, hasLeaseExpired: s.LeaseExpired,
 		slowAnswerMs: getSlowAnswerMs(s), hasSlowLink: s.RoundTripMs > 0,
+		gatewayHash: hashAddress(s.OcppGateway),
 	}
 }
 

@@ -15,6 +15,7 @@ const (
 	exemptChangeAtEnd
 	exemptChangeUnderTotal
 	exemptImpairedTarget
+	exemptFailedGateway
 	exemptFinalLimit
 	exemptSlowCharger
 	exemptUntrustedLease
@@ -46,6 +47,7 @@ var exemptionNames = [exemptionCount]string{
 	exemptChangeAtEnd:             "change_pending_at_end",
 	exemptChangeUnderTotal:        "change_under_total",
 	exemptImpairedTarget:          "target_of_impaired_charger",
+	exemptFailedGateway:           "ocpp_charger_of_failed_gateway",
 	exemptFinalLimit:              "final_limit_undetermined",
 	exemptSlowCharger:             "slow_charger_undetermined",
 	exemptUntrustedLease:          "lease_not_trusted",

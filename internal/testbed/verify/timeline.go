@@ -18,9 +18,10 @@ type timeline struct {
 	// isLoadCutOff is set if the history is checked only up to a time at which a client was still active.
 	isLoadCutOff bool
 	// unhealthy covers each fault and the recovery time after it.
-	unhealthy  intervalSet
-	faults     []fault
-	hasMarkers bool
+	unhealthy       intervalSet
+	faults          []fault
+	hasMarkers      bool
+	gatewayFailures []gatewayFailure
 	// unconfirmed covers the time from each restore until its confirmation was sent.
 	unconfirmed intervalSet
 }
@@ -59,6 +60,8 @@ func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
 			t.measured.end = m.time
 		case history.MarkerFaultStart:
 			t.faults = append(t.faults, fault{interval{m.time, never}, m.description})
+		case history.MarkerGatewayFailure:
+			t.gatewayFailures = append(t.gatewayFailures, gatewayFailure{m.time, hashAddress(m.description)})
 		case history.MarkerRestore:
 			t.unconfirmed = newIntervalSet(append(t.unconfirmed, interval{m.time, never}))
 		case history.MarkerRestoreConfirmation:
@@ -66,6 +69,7 @@ func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
 				t.unconfirmed[last].end = min(t.unconfirmed[last].end, m.time)
 			}
 		case history.MarkerFaultEnd:
+			t.gatewayFailures = append(t.gatewayFailures, gatewayFailure{time: m.time})
 			// The union of the faults is the same however starts and ends are paired.
 			if endedCount < len(t.faults) {
 				t.faults[endedCount].end = m.time

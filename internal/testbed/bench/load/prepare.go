@@ -169,7 +169,7 @@ func (g *Generator) WaitForConvergence(ctx context.Context, timeout time.Duratio
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentPollCount)
 	for _, depot := range g.config.Workload.Fleet.Depots {
-		if g.isInShard(depot.ID) {
+		if g.isInShard(depot.ID) && depot.ID != g.config.Workload.UncontrolledDepot {
 			group.Go(func() error { return g.waitForDepot(ctx, depot.ID, deadline) })
 		}
 	}

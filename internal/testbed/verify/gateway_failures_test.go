@@ -1,0 +1,30 @@
+package verify
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
+)
+
+func TestOnlyOCPPChargersOfTheFailedGatewayMayBeLate(t *testing.T) {
+	for gatewayAddress, expectedExemptCount := range map[string]int{"failed:1": 1, "healthy:1": 0, "": 0} {
+		s := newScenario(t)
+		s.updateState("a", func(state *historypb.ChargerState) { state.OcppGateway = gatewayAddress })
+		s.recordMarker(history.MarkerFaultStart)
+		s.recordEvent(s.client, &historypb.Event{Marker: &historypb.Marker{Kind: history.MarkerGatewayFailure, Description: "failed:1"}})
+		s.putRule("cap", formatCap(30))
+		s.setLimit("b", 10)
+		s.advance(3 * time.Second)
+		s.setLimit("a", 15)
+		s.setLimit("b", 15)
+		s.recordMarker(history.MarkerFaultEnd)
+		report := s.finish(Options{ListOutages: true})
+		assert.Equal(t, expectedExemptCount, report.ExemptCounts["ocpp_charger_of_failed_gateway"], gatewayAddress)
+		assert.Equal(t, 1, report.Outages[0].ConvergenceMs.Count, gatewayAddress)
+		assert.Equal(t, expectedExemptCount == 0, report.Outages[0].ConvergenceMs.P99 > 1000, gatewayAddress)
+	}
+}
