@@ -449,9 +449,11 @@ type OcppStatus struct {
 	Faults   []string `protobuf:"bytes,26,rep,name=faults,proto3" json:"faults,omitempty"`
 	Warnings []string `protobuf:"bytes,27,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The write for needs_guard has failed, which may have deleted the guard.
-	HasLostGuard  bool `protobuf:"varint,28,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostGuard bool `protobuf:"varint,28,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
+	// From a boot on an earlier connection that no owner has seen. It may be outdated.
+	UnacceptedFirmwareVersion string `protobuf:"bytes,29,opt,name=unaccepted_firmware_version,json=unacceptedFirmwareVersion,proto3" json:"unaccepted_firmware_version,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -680,24 +682,34 @@ func (x *OcppStatus) GetHasLostGuard() bool {
 	return false
 }
 
+func (x *OcppStatus) GetUnacceptedFirmwareVersion() string {
+	if x != nil {
+		return x.UnacceptedFirmwareVersion
+	}
+	return ""
+}
+
 // OcppHandover is what one connection has learned and the next one needs. A gateway
 // stores nothing, so the depot's owner keeps it in between.
 type OcppHandover struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The store gets only those with is_stopping, so it holds no id tag of an ordinary session.
-	Running []*OcppTransaction `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Running []*OcppTransaction     `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty"`
 	// The transactions that a limit has ended, whose vehicles are still plugged in.
 	Interrupted []*OcppTransaction `protobuf:"bytes,2,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
-	// The calls that the CSMS has not received, and that the charger will not repeat.
+	// The calls that the CSMS has not received, and that the charger may not repeat.
 	UnrelayedCalls [][]byte `protobuf:"bytes,3,rep,name=unrelayed_calls,json=unrelayedCalls,proto3" json:"unrelayed_calls,omitempty"`
 	// Why the charger may drop billing messages whatever its settings say, until its next boot.
 	BillingRisk string `protobuf:"bytes,4,opt,name=billing_risk,json=billingRisk,proto3" json:"billing_risk,omitempty"`
 	// The charger has a call that waits for the CSMS.
 	HasBacklog bool `protobuf:"varint,5,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
 	// When the accepted profile reaches 0 A, in Unix seconds, or 0. The store does not get it.
-	PauseStart    int64 `protobuf:"varint,6,opt,name=pause_start,json=pauseStart,proto3" json:"pause_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PauseStart int64 `protobuf:"varint,6,opt,name=pause_start,json=pauseStart,proto3" json:"pause_start,omitempty"`
+	// The outlets that the gateway has made inoperative, or is about to.
+	DisabledOutletIds []int32 `protobuf:"varint,7,rep,packed,name=disabled_outlet_ids,json=disabledOutletIds,proto3" json:"disabled_outlet_ids,omitempty"`
+	// A gateway may have stopped a transaction that these lists lack.
+	MayHaveStopped bool `protobuf:"varint,8,opt,name=may_have_stopped,json=mayHaveStopped,proto3" json:"may_have_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -770,6 +782,20 @@ func (x *OcppHandover) GetPauseStart() int64 {
 		return x.PauseStart
 	}
 	return 0
+}
+
+func (x *OcppHandover) GetDisabledOutletIds() []int32 {
+	if x != nil {
+		return x.DisabledOutletIds
+	}
+	return nil
+}
+
+func (x *OcppHandover) GetMayHaveStopped() bool {
+	if x != nil {
+		return x.MayHaveStopped
+	}
+	return false
 }
 
 type OcppTransaction struct {
@@ -862,6 +888,7 @@ type OcppMemory struct {
 	// This is why the record has is_overdrawing.
 	HasLostProfiles bool          `protobuf:"varint,4,opt,name=has_lost_profiles,json=hasLostProfiles,proto3" json:"has_lost_profiles,omitempty"`
 	Handover        *OcppHandover `protobuf:"bytes,5,opt,name=handover,proto3" json:"handover,omitempty"`
+	RefusesSessions bool          `protobuf:"varint,6,opt,name=refuses_sessions,json=refusesSessions,proto3" json:"refuses_sessions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -929,6 +956,13 @@ func (x *OcppMemory) GetHandover() *OcppHandover {
 		return x.Handover
 	}
 	return nil
+}
+
+func (x *OcppMemory) GetRefusesSessions() bool {
+	if x != nil {
+		return x.RefusesSessions
+	}
+	return false
 }
 
 type OcppRefusal struct {
@@ -1027,7 +1061,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xd6\t\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\x96\n" +
+	"\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12#\n" +
@@ -1061,10 +1096,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\bhandover\x18\x19 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12\x16\n" +
 	"\x06faults\x18\x1a \x03(\tR\x06faults\x12\x1a\n" +
 	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12$\n" +
-	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuardB\x10\n" +
+	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuard\x12>\n" +
+	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersionB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xa4\x02\n" +
+	"\x10_scheduled_watts\"\xfe\x02\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1073,21 +1109,24 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vhas_backlog\x18\x05 \x01(\bR\n" +
 	"hasBacklog\x12\x1f\n" +
 	"\vpause_start\x18\x06 \x01(\x03R\n" +
-	"pauseStart\"\xb9\x01\n" +
+	"pauseStart\x12.\n" +
+	"\x13disabled_outlet_ids\x18\a \x03(\x05R\x11disabledOutletIds\x12(\n" +
+	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\"\xb9\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
-	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\"\x94\x02\n" +
+	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\"\xbf\x02\n" +
 	"\n" +
 	"OcppMemory\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
 	"\x0fconnector_count\x18\x03 \x01(\x05R\x0econnectorCount\x12*\n" +
 	"\x11has_lost_profiles\x18\x04 \x01(\bR\x0fhasLostProfiles\x12=\n" +
-	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\"\x88\x01\n" +
+	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12)\n" +
+	"\x10refuses_sessions\x18\x06 \x01(\bR\x0frefusesSessions\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

@@ -112,6 +112,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.RefusesSessions = m.RefusesSessions
 	r.Handover = m.Handover.CloneVT()
 	r.HasLostGuard = m.HasLostGuard
+	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -153,6 +154,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.BillingRisk = m.BillingRisk
 	r.HasBacklog = m.HasBacklog
 	r.PauseStart = m.PauseStart
+	r.MayHaveStopped = m.MayHaveStopped
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -175,6 +177,11 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 			tmpContainer[k] = tmpBytes
 		}
 		r.UnrelayedCalls = tmpContainer
+	}
+	if rhs := m.DisabledOutletIds; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DisabledOutletIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -218,6 +225,7 @@ func (m *OcppMemory) CloneVT() *OcppMemory {
 	r.ConnectorCount = m.ConnectorCount
 	r.HasLostProfiles = m.HasLostProfiles
 	r.Handover = m.Handover.CloneVT()
+	r.RefusesSessions = m.RefusesSessions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,6 +458,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 	if this.HasLostGuard != that.HasLostGuard {
 		return false
 	}
+	if this.UnacceptedFirmwareVersion != that.UnacceptedFirmwareVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -518,6 +529,18 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 	if this.PauseStart != that.PauseStart {
 		return false
 	}
+	if len(this.DisabledOutletIds) != len(that.DisabledOutletIds) {
+		return false
+	}
+	for i, vx := range this.DisabledOutletIds {
+		vy := that.DisabledOutletIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.MayHaveStopped != that.MayHaveStopped {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -578,6 +601,9 @@ func (this *OcppMemory) EqualVT(that *OcppMemory) bool {
 		return false
 	}
 	if !this.Handover.EqualVT(that.Handover) {
+		return false
+	}
+	if this.RefusesSessions != that.RefusesSessions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -869,6 +895,15 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnacceptedFirmwareVersion) > 0 {
+		i -= len(m.UnacceptedFirmwareVersion)
+		copy(dAtA[i:], m.UnacceptedFirmwareVersion)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnacceptedFirmwareVersion)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.HasLostGuard {
 		i--
 		if m.HasLostGuard {
@@ -1142,6 +1177,37 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveStopped {
+		i--
+		if m.MayHaveStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.DisabledOutletIds) > 0 {
+		var pksize2 int
+		for _, num := range m.DisabledOutletIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.DisabledOutletIds {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.PauseStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseStart))
 		i--
@@ -1301,6 +1367,16 @@ func (m *OcppMemory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusesSessions {
+		i--
+		if m.RefusesSessions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Handover != nil {
 		size, err := m.Handover.MarshalToSizedBufferVT(dAtA[:i])
@@ -1587,6 +1663,10 @@ func (m *OcppStatus) SizeVT() (n int) {
 	if m.HasLostGuard {
 		n += 3
 	}
+	l = len(m.UnacceptedFirmwareVersion)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1624,6 +1704,16 @@ func (m *OcppHandover) SizeVT() (n int) {
 	}
 	if m.PauseStart != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseStart))
+	}
+	if len(m.DisabledOutletIds) > 0 {
+		l = 0
+		for _, e := range m.DisabledOutletIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MayHaveStopped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1678,6 +1768,9 @@ func (m *OcppMemory) SizeVT() (n int) {
 	if m.Handover != nil {
 		l = m.Handover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RefusesSessions {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2907,6 +3000,38 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostGuard = bool(v != 0)
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnacceptedFirmwareVersion", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnacceptedFirmwareVersion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3129,6 +3254,102 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.DisabledOutletIds = append(m.DisabledOutletIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.DisabledOutletIds) == 0 {
+					m.DisabledOutletIds = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.DisabledOutletIds = append(m.DisabledOutletIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisabledOutletIds", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3480,6 +3701,26 @@ func (m *OcppMemory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesSessions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesSessions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,7 +45,7 @@ var ocppMutations = []mutation{
 		{ocppAuthorityFile, "if !config.Draining {", "if false {"},
 	}},
 	{"O6 no guard", []edit{
-		{sessionSetupFile, "s.writeGuard(true, finishSetup)", "finishSetup(now)"},
+		{sessionSetupFile, "s.writeGuard(true, clearLevels)", "clearLevels(now)"},
 	}},
 	{"O6 higher levels stay", []edit{
 		{sessionSetupFile, "level <= highestLevel", "level <= highestLevel && false"},

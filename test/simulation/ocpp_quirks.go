@@ -63,7 +63,6 @@ func (s *station) liftLimit() {
 }
 
 func (w *world) runQuirkSchedule() {
-	w.options.ChecksSafetyOnly = true
 	selected, first := drawOne(w.scheduler, quirkCases...), w.stations[0]
 	w.statistics.ActionCounts[selected.name]++
 	w.logf(label("schedule"), "%s", selected.name)
@@ -93,8 +92,7 @@ func (w *world) runQuirkSchedule() {
 	change(selected.after)
 	w.runUntil(w.now + steadyDuration)
 	if w.sumQuirkDraw() == 0 {
-		w.options.ChecksSafetyOnly = false
-		w.oracle.reportViolation(PropertyConvergence, "no vehicle charges in the case %q", selected.name)
+		w.oracle.recordViolation(PropertyConvergence, "no vehicle charges in the case %q", selected.name)
 	}
 }
 
@@ -115,7 +113,7 @@ func (w *world) sumQuirkDraw() (amps int32) {
 
 func (o *oracle) checkQuirkDraw() {
 	if amps := o.sumQuirkDraw(); o.mustKeepQuirkCap && amps > quirkCapAmps {
-		o.reportViolation(PropertyCaps, "stations with the quirks %v and %v draw %d A under a cap of %d A", o.stations[0].charger.Quirks, o.stations[1].charger.Quirks, amps, quirkCapAmps)
+		o.recordViolation(PropertyCaps, "stations with the quirks %v and %v draw %d A under a cap of %d A", o.stations[0].charger.Quirks, o.stations[1].charger.Quirks, amps, quirkCapAmps)
 	}
 }
 

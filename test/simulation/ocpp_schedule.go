@@ -224,9 +224,15 @@ func (w *world) getOCPPStepLead() (lead time.Duration) {
 // replugStoppedVehicles is what drivers must do after a restore, which may lose the record that a session was stopped for a cap.
 func (w *world) replugStoppedVehicles() {
 	for _, s := range w.stations {
-		if w.hasLostHandovers && s.charger.IsStopped(0) {
-			s.setDemand(0)
-			s.setDemand(ocppMaxAmps)
+		if w.hasLostHandovers {
+			s.replugIfStopped()
 		}
+	}
+}
+
+func (s *station) replugIfStopped() {
+	if s.charger.IsStopped(0) {
+		s.setDemand(0)
+		s.setDemand(ocppMaxAmps)
 	}
 }

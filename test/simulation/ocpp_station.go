@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -256,6 +257,9 @@ func (c *ocppConnection) step() {
 			s.logf(c.gateway, "reports %s of %v", encoded, s)
 		}
 		c.gateway.handleStatus(c.connection, output.Status)
+		if strings.Contains(strings.Join(output.Status.Ocpp.Faults, ""), "its driver is not certain") {
+			s.schedule(s.now, nil, s.replugIfStopped) // The status asks for that.
+		}
 	}
 }
 

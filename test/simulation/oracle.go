@@ -114,6 +114,12 @@ type observation struct {
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
+	if !o.HasQuirks || property == PropertyNoPanic {
+		o.recordViolation(property, format, arguments...)
+	}
+}
+
+func (o *oracle) recordViolation(property Property, format string, arguments ...any) {
 	isSafety := property == PropertyCaps || property == PropertyOrder || property == PropertyLease
 	if o.violation == nil && (isSafety || !o.options.ChecksSafetyOnly) {
 		o.violation = &Violation{o.options.Seed, o.now, property, fmt.Sprintf(format, arguments...), o.Features}
@@ -194,7 +200,6 @@ func (o *oracle) observeConfirmation() {
 func (o *oracle) checkSafety() {
 	if o.HasQuirks {
 		o.checkQuirkDraw()
-		return
 	}
 	o.followSchedules()
 	for _, d := range o.devices {

@@ -87,6 +87,8 @@ func (w *world) createSite() {
 	depotCount := drawOne(w.scheduler, 1, 1, maxDepotCount)
 	if w.HasTotals {
 		depotCount = maxDepotCount
+	} else if w.HasQuirks {
+		depotCount = 1
 	}
 	for _, id := range depotIDs[:depotCount] {
 		w.site.depots = append(w.site.depots, &wire.Depot{Id: id, ReserveStandby: w.drawBool(0.2), Circuits: []*wire.Circuit{

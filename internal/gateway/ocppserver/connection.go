@@ -47,7 +47,7 @@ type Connection struct {
 // run takes over upstreamSocket, which is nil unless it was opened to choose the version.
 func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) {
 	now, upstream := time.Now(), c.server.config.Upstream
-	config := ocpp.Config{Version: getVersion(socket), ConnectionID: c.server.newConnectionID(now), ConnectorCount: c.server.recordConnectorCount(c.deviceID, 0)}
+	config := ocpp.Config{Version: getVersion(socket), ConnectionID: c.server.newConnectionID(now), History: c.server.loadHistory(c.deviceID)}
 
 	c.mutex.Lock()
 	if upstream != nil {
@@ -151,7 +151,7 @@ func (c *Connection) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	c.server.recordConnectorCount(c.deviceID, c.session.GetConnectorCount())
+	c.server.storeHistory(c.deviceID, c.session.GetDeviceHistory(time.Now()))
 	c.timer.Stop()
 	if c.stopUpstream != nil {
 		c.stopUpstream()

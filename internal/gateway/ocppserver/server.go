@@ -64,9 +64,8 @@ type Server struct {
 
 	chargerReader, upstreamReader *messageReader
 
-	// connectorCounts, by device, keeps a connector that was reported while no controller was listening (O9).
-	connectorMutex  sync.Mutex
-	connectorCounts map[string]int32
+	// histories maps a device id to its ocpp.DeviceHistory, unless that is the zero value.
+	histories sync.Map
 }
 
 // New returns a server. Serve starts it.
@@ -75,7 +74,7 @@ func New(config Config, localNode *node.Node, router Router) *Server {
 	listener.close = sync.OnceFunc(func() { close(listener.closed) })
 	s := &Server{
 		config: config, node: localNode, router: router, listener: listener, startedAt: time.Now(),
-		chargerReader: newMessageReader(), upstreamReader: newMessageReader(), connectorCounts: map[string]int32{},
+		chargerReader: newMessageReader(), upstreamReader: newMessageReader(),
 	}
 	s.agreement.Store(&ocpp.Agreement{})
 	return s
@@ -185,14 +184,18 @@ func authenticate(request *http.Request, passwords *passwordfile.File, credentia
 	return peer, credentials.CheckPeer(peer)
 }
 
-// recordConnectorCount returns the highest count of the device so far.
-func (s *Server) recordConnectorCount(deviceID string, count int32) int32 {
-	s.connectorMutex.Lock()
-	defer s.connectorMutex.Unlock()
-	if count > max(s.connectorCounts[deviceID], 1) {
-		s.connectorCounts[deviceID] = count
+func (s *Server) loadHistory(deviceID string) ocpp.DeviceHistory {
+	stored, _ := s.histories.Load(deviceID)
+	history, _ := stored.(ocpp.DeviceHistory)
+	return history
+}
+
+func (s *Server) storeHistory(deviceID string, history ocpp.DeviceHistory) {
+	if history == (ocpp.DeviceHistory{}) {
+		s.histories.Delete(deviceID)
+	} else {
+		s.histories.Store(deviceID, history)
 	}
-	return s.connectorCounts[deviceID]
 }
 
 func (s *Server) newConnectionID(now time.Time) uint64 {

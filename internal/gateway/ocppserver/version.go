@@ -17,6 +17,9 @@ import (
 // negotiationTimeout is how long a CSMS that is down delays a charger that offers several versions.
 const negotiationTimeout = time.Second
 
+// anyCharger is the key of the CSMS's latest choice for any charger.
+const anyCharger = ""
+
 // subprotocols is in order of preference.
 var subprotocols = []string{string(ocpp.Version201), string(ocpp.Version16)}
 
@@ -47,8 +50,10 @@ func (c *Connection) chooseVersions(ctx context.Context) (versions []string, ups
 	ctx, cancel := context.WithTimeout(ctx, negotiationTimeout)
 	defer cancel()
 	upstreamSocket, _ = c.negotiateUpstream(ctx) // runUpstream tries again, and logs the error.
-	if version, exists := upstream.versionsByCharger.Load(c.chargerID); exists {
-		return []string{version.(string)}, upstreamSocket
+	for _, key := range []string{c.chargerID, anyCharger} {
+		if version, exists := upstream.versionsByCharger.Load(key); exists {
+			return []string{version.(string)}, upstreamSocket
+		}
 	}
 	// Nearly every CSMS speaks 1.6.
 	return []string{string(ocpp.Version16)}, nil
@@ -60,6 +65,7 @@ func (c *Connection) negotiateUpstream(ctx context.Context) (*websocket.Conn, er
 	socket, err := upstream.dial(ctx, c.chargerID, c.offeredVersions)
 	if err == nil && len(c.offeredVersions) > 1 {
 		upstream.versionsByCharger.Store(c.chargerID, string(getVersion(socket)))
+		upstream.versionsByCharger.Store(anyCharger, string(getVersion(socket)))
 	}
 	return socket, err
 }

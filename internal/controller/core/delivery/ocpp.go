@@ -109,17 +109,24 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.readRefusal(now)
 	o.Reported = authority.Report{LimitAmps: o.getKnownAmps(now), FallbackAmps: unit.Amps(o.accepted.GetFallbackAmps())}
 	o.IsLimitUnknown = o.accepted == nil || o.IsAwaiting()
-	if o.refusal != nil {
+	o.IsRefusing = o.refusal != nil
+	if o.IsRefusing {
 		o.Reported.LimitAmps = a.GetAccount().GetStandingLimit()
 	}
 	o.updateTrust(now)
-	o.ration.isPolicyDue, o.needsGrant = true, o.readDiscard(status.Sequence) || o.needsGrant
+	o.ration.isPolicyDue = true
+	var ownSequence uint64
+	if o.isOwn(status.Epoch) {
+		ownSequence = status.Sequence
+	}
+	o.needsGrant = o.readDiscard(ownSequence) || o.needsGrant
 	return true
 }
 
 // startConnection takes the first Status of a connection.
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.prepareHandover(now)
+	o.needsGuard = o.needsGuard || o.hasLostProfiles()
 	o.energyBaseWh, o.suspicion, o.showsWrongLimit = o.Demand.EnergyWh-status.SessionEnergyWh, nil, false
 	// The last connection may have been dead for long, and an earlier owner have cut the limit since (O5).
 	if !o.isOwn(o.accepted.GetEpoch()) {
@@ -127,7 +134,6 @@ func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	}
 	switch {
 	case o.status == nil:
-		o.ration.refusesSessions = status.Ocpp.RefusesSessions
 	case o.frame != nil && o.status.Sequence == 0 && o.status.Ocpp.Refusal == nil:
 		o.unansweredCount++
 	case o.lease.isSetup && o.status.Sequence != 0 && !o.status.Ocpp.IsSetUp && o.status.Ocpp.SetupFailure == "":
@@ -181,7 +187,7 @@ func (o *ocpp) readDemand() {
 		o.Demand, o.energyBaseWh = allocator.Demand{}, 0
 	case chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN:
 	}
-	// Every lease has ended by such a clock, so a higher limit would only keep current from others.
+	// The charger draws its fallback whatever it is granted, so the rest of its share goes to others.
 	if o.hasUnusableClock() {
 		o.Demand.MaxAmps = min(o.Demand.MaxAmps, config.FallbackAmps)
 	}

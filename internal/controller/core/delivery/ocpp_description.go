@@ -22,7 +22,7 @@ func (o *ocpp) Describe() Description {
 		description.UncontrolledReason = "it may lose its profiles again, and no admin has reset it since"
 	case o.Authority.IsConfigured() || o.getConfig().Draining && o.status == nil:
 	default:
-		description.UncontrolledReason = cmp.Or(o.distrust, "its guard profile has not been installed")
+		description.UncontrolledReason = cmp.Or(o.distrust, o.setupFailure, "its guard profile has not been installed")
 	}
 	return description
 }
@@ -42,6 +42,9 @@ func (o *ocpp) listFaults() (faults []string) {
 	if o.ration.refusesSessions && reported.GetActivity() != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
 		faults = append(faults, "has its sessions refused or stopped, because what it may draw does not fit")
 	}
+	if o.getConfig().Draining && o.IsUncontrolled {
+		faults = append(faults, "stays at 0 A until an admin runs 'ampgrant topology isolate', because an uncontrolled charger cannot finish draining")
+	}
 	switch offsetSeconds := reported.GetClockOffsetSeconds(); {
 	case o.hasUnusableClock():
 		faults = append(faults, fmt.Sprintf("has a clock that is off by %+d s and cannot be set, so it gets only its fallback", offsetSeconds))
@@ -55,6 +58,9 @@ func (o *ocpp) listWarnings() (warnings []string) {
 	reported := o.status.GetOcpp()
 	if reported.GetLacksClock() && o.getConfig().OCPP.Trust == topology.TrustLeased {
 		warnings = append(warnings, "does not show its clock in GetCompositeSchedule, so the end of its lease frees no current")
+	}
+	if amps, isShown := o.getShownLimit(); isShown && amps == 0 && o.status.LimitAmps > 0 && reported.ExpiresAt > o.status.Clock {
+		warnings = append(warnings, "shows 0 A in GetCompositeSchedule under a higher limit, so its clock or another profile may stop the vehicle")
 	}
 	if o.showsWrongLimit {
 		warnings = append(warnings, "shows a higher limit in GetCompositeSchedule than it has accepted")

@@ -128,6 +128,7 @@ func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	a, config := o.Authority, o.getConfig()
+	limitAmps = max(limitAmps, min(o.ration.freeAmps, a.GetGoal().TargetAmps))
 	// A charger that accepts nothing must not hold current for ever.
 	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())

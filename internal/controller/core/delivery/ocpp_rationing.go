@@ -70,7 +70,16 @@ func (o *ocpp) isLimitable() bool {
 
 // lacksOnlyGuard reports whether the charger would be trusted if its setup could be completed.
 func (o *ocpp) lacksOnlyGuard() bool {
-	return o.IsUncontrolled && o.distrust == o.setupFailure && o.refusal == nil && !o.isUnlimited()
+	return o.IsUncontrolled && o.distrust == "" && o.refusal == nil && !o.isUnlimited()
+}
+
+// isUnreachableLoad reports whether a silent charger must be left room for. One that is only reconnecting
+// must not stop its neighbour's transaction, so it counts only with a vehicle that was allowed to charge.
+func (o *ocpp) isUnreachableLoad() bool {
+	if o.IsConnected {
+		return !o.isLimitable() && !o.isUnlimited()
+	}
+	return o.Demand.MaxAmps > 0 && !o.ration.refusesSessions
 }
 
 func (o *ocpp) needsRation() bool {
@@ -119,6 +128,7 @@ func (d *Depot) Ration(now unit.Instant, a *authority.Authority, limits *policy.
 	for position, o := range r.stations {
 		if o.ration != previous[position] {
 			o.ration.isPolicyDue = true
+			o.storeMemory()
 			changed.Add(o.Index)
 		}
 	}
@@ -202,7 +212,7 @@ func (r *rationing) shareAmongUnguarded() {
 // and admits another only into current that is free already.
 func (r *rationing) admitSessions() {
 	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
-		if o != nil && (o.isLimitable() || o.isUnlimited() && o.IsConnected) || r.getMachine(index).GetProgress().state != Silent {
+		if r.getMachine(index).GetProgress().state != Silent || o != nil && !o.isUnreachableLoad() {
 			return 0
 		}
 		return r.getFixedAmps(index)
@@ -212,7 +222,8 @@ func (r *rationing) admitSessions() {
 		for _, o := range r.stations {
 			switch {
 			case !o.isUnlimited():
-				o.ration.refusesSessions = false
+				// An earlier owner's refusal lasts until the charger has accepted a limit.
+				o.ration.refusesSessions = o.ration.refusesSessions && o.accepted == nil
 			case !o.IsConnected || o.getActivity() != activity:
 			case activity == activityIdle:
 				o.ration.refusesSessions = true

@@ -3,7 +3,6 @@ package delivery
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -23,7 +22,7 @@ const (
 
 // ocppTrust is the evidence on which a charger's profiles are relied on.
 type ocppTrust struct {
-	// memory is what the store gets. handover also has the running transactions.
+	// memory is what the store gets. handover also has pause_start, which each renewal changes.
 	memory   *chargerpb.OcppMemory
 	handover *chargerpb.OcppHandover
 	// handoverConnectionID is the latest connection that was sent handover.
@@ -52,6 +51,7 @@ type suspicion struct {
 	shownAmps unit.Amps
 	// sequence is that of the latest grant before the reading.
 	sequence      unit.Sequence
+	anchorSeconds int64
 	wasConfigured bool
 }
 
@@ -62,6 +62,7 @@ func (o *ocpp) loadMemory(now unit.Instant) {
 		panic(fmt.Sprintf("charger %s: decode ocpp_memory: %v", o.getConfig().ID, err))
 	}
 	o.handover, o.setupAllowedAt = o.memory.Handover, unit.DistantPast
+	o.ration.refusesSessions = o.memory.RefusesSessions
 	o.applyMemory(now)
 }
 
@@ -75,17 +76,19 @@ func (o *ocpp) updateMemory(status *chargerpb.Status) {
 	// After a restore, the store may lack a boot that has been accepted. An own grant shows that its connection is live.
 	hasNewFirmware := reported.AwaitsBootAcceptance || reported.FirmwareVersion != "" && reported.FirmwareVersion != m.FirmwareVersion &&
 		(m.FirmwareVersion == "" || o.IsConnected && status.BootId == o.status.BootId && o.hasAcceptedLatest())
-	if !hasNewFirmware && reported.ConnectorCount <= m.ConnectorCount && !hasNewHandover && !wasReset {
+	hadOtherFirmware := o.isUntrustedFirmware(reported.UnacceptedFirmwareVersion) && !o.isUntrustedFirmware(m.FirmwareVersion)
+	if !hasNewFirmware && !hadOtherFirmware && reported.ConnectorCount <= m.ConnectorCount && !hasNewHandover && !wasReset {
 		return
 	}
 	m.ConnectorCount, m.HasLostProfiles = max(m.ConnectorCount, reported.ConnectorCount), o.hasLostProfiles()
 	if hasNewFirmware {
 		o.recordFirmware(status.BootId, reported.FirmwareVersion)
+	} else if hadOtherFirmware {
+		o.recordFirmware(status.BootId, reported.UnacceptedFirmwareVersion)
 	}
 	if hasNewHandover {
 		o.handover, m.Handover = reported.Handover, reported.Handover.CloneVT()
 		m.Handover.PauseStart = 0
-		m.Handover.Running = slices.DeleteFunc(m.Handover.Running, func(t *chargerpb.OcppTransaction) bool { return !t.IsStopping })
 	}
 	o.storeMemory()
 }
@@ -96,12 +99,10 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 	for _, interrupted := range handover.Interrupted {
 		interrupted.MayBeReplaced = interrupted.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
 	}
-	// Of an earlier owner's running transaction, the store has only the demand.
-	if o.status == nil && o.Demand.MaxAmps > 0 && config.OCPP.Connectors == 1 && len(handover.Running)+len(handover.Interrupted) == 0 {
-		handover.Running = []*chargerpb.OcppTransaction{{OutletId: 1}}
-	}
+	handover.MayHaveStopped = handover.MayHaveStopped || o.ration.refusesSessions
+	// A new owner does not know since when the limit may have been 0 A.
 	if o.status == nil && o.Demand.MaxAmps > 0 && min(config.FallbackAmps, o.GrantedAmps) == 0 {
-		handover.PauseStart = guardStartSeconds // It may have begun at any time.
+		handover.PauseStart = guardStartSeconds
 	}
 	o.handover = handover
 }
@@ -109,16 +110,23 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 // recordFirmware takes the trusted version only from a connection that is certainly not older
 // than one with another version. A paused gateway may report a boot long after the next one.
 func (o *ocpp) recordFirmware(connectionID uint64, version string) {
-	m, trustedVersion := o.memory, o.getConfig().OCPP.FirmwareVersion
+	m := o.memory
 	switch untrustedID := m.UntrustedFirmwareConnectionId; {
-	case trustedVersion != "" && version != trustedVersion:
+	case o.isUntrustedFirmware(version):
 		m.FirmwareVersion, m.UntrustedFirmwareConnectionId = version, max(untrustedID, connectionID)
 	case connectionID == untrustedID || connectionID > untrustedID+uint64(gatewayClockError.Microseconds()):
 		m.FirmwareVersion = version
 	}
 }
 
+// isUntrustedFirmware is false for an empty version, which is unknown.
+func (o *ocpp) isUntrustedFirmware(version string) bool {
+	trustedVersion := o.getConfig().OCPP.FirmwareVersion
+	return version != "" && trustedVersion != "" && version != trustedVersion
+}
+
 func (o *ocpp) storeMemory() {
+	o.memory.RefusesSessions = o.ration.refusesSessions
 	encoded, _ := o.memory.MarshalVT() // The generated code has no failing path for this message.
 	o.Authority.SetMemory(encoded)
 }
@@ -148,7 +156,7 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 		o.requireSetup(now)
 	}
 	o.applyMemory(now)
-	if !a.IsConfigured() && o.distrust == "" && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
+	if !a.IsConfigured() && !o.IsUncontrolled && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
 		a.RecordSetup()
 	}
 	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
@@ -169,7 +177,7 @@ func (o *ocpp) allowsSetup(now unit.Instant) bool {
 // applyMemory acts on what is known of the device, whether or not it is connected.
 func (o *ocpp) applyMemory(now unit.Instant) {
 	o.distrust = o.findDistrust()
-	if o.IsUncontrolled = o.distrust != ""; o.IsUncontrolled {
+	if o.IsUncontrolled = o.distrust != "" || o.setupFailure != "" && !o.Authority.IsConfigured(); o.IsUncontrolled {
 		o.requireSetup(now)
 	}
 	if o.hasUndeclaredConnector() && o.encoding.Divisor != o.memory.ConnectorCount {
@@ -184,10 +192,9 @@ func (o *ocpp) requireSetup(now unit.Instant) {
 	}
 }
 
-// findDistrust returns why the charger's profiles are not relied on, or "".
+// findDistrust returns why the charger's profiles would not be relied on even after a setup, or "".
 func (o *ocpp) findDistrust() string {
 	model, isConfigured := o.getConfig().OCPP, o.Authority.IsConfigured()
-	hasOtherFirmware := model.FirmwareVersion != "" && o.memory.FirmwareVersion != model.FirmwareVersion
 	switch {
 	case model.Trust == topology.TrustUncontrolled:
 		return "its ocpp.trust in the topology is uncontrolled"
@@ -195,12 +202,10 @@ func (o *ocpp) findDistrust() string {
 		return "it does not support charging profiles"
 	case o.hasUndeclaredConnector():
 		return fmt.Sprintf("it has more than the %d of ocpp.connectors, and may give its limit to each", model.Connectors)
-	case hasOtherFirmware && o.memory.FirmwareVersion != "":
+	case o.isUntrustedFirmware(o.memory.FirmwareVersion):
 		return fmt.Sprintf("it runs firmware %q, and its trust is for %q", o.memory.FirmwareVersion, model.FirmwareVersion)
-	case hasOtherFirmware && !isConfigured:
+	case model.FirmwareVersion != "" && o.memory.FirmwareVersion == "" && !isConfigured:
 		return "it must reboot to report its firmware version"
-	case o.setupFailure != "" && !isConfigured:
-		return o.setupFailure
 	}
 	return ""
 }
@@ -227,12 +232,14 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 	}
 	switch suspected := o.suspicion; {
 	case suspected == nil:
-		if isExcessive && !o.showsWrongLimit && (wasConfigured || o.IsUncontrolled) && o.isReadingRecent(now) {
-			o.suspicion, o.needsGrant, o.needsGuard = &suspicion{shownAmps, o.lease.sequence, wasConfigured}, true, true
+		if isExcessive && !o.showsWrongLimit && (wasConfigured || o.IsUncontrolled) {
+			o.suspicion, o.needsGrant, o.needsGuard = &suspicion{shownAmps, o.lease.sequence, o.status.Ocpp.Anchor, wasConfigured}, true, true
 		}
 	case o.isOwn(o.status.Epoch) && unit.Sequence(o.status.Sequence) > suspected.sequence && o.status.Ocpp.IsReadingCurrent:
 		o.suspicion, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
-		if !o.showsWrongLimit && shownAmps < suspected.shownAmps && suspected.wasConfigured {
+		// A reading that was long delayed may show a lease that the ledger had released by its arrival.
+		wasRecent := time.Duration(o.status.Ocpp.Anchor-suspected.anchorSeconds)*time.Second < getClockMargin(config)
+		if !o.showsWrongLimit && wasRecent && shownAmps < suspected.shownAmps && suspected.wasConfigured {
 			// It may do so again while it is cut off, so a new guard does not restore its trust.
 			a.RecordOverdraw(now)
 			o.requireSetup(now)
@@ -244,22 +251,19 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 
 // getShownLimit returns false if the latest reading has no limit in the unit of the profiles, or is outdated.
 func (o *ocpp) getShownLimit() (amps unit.Amps, isShown bool) {
-	reported := o.status.Ocpp
-	if o.encoding.MilliwattsPerAmp == 0 {
-		return unit.Amps(reported.GetScheduledAmps()), reported.ScheduledAmps != nil && reported.IsReadingCurrent
+	reported := o.status.GetOcpp()
+	if !reported.GetIsReadingCurrent() {
+		return 0, false
 	}
-	return unit.Amps(int64(reported.GetScheduledWatts()) * 1000 / o.encoding.MilliwattsPerAmp), reported.ScheduledWatts != nil && reported.IsReadingCurrent
-}
-
-// isReadingRecent is false if the reading may show a lease that has been released since.
-func (o *ocpp) isReadingRecent(now unit.Instant) bool {
-	clock := o.depot.Clock
-	return clock.IsKnown() && clock.GetStoreTime(now).ToTime().Sub(time.Unix(o.status.Ocpp.Anchor, 0)).Abs() < getClockMargin(o.getConfig())
+	if o.encoding.MilliwattsPerAmp == 0 {
+		return unit.Amps(reported.GetScheduledAmps()), reported.ScheduledAmps != nil
+	}
+	return unit.Amps(int64(reported.GetScheduledWatts()) * 1000 / o.encoding.MilliwattsPerAmp), reported.ScheduledWatts != nil
 }
 
 // hasUnusableClock reports whether the charger's clock ends each lease before its renewal, or is unset.
 func (o *ocpp) hasUnusableClock() bool {
 	config, reported := o.getConfig(), o.status.GetOcpp()
 	reserveSeconds := int64(getLeaseDuration(config)/time.Second) - int64(config.OCPP.LeaseSeconds/3)
-	return reported.GetIsClockStuck() && (reported.ClockOffsetSeconds >= reserveSeconds || reported.Anchor < guardStartSeconds)
+	return reported.GetIsClockStuck() && (reported.ClockOffsetSeconds >= reserveSeconds || o.status.Clock/1e6+reported.ClockOffsetSeconds < guardStartSeconds)
 }

@@ -50,6 +50,8 @@ type Progress struct {
 	LacksSteps  bool
 	// IsUncontrolled makes the charger a fixed load, whatever its State.
 	IsUncontrolled bool
+	// IsRefusing is set if the charger has answered its latest grant with a refusal.
+	IsRefusing bool
 	// Deadline is when Machine.Advance is due.
 	Deadline unit.Instant
 

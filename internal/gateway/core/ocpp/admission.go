@@ -16,6 +16,8 @@ const (
 	// authorizationLifetime is how long an authorized driver usually has to plug in.
 	authorizationLifetime = 2 * time.Minute
 	stopRetryDelay        = 5 * time.Second
+	// maxStopCount stops in one refusal show that the charger ignores them, or starts again by itself.
+	maxStopCount = 3
 )
 
 // admissionState keeps a charger that follows no limit from running sessions that do not fit (O11).
@@ -79,7 +81,7 @@ func (s *Session) mustHold(held *heldReply) bool {
 	case !s.admission.refusesSessions:
 		return false
 	case held.action == "StartTransaction" || held.action == "TransactionEvent":
-		if o := s.station.getOutlet(s.station.startingOutletID); o == nil || !o.transaction.isRunning || !o.transaction.stopSentAt.IsZero() && o.transaction.stopSentAt.Before(held.heldAt) {
+		if o := s.station.getOutlet(s.station.startingOutletID); o == nil || o.transaction.state != transactionRunning || !o.transaction.stopSentAt.IsZero() && o.transaction.stopSentAt.Before(held.heldAt) {
 			return false
 		}
 	case held.action != "Authorize":
@@ -92,6 +94,8 @@ func (s *Session) releaseReplies(now time.Time) {
 	s.admission.heldReplies = slices.DeleteFunc(s.admission.heldReplies, func(held heldReply) bool {
 		switch {
 		case !s.mustHold(&held):
+		case held.action == bootAction && s.isDue(now, held.heldAt.Add(bootHoldTimeout)):
+			held.frame = NewResult(held.frame.ID, s.deferBoot(now))
 		case held.action != bootAction && s.isDue(now, held.heldAt.Add(admissionTimeout)):
 			held.frame.Payload = s.refuseSession(now, &held)
 		default:
@@ -119,11 +123,19 @@ func (s *Session) encodeAuthorization(status string, expiry time.Time) []byte {
 }
 
 // stopTransaction asks for the end of a transaction that the owner has not admitted.
-func (s *Session) stopTransaction(now time.Time, t *transaction) {
+func (s *Session) stopTransaction(now time.Time, o *outlet) {
+	t := &o.transaction
 	if !s.isDue(now, t.startedAt.Add(admissionTimeout)) || !s.isDue(now, t.stopSentAt.Add(stopRetryDelay)) || len(s.calls.urgent) >= len(s.station.outlets) {
 		return
 	}
 	t.stopSentAt = now
+	o.stopCount++
+	if o.stopCount == maxStopCount && !o.isDisabled {
+		// The delay lets the store learn of it first, so that a later connection can undo it.
+		o.isDisabled, o.availabilityDueAt = true, now.Add(admissionTimeout)
+		s.isStatusDue = true
+		s.scheduleStep(o.availabilityDueAt)
+	}
 	s.scheduleStep(now.Add(stopRetryDelay))
 	if t.id == "" {
 		s.requestTransactions()
@@ -133,15 +145,42 @@ func (s *Session) stopTransaction(now time.Time, t *transaction) {
 	s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id)})
 }
 
+// updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.
+func (s *Session) updateAvailability(now time.Time, outletID int) {
+	o, isRefused := &s.station.outlets[outletID], s.admission.refusesSessions
+	if !isRefused {
+		o.stopCount = 0
+	}
+	if !o.isDisabled || isRefused && o.isInoperative || !s.isDue(now, o.availabilityDueAt) {
+		return
+	}
+	o.availabilityDueAt = now.Add(stopRetryDelay)
+	s.scheduleStep(o.availabilityDueAt)
+	status := "Operative"
+	if isRefused {
+		status = "Inoperative"
+	}
+	payload := formatPayload(s.config.Version.choose(`{"connectorId":%d,"type":%q}`, `{"evse":{"id":%d},"operationalStatus":%q}`), outletID, status)
+	s.calls.urgent = append(s.calls.urgent, &call{action: "ChangeAvailability", payload: payload, handleReply: func(now time.Time, reply Frame) {
+		if isTimeout(reply) {
+			return
+		}
+		changed := &s.station.outlets[outletID]
+		changed.isDisabled, changed.isInoperative = isRefused, isRefused
+		// The admission must last until the vehicle has started again.
+		s.admission.requestedAt, s.isStatusDue = now, true
+	}})
+}
+
 func (s *Session) getActivity(now time.Time) chargerpb.OcppActivity {
 	activity := chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE
 	if now.Sub(s.admission.requestedAt) < authorizationLifetime {
 		activity = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
 	}
 	for id := 1; id < len(s.station.outlets); id++ {
-		if o := &s.station.outlets[id]; o.transaction.isRunning {
+		if o := &s.station.outlets[id]; o.transaction.state == transactionRunning {
 			return chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING
-		} else if o.awaitsResume() {
+		} else if o.awaitsResume() || o.isDisabled {
 			activity = chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED
 		}
 	}

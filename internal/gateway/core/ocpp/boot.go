@@ -14,6 +14,10 @@ const (
 	maxFirmwareVersionLength = 50
 	// bootReportPeriod is how often a boot is reported until the owner has answered.
 	bootReportPeriod = time.Second
+	// After bootHoldTimeout without the owner, the reply is Pending. That sets the clock, without
+	// which no profile applies, and the charger repeats its boot after pendingInterval.
+	bootHoldTimeout = 500 * time.Millisecond
+	pendingInterval = 2 * time.Second
 )
 
 // bootPhase finds the first reading after a boot, which shows whether the profiles have survived it.
@@ -29,17 +33,21 @@ const (
 type bootState struct {
 	// firmwareVersion is empty if there has been none.
 	firmwareVersion string
-	// awaitsOwner holds the reply back until the store has firmwareVersion. The charger
-	// repeats an unanswered boot on its next connection, so a new version is never missed (O9).
+	// awaitsOwner withholds the acceptance until the store has firmwareVersion. The charger
+	// repeats its boot until it is accepted, so a new version is never missed (O9).
 	awaitsOwner bool
 	reportAt    time.Time
 	phase       bootPhase
+	// pendingUntil is when a boot that was answered with Pending should have been repeated.
+	pendingUntil time.Time
 }
 
 func (s *Session) observeBoot(now time.Time, boot *report) {
-	version := cmp.Or(boot.FirmwareVersion, boot.ChargingStation.FirmwareVersion, "unknown")
-	s.boot = bootState{firmwareVersion: fmt.Sprintf("%.*s", maxFirmwareVersionLength, version), awaitsOwner: true, reportAt: now}
-	s.outage.lastingRisk = ""
+	version := fmt.Sprintf("%.*s", maxFirmwareVersionLength, cmp.Or(boot.FirmwareVersion, boot.ChargingStation.FirmwareVersion, "unknown"))
+	s.boot = bootState{firmwareVersion: version, awaitsOwner: s.boot.awaitsOwner || version != s.boot.firmwareVersion, reportAt: now}
+	if boot.Reason != "" && boot.Reason != "Triggered" && boot.Reason != "Unknown" {
+		s.outage.recordRestart()
+	}
 	s.resetSetup()
 	for id := range s.station.outlets {
 		s.station.outlets[id].transaction.mayBeReplaced = true
@@ -53,6 +61,17 @@ func (s *Session) stepBoot(now time.Time) {
 	}
 }
 
+// deferBoot returns the payload of a reply that makes the charger repeat its boot.
+func (s *Session) deferBoot(now time.Time) jsontext.Value {
+	s.boot.pendingUntil = now.Add(2 * pendingInterval)
+	return formatPayload(`{"status":"Pending","interval":%d}`, pendingInterval/time.Second)
+}
+
+// isBooting reports whether the charger would refuse or ignore a call.
+func (s *Session) isBooting(now time.Time) bool {
+	return s.boot.awaitsOwner || now.Before(s.boot.pendingUntil) && !s.isDue(now, s.boot.pendingUntil)
+}
+
 // sendReply answers a CALL of the charger. It stamps currentTime itself, because
 // a CSMS could otherwise extend a lease by setting the clock back (O4).
 func (s *Session) sendReply(now time.Time, action string, reply Frame) {
@@ -64,8 +83,7 @@ func (s *Session) sendReply(now time.Time, action string, reply Frame) {
 		}
 	}
 	if isBoot && reply.IsAccepted() {
-		// A charger ignores the calls that it receives before its boot is accepted.
-		s.calls.removeCalls(func(c *call) bool { return c.reading != nil })
+		s.restartReading(now)
 		if s.boot.phase = bootAccepted; s.grants.encoding != nil {
 			s.prepareForOutage()
 		}

@@ -18,7 +18,7 @@ const (
 
 	// OCPP allows one call at a time, but some chargers never answer a call that they do not
 	// implement. A new limit therefore waits only urgentWait for the reply to an earlier call,
-	// and any other call routineWait or twice the charger's round trip.
+	// and any other call routineWait. Both wait at least twice the charger's round trip.
 	urgentWait  = 500 * time.Millisecond
 	routineWait = 5 * time.Second
 	// ignoredReadingWait replaces them after a reading, if the last one was ignored.
@@ -62,7 +62,7 @@ type call struct {
 
 	id     string
 	sentAt time.Time
-	// overtaken is the call of the CSMS that was unanswered when this one was sent, or nil.
+	// overtaken is the call that was unanswered when this one was sent, or nil.
 	overtaken  *call
 	answeredAt time.Time
 }
@@ -163,6 +163,8 @@ func (s *Session) sendNextCall(now time.Time) {
 	}
 	if index := slices.IndexFunc(q.unanswered, func(c *call) bool { return c.kind == upstreamCall && now.Sub(c.sentAt) < ReplyTimeout }); index >= 0 {
 		next.overtaken = q.unanswered[index]
+	} else if !s.clock.ignoresReadings {
+		next.overtaken = q.latest
 	}
 	q.sentCount++
 	next.id, next.sentAt = next.idPrefix+"-"+strconv.FormatUint(q.sentCount, idBase), now
@@ -176,15 +178,15 @@ func (s *Session) sendNextCall(now time.Time) {
 // takeNextCall returns the most urgent call if it may be sent now, and otherwise nil.
 func (s *Session) takeNextCall(now time.Time) *call {
 	q, latest := &s.calls, s.calls.latest
-	if s.boot.awaitsOwner || latest != nil && latest.kind == profileCall {
+	if s.isBooting(now) || latest != nil && latest.kind == profileCall {
 		return nil
 	}
 	hasWaited := func(wait time.Duration) bool { return latest == nil || s.isDue(now, latest.sentAt.Add(wait)) }
-	wait := max(routineWait, 2*q.roundTrip)
+	wait := max(routineWait, s.getUrgentWait())
 	// A steady flow of grants must not keep the reading for their renewal waiting.
 	isReadingLate := latest == nil && now.Sub(s.clock.readingDueAt) > maxReadingDelay
 	switch {
-	case len(q.urgent) > 0 && hasWaited(urgentWait):
+	case len(q.urgent) > 0 && hasWaited(s.getUrgentWait()):
 		return takeFirst(&q.urgent)
 	case s.isGrantDue(now) && !isReadingLate && hasWaited(s.getGrantWait(wait)):
 		return s.takeGrantCall()
@@ -202,13 +204,21 @@ func (s *Session) takeNextCall(now time.Time) *call {
 	return nil
 }
 
+// getUrgentWait returns how long a new limit waits for the reply to another call.
+func (s *Session) getUrgentWait() time.Duration {
+	if s.config.History.forbidsOverlap {
+		return ReplyTimeout
+	}
+	return max(urgentWait, 2*s.calls.roundTrip)
+}
+
 // getProbeWait is short for the first reading, because no cut can be sent before it.
 func (s *Session) getProbeWait(wait time.Duration) time.Duration {
 	switch {
 	case s.clock.ignoresReadings:
 		return ignoredReadingWait
 	case s.clock.readingCount == 0:
-		return urgentWait
+		return s.getUrgentWait()
 	}
 	return wait
 }

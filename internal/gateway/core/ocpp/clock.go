@@ -45,6 +45,8 @@ type clockState struct {
 	// isCorrecting is set from a correction until the offset is 0.
 	isCorrecting bool
 	isStuck      bool
+	// printsOtherTime is set if the time in the readings is not the one that the profiles run by.
+	printsOtherTime bool
 
 	// schedule is from the latest reading, which was sent at readAt. acceptedBefore was in force then.
 	schedule       compositeSchedule
@@ -77,10 +79,16 @@ func (s *Session) newReadingCall(now time.Time) *call {
 	payload := formatPayload(`{%q:0,"duration":%d}`, s.config.Version.choose("connectorId", "evseId"), durationSeconds)
 	s.clock.readingDueAt = now.Add(s.getNextReadingDelay(now))
 	r := &reading{sentAt: now, acceptedBefore: s.grants.accepted}
+	if s.config.History.readingCrashCount >= maxReadingCrashCount {
+		return s.newProbeCall(r)
+	}
 	return &call{kind: readingCall, action: readingAction, payload: payload, reading: r, handleReply: func(arrival time.Time, reply Frame) {
 		switch {
 		case !isTimeout(reply):
 			s.clock.hasReplied, s.clock.ignoresReadings = true, false
+			if probe := s.calls.latest; probe != nil && probe.reading == r {
+				s.calls.latest = nil // A charger that was busy may have discarded the probe.
+			}
 			s.recordReading(arrival, r, parseCompositeSchedule(reply))
 		case r.isRecorded:
 		case s.clock.hasReplied:
@@ -89,6 +97,26 @@ func (s *Session) newReadingCall(now time.Time) *call {
 			s.recordIgnoredReading(arrival, r)
 		}
 	}}
+}
+
+// restartReading gives up the unanswered readings, because most chargers ignore a call that precedes
+// the acceptance of their boot. One that answers it all the same may have discarded the next, so that is repeated too.
+func (s *Session) restartReading(now time.Time) {
+	s.clock.readingDueAt = now
+	for _, sent := range s.calls.unanswered {
+		if sent.reading == nil {
+			continue
+		}
+		sent.reading, sent.handleReply = nil, func(_ time.Time, reply Frame) {
+			if latest := s.calls.latest; !isTimeout(reply) && latest != nil && latest.reading != nil && !latest.reading.isRecorded {
+				latest.reading.isRecorded = true
+				s.calls.latest, s.clock.readingDueAt = nil, now
+			}
+		}
+		if sent == s.calls.latest {
+			s.calls.latest = nil
+		}
+	}
 }
 
 // newProbeCall follows an unanswered reading. A charger that is merely slow answers both in
@@ -151,7 +179,8 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 		return
 	}
 	c.readingCount++
-	c.anchor, c.lacksClock, c.offsetSeconds = r.sentAt.Unix(), !s.showsClock(r, schedule.start), 0
+	c.printsOtherTime = c.printsOtherTime || !schedule.start.IsZero() && s.followsUTC(r, schedule)
+	c.anchor, c.lacksClock, c.offsetSeconds = r.sentAt.Unix(), c.printsOtherTime || !s.showsClock(r, schedule.start), 0
 	c.schedule, c.readAt, c.acceptedBefore, s.isStatusDue = schedule, r.sentAt, r.acceptedBefore, true
 	if s.boot.phase == bootAccepted {
 		s.boot.phase = bootRead
@@ -163,7 +192,25 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 			c.offsetSeconds = schedule.start.Unix() - now.Unix()
 		}
 	}
+	if c.lacksClock && now.Add(-c.timestamps.confirmed).Before(guardStart) && c.timestamps.candidate > zoneStep {
+		// Only the timestamps of its messages show that the clock is unset.
+		c.offsetSeconds = -int64(c.timestamps.confirmed / time.Second)
+	}
 	s.correctClock(now)
+}
+
+// followsUTC reports whether the limit in a reading is the one that the accepted profile has by UTC, and not
+// the one that it has at the reading's time. Some models print their local time with a "Z".
+func (s *Session) followsUTC(r *reading, schedule compositeSchedule) bool {
+	shown := cmp.Or(schedule.amps, schedule.watts)
+	if r.acceptedBefore == nil || shown == nil || schedule.start.Sub(r.sentAt).Abs() < zoneStep-maxSampleAge {
+		return false
+	}
+	profile := profileForms[s.setup.formIndex].newProfile(r.acceptedBefore)
+	matches := func(instant time.Time) bool {
+		return convertLimit(profile.findAmps(instant), s.grants.encoding) == int64(*shown)
+	}
+	return matches(r.sentAt) && !matches(schedule.start)
 }
 
 // showsClock is false for a model that returns the start of a profile, or any other constant.
@@ -177,13 +224,15 @@ func (s *Session) showsClock(r *reading, start time.Time) bool {
 	return !start.IsZero() && !start.Equal(guardStart) && !isConstant
 }
 
-// correctClock asks for a Heartbeat, whose reply sets the clock.
+// correctClock asks for a Heartbeat, whose reply sets the clock. A clock that cannot be read may be wrong too.
 func (s *Session) correctClock(now time.Time) {
 	c := &s.clock
 	c.isCorrecting = c.isCorrecting && c.offsetSeconds != 0
-	c.isStuck = c.isCorrecting && (c.isStuck || c.readAt.Sub(c.correctedAt) >= correctionTimeout)
-	if c.offsetSeconds != 0 && now.Sub(c.correctedAt) >= minCorrectionInterval {
-		c.correctedAt, c.isCorrecting = now, true
+	// Only a reading under a lease can show that the profiles run by that clock.
+	isUnderLease := c.acceptedBefore.GetLimitAmps() > c.acceptedBefore.GetFallbackAmps()
+	c.isStuck = c.isCorrecting && (c.isStuck || isUnderLease && c.readAt.Sub(c.correctedAt) >= correctionTimeout)
+	if (c.offsetSeconds != 0 || c.lacksClock) && now.Sub(c.correctedAt) >= minCorrectionInterval {
+		c.correctedAt, c.isCorrecting = now, c.offsetSeconds != 0
 		s.queueTrigger("Heartbeat", "")
 	}
 }

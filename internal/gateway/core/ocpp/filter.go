@@ -95,6 +95,10 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		if request.Action == "ChangeConfiguration" || request.Action == "SetVariables" {
 			s.prepareForOutage()
 		}
+		if request.Action == "Reset" && reply.IsAccepted() {
+			s.outage.recordRestart()
+			s.isStatusDue = true
+		}
 		reply.ID = request.ID
 		s.sendToUpstream(reply)
 	})
@@ -127,7 +131,8 @@ func (s *Session) isSettingAllowed(name string) bool {
 // mayUseTransactionProfiles is false while the charger's model is unknown, since for
 // some models those profiles take precedence over the lease.
 func (s *Session) mayUseTransactionProfiles() bool {
-	return s.grants.encoding != nil && !s.grants.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
+	hasAnswered := s.grants.accepted != nil || s.grants.refusal != nil
+	return hasAnswered && !s.grants.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
 }
 
 // isHarmless reports whether a profile, which may be nil, can only lower the limit.

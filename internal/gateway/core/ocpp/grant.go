@@ -12,6 +12,8 @@ import (
 const (
 	setProfileAction   = "SetChargingProfile"
 	clearProfileAction = "ClearChargingProfile"
+	// maxIdleGrantDelay is the time that the owner has to replace a grant with requires_idle.
+	maxIdleGrantDelay = 5 * time.Second
 )
 
 // grantState follows the grants on one connection.
@@ -19,12 +21,13 @@ type grantState struct {
 	// highest is the grant with the highest (epoch, sequence) so far. unsent is that
 	// one or nil, and accepted is the last one that the charger has accepted.
 	highest, unsent, accepted *chargerpb.Grant
-	// encoding is that of highest.
-	encoding *chargerpb.OcppEncoding
-	refusal  *chargerpb.OcppRefusal
+	// receivedAt and encoding are those of highest.
+	receivedAt time.Time
+	encoding   *chargerpb.OcppEncoding
+	refusal    *chargerpb.OcppRefusal
 	// guardFailure is set if the latest write of the guard has failed.
 	guardFailure string
-	// blockingCall is a call of the CSMS during which the charger has refused to take a grant, or nil.
+	// blockingCall is a call during which the charger has refused to take a grant, or nil.
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
 	pauseStart time.Time
@@ -52,9 +55,13 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	}
 	previous := g.encoding
 	g.highest, g.unsent, g.encoding = grant, grant, grant.Ocpp.Encoding
+	g.receivedAt = now
 	s.advanceReading(now)
 	if !grant.Ocpp.IsSetup || previous.GetUsesTransactionDefault() != g.encoding.UsesTransactionDefault {
 		s.resetSetup()
+	}
+	if grant.Ocpp.RefusesSessions {
+		s.requestTransactions() // One may have begun on a connection that reached no owner.
 	}
 	if previous == nil {
 		s.applyHandover(now, grant.Ocpp.Handover)
@@ -65,7 +72,7 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 
 func (s *Session) isGrantDue(now time.Time) bool {
 	// The owner withdrew this current before it knew of the vehicle, and decides again once it does (P8).
-	if s.grants.unsent.GetRequiresIdle() && s.station.hasVehicle() && !s.clock.isStuck {
+	if s.grants.unsent.GetRequiresIdle() && s.station.hasVehicle() && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
 		return false
 	}
 	blocking := s.grants.blockingCall
@@ -77,7 +84,7 @@ func (s *Session) getGrantWait(renewalWait time.Duration) time.Duration {
 	if g := &s.grants; g.accepted != nil && g.accepted.LimitAmps == g.unsent.LimitAmps {
 		return renewalWait
 	}
-	return urgentWait
+	return s.getUrgentWait()
 }
 
 func (s *Session) takeGrantCall() *call {
@@ -110,7 +117,7 @@ func (s *Session) newGrantCall(grant *chargerpb.Grant, form profileForm) *call {
 	}
 }
 
-// repeatDroppedGrant is for a charger that discards a call while it is busy with one of the CSMS.
+// repeatDroppedGrant is for a charger that discards a call while it is busy with another.
 // It repeats the same profile, so the order of the two writes does not matter.
 func (s *Session) repeatDroppedGrant(now time.Time) {
 	dropped := s.calls.latest

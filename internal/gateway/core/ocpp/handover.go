@@ -9,7 +9,7 @@ import (
 )
 
 // maxHandoverBytes bounds the unrelayed calls of a handover, which the store keeps.
-const maxHandoverBytes = 4 << 10
+const maxHandoverBytes = 16 << 10
 
 // buildHandover returns what the charger's next connection must know, or nil before the first grant.
 func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
@@ -21,18 +21,21 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		handover.PauseStart = s.grants.pauseStart.Unix()
 	}
 	for id := 1; id < len(s.station.outlets); id++ {
+		if s.station.outlets[id].isDisabled {
+			handover.DisabledOutletIds = append(handover.DisabledOutletIds, int32(id))
+		}
 		t := &s.station.outlets[id].transaction
-		if !t.isInterrupted && !t.isRunning {
+		if t.state != transactionInterrupted && t.state != transactionRunning {
 			continue
 		}
 		known := &chargerpb.OcppTransaction{
 			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced,
 			IsStopping: !t.isVetoed && (s.admission.refusesSessions || cmp.Or(t.endedAt, now).Sub(t.stopSentAt) <= maxStopDelay),
 		}
-		if !t.isEndUnseen && !t.isVetoed {
+		if s.config.Proxy != nil && !t.isEndUnseen && !t.isVetoed {
 			known.IdToken = t.idToken
 		}
-		if t.isRunning {
+		if t.state == transactionRunning {
 			handover.Running = append(handover.Running, known)
 		} else {
 			handover.Interrupted = append(handover.Interrupted, known)
@@ -40,8 +43,9 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	}
 	byteCount := 0
 	for _, pending := range s.proxy.requests {
-		isFinal := pending.isDropped || pending.isAnswered && pending.frame.Action == bootAction
-		if isFinal && byteCount+len(pending.frame.Payload) <= maxHandoverBytes {
+		// A billing message is included because some models do not repeat it after an error.
+		isNeeded := pending.isAnswered && (pending.isBilling || pending.frame.Action == bootAction) || pending.isBilling && pending == s.outage.failed
+		if isNeeded && byteCount+len(pending.frame.Payload) <= maxHandoverBytes {
 			byteCount += len(pending.frame.Payload)
 			handover.UnrelayedCalls = append(handover.UnrelayedCalls, pending.frame.Encode())
 		}
@@ -54,11 +58,25 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	if handover.GetPauseStart() != 0 {
 		s.grants.pauseStart = time.Unix(handover.PauseStart, 0)
 	}
+	for _, id := range handover.GetDisabledOutletIds() {
+		if o := s.station.getOutlet(id); o != nil {
+			o.isDisabled, o.availabilityDueAt = true, now
+		}
+	}
+	s.station.mayHaveStopped = handover.GetMayHaveStopped()
 	for _, earlier := range handover.GetRunning() {
 		s.inheritTransaction(now, earlier, true)
 	}
 	for _, earlier := range handover.GetInterrupted() {
 		s.inheritTransaction(now, earlier, false)
+	}
+	for id := int32(1); s.station.mayHaveStopped && id <= s.grants.encoding.ConnectorCount; id++ {
+		if o := s.station.getOutlet(id); o.transaction.stopSentAt.IsZero() && s.config.Version == Version16 {
+			o.transaction.stopSentAt = now.Add(-stopRetryDelay)
+			if o.transaction.isFinishing {
+				s.recordFinishing(now, o)
+			}
+		}
 	}
 	for _, end := range s.station.earlyEnds {
 		// A transaction with a start time is a later one.
@@ -77,37 +95,46 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		return
 	}
 	t := &o.transaction
-	if t.idToken = cmp.Or(t.idToken, earlier.IdToken); earlier.IsStopping {
+	if t.idToken = cmp.Or(t.idToken, earlier.IdToken); earlier.IsStopping || s.station.mayHaveStopped {
 		t.stopSentAt = now.Add(-stopRetryDelay)
 	}
 	switch {
 	case !wasRunning:
-		if t.isInterrupted = !t.isRunning; t.isInterrupted {
+		if t.state != transactionRunning {
+			t.state = transactionInterrupted
 			t.id, t.mayBeReplaced = earlier.TransactionId, earlier.MayBeReplaced || s.boot.firmwareVersion != ""
 		}
-	case t.endReason != "":
+	case t.state == transactionEnded || t.state == transactionInterrupted:
 		s.judgeEnd(o)
 	case o.demand == demandNone:
 		// The connector has reported Finishing already.
-		t.id, t.isRunning = earlier.TransactionId, true
+		t.id, t.state = earlier.TransactionId, transactionRunning
 		s.recordFinishing(now, o)
 	case t.id == "" || t.id == earlier.TransactionId:
-		t.id, t.isRunning = earlier.TransactionId, true
+		t.id, t.state = earlier.TransactionId, transactionRunning
 	}
 }
 
 func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover) {
-	hasBooted := s.boot.firmwareVersion != ""
-	if !hasBooted {
-		s.outage.lastingRisk = handover.GetBillingRisk()
+	o := &s.outage
+	if !o.hasRestarted {
+		o.lastingRisk = handover.GetBillingRisk()
 	}
-	if handover.GetHasBacklog() && !s.outage.hasReceivedCall {
+	if handover.GetHasBacklog() && !o.hasReceivedCall {
 		// libocpp sends nothing on a new connection until the call from the last one has timed out.
-		s.outage.failed, s.outage.isBlocked = &request{}, true
+		o.failed, o.isBlocked = &request{}, true
 	}
 	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
-		if frame, err := ParseFrame(message); err == nil && (frame.Action != bootAction || !hasBooted) {
-			s.proxy.requests = slices.Insert(s.proxy.requests, 0, &request{frame: frame, receivedAt: now, isAnswered: true, isDropped: true})
+		frame, err := ParseFrame(message)
+		inherited := newRequest(now, frame)
+		inherited.isAnswered, inherited.isBilling = true, frame.Action != bootAction
+		isReplaced := inherited.digest == o.firstBillingDigest || !inherited.isBilling && s.boot.firmwareVersion != ""
+		if err != nil || isReplaced {
+			continue
+		}
+		s.proxy.requests = slices.Insert(s.proxy.requests, 0, inherited)
+		if inherited.isBilling && o.firstBillingDigest == 0 {
+			o.failed, o.firstBillingDigest = inherited, inherited.digest
 		}
 	}
 }

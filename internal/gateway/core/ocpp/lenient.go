@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -108,13 +109,16 @@ func (e *eachElement[T]) decodeElement(decoder *jsontext.Decoder, element *T) er
 }
 
 // parseChargerFrame also accepts the malformed messages that the charger would send again on
-// every connection. A malformed reply counts as an error. A report whose payload is not
+// every connection. A malformed reply counts as an error. A call whose payload is not
 // JSON has a nil Payload.
 func (s *Session) parseChargerFrame(message []byte) (Frame, error) {
 	frame, err := ParseFrame(message)
 	if err == nil || len(message) > MaxMessageBytes {
 		frame.ErrorCode = removeControlCharacters(frame.ErrorCode)
 		return frame, err
+	}
+	if len(bytes.TrimSpace(message)) == 0 {
+		return Frame{Type: TypeResult}, nil // A keepalive, which is ignored like a reply to no call.
 	}
 	// Vendor names in Latin-1 are common.
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(bytes.ToValidUTF8(message, []byte("?"))), lenientOptions)
@@ -133,12 +137,13 @@ func (s *Session) parseChargerFrame(message []byte) (Frame, error) {
 		}
 		return NewError(id, s.getFormatErrorCode(), "the charger's reply is malformed"), nil
 	}
-	frame = Frame{Type: TypeCall, ID: id, Action: string(readText()), Payload: emptyPayload}
-	if observers[frame.Action] == nil || frame.validate() != nil {
+	frame = Frame{Type: TypeCall, ID: id, Action: string(readText())}
+	if id == "" || frame.Action == "" || len(frame.Action) > maxIDLength {
 		return Frame{}, err
 	}
-	if frame.Payload, err = decoder.ReadValue(); err != nil || frame.Payload.Kind() != '{' {
-		frame.Payload = nil
+	s.malformedWarning = fmt.Sprintf("has sent a malformed %s", frame.Action)
+	if payload, err := decoder.ReadValue(); err == nil && payload.Kind() == '{' {
+		frame.Payload = payload
 	}
 	return frame, nil
 }

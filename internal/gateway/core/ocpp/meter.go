@@ -80,7 +80,7 @@ type phaseAmps struct {
 
 // getAmps never overstates the current, because a charger loses its trust by an overdraw.
 func (l *load) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
-	hasWatts, isSinglePhase := l.watts.hasPhases || l.watts.hasTotal, encoding.PhaseCount == 1
+	hasWatts := l.watts.hasPhases || l.watts.hasTotal
 	switch {
 	case encoding.MilliwattsPerAmp != 0 && hasWatts:
 		watts := max(l.watts.values[noPhase], l.watts.values[0]+l.watts.values[1]+l.watts.values[2])
@@ -88,16 +88,11 @@ func (l *load) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
 	case encoding.MilliwattsPerAmp != 0 && !l.sampledAt.IsZero():
 		// A DC charger's Current.Import is its output current.
 		return phaseAmps{problem: "ocpp.unit W needs Power.Active.Import"}
-	case l.amps.hasPhases || l.amps.hasTotal && isSinglePhase:
-		result.amps = l.amps.divideAmongPhases(encoding.PhaseCount, 1)
-	case l.amps.hasTotal || hasWatts && encoding.Voltage > 0:
-		// A current without a phase is the sum of the phases in some models, and their mean in others.
-		result.amps, result.isLowerBound = l.amps.divideAmongPhases(encoding.PhaseCount, 1), true
-		if fromPower := l.watts.divideAmongPhases(encoding.PhaseCount, highestVoltageFactor*float64(encoding.Voltage)); slices.Max(fromPower[:]) > result.amps[0] {
-			result.amps = fromPower
-		}
-		if !isSinglePhase && !l.watts.hasPhases {
-			result.problem = fmt.Sprintf("they have no phase, but the topology gives it %d, so only their mean is checked", encoding.PhaseCount)
+	case l.amps.hasPhases || l.amps.hasTotal || hasWatts && encoding.Voltage > 0:
+		result.amps = [topology.PhaseCount]float64(l.amps.values[:noPhase])
+		// Some meters report 0 for what they do not measure, so the other samples count then.
+		if slices.Max(result.amps[:]) == 0 {
+			result = l.estimateAmps(encoding)
 		}
 	default:
 		return phaseAmps{}
@@ -109,10 +104,29 @@ func (l *load) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
 	return result
 }
 
+// estimateAmps uses the power, and a current without a phase. That is the sum of the phases in
+// some models and their mean in others, so on several phases it gives only a lower bound.
+func (l *load) estimateAmps(encoding *chargerpb.OcppEncoding) phaseAmps {
+	isSinglePhase := encoding.PhaseCount == 1
+	result := phaseAmps{amps: l.amps.divideAmongPhases(encoding.PhaseCount, 1), isLowerBound: !isSinglePhase}
+	if encoding.Voltage > 0 && (!isSinglePhase || result.amps[0] == 0) {
+		fromPower := l.watts.divideAmongPhases(encoding.PhaseCount, highestVoltageFactor*float64(encoding.Voltage))
+		if slices.Max(fromPower[:]) > result.amps[0] {
+			result.amps, result.isLowerBound = fromPower, true
+		}
+	}
+	if slices.Max(result.amps[:]) < 1 {
+		result.isLowerBound = false // The vehicle draws nothing.
+	} else if !isSinglePhase && !l.watts.hasPhases {
+		result.problem = fmt.Sprintf("they have no phase, but the topology gives it %d, so only their mean is checked", encoding.PhaseCount)
+	}
+	return result
+}
+
 // divideAmongPhases returns the value of each phase divided by divisor. A value without a phase is divided equally.
 func (p *phaseValues) divideAmongPhases(phaseCount int32, divisor float64) (result [topology.PhaseCount]float64) {
 	for phase := range result {
-		if p.hasPhases {
+		if slices.Max(p.values[:noPhase]) > 0 {
 			result[phase] = p.values[phase] / divisor
 		} else if phase < int(phaseCount) {
 			result[phase] = p.values[noPhase] / float64(phaseCount) / divisor
@@ -123,7 +137,7 @@ func (p *phaseValues) divideAmongPhases(phaseCount int32, divisor float64) (resu
 
 // fillMeasurement sums the outlets' currents, as of the oldest of their samples. The
 // station's own meter counts only if no outlet has a sample.
-func (s *Session) fillMeasurement(extension *chargerpb.OcppStatus) {
+func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus) {
 	if s.grants.encoding == nil {
 		return
 	}
@@ -137,8 +151,10 @@ func (s *Session) fillMeasurement(extension *chargerpb.OcppStatus) {
 		problem = cmp.Or(problem, m.problem, current.problem)
 		switch {
 		case !current.isKnown:
-			if id > 0 && m.reportCount >= minReportsWithoutLoad && newest.IsZero() {
-				problem = cmp.Or(problem, "they have neither Current.Import nor Power.Active.Import")
+			t := &s.station.outlets[id].transaction
+			isOverdue := t.state == transactionRunning && !t.startedAt.IsZero() && now.Sub(t.startedAt) > maxOutletLag
+			if id > 0 && (m.reportCount >= minReportsWithoutLoad || isOverdue) && newest.IsZero() {
+				problem = cmp.Or(problem, "neither Current.Import nor Power.Active.Import has arrived")
 			}
 		case newest.Sub(m.load.sampledAt) > maxOutletLag:
 			extension.IsMeasurementLowerBound = true
@@ -156,7 +172,7 @@ func (s *Session) fillMeasurement(extension *chargerpb.OcppStatus) {
 		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
 	}
 	if problem != "" {
-		extension.Warnings = append(extension.Warnings, fmt.Sprintf("sends meter samples that cannot be used to check its limit (%s)", problem))
+		extension.Warnings = append(extension.Warnings, fmt.Sprintf("sends no meter samples that can be used to check its limit (%s)", problem))
 	}
 }
 

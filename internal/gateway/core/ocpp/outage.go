@@ -23,8 +23,9 @@ const (
 	maxRetrySeconds = 120
 	// backlogGap is the silence after which a charger's queue counts as empty.
 	backlogGap = 3 * time.Second
-	// maxRejectionCount is how often the CSMS may reject a message as invalid.
-	maxRejectionCount = 5
+	// rejectionDuration is how long a message is repeated that the CSMS calls invalid. It
+	// exceeds the time that the usual numbers of attempts take.
+	rejectionDuration = 15 * time.Minute
 )
 
 // attemptCounts are tried in this order. The first lasts outageDuration by errorDelay alone, and fits 16 bits.
@@ -40,7 +41,11 @@ type outageState struct {
 	// allowsOfflineStart is set if the charger accepts every id tag while it is offline.
 	allowsOfflineStart bool
 
+	// hasRestarted is set once the charger has certainly restarted, which ends lastingRisk.
+	hasRestarted    bool
 	hasReceivedCall bool
+	// firstBillingDigest is that of the connection's first billing message, or 0.
+	firstBillingDigest uint64
 	// failed is the latest call that has not reached the CSMS, until the charger has moved on.
 	failed *request
 	// isBlocked is set while that call may keep the charger from reporting a new vehicle. That
@@ -62,6 +67,11 @@ func (o *outageState) getWarning() string {
 // keepsFailedCalls reports whether the charger can be sent errors without losing a message.
 func (o *outageState) keepsFailedCalls() bool {
 	return o.isPrepared && o.lastingRisk == ""
+}
+
+// recordRestart is not called for every BootNotification, because many models send one on each connection.
+func (o *outageState) recordRestart() {
+	o.hasRestarted, o.lastingRisk = true, ""
 }
 
 // prepareForOutage reads the charger's settings, and writes only those that fall short.
@@ -123,7 +133,7 @@ func (s *Session) writeOutageSetting(target setting, value int, next func(stored
 	s.queueCall(s.newSettingWrite(target, value, func(status string) {
 		switch status {
 		case "RebootRequired":
-			s.outage.lastingRisk = fmt.Sprintf("it must reboot to apply its new %s", target.getName(s.config.Version))
+			s.outage.lastingRisk = fmt.Sprintf("it needs a Reset to apply its new %s", target.getName(s.config.Version))
 			next(value)
 		case "Accepted":
 			next(value)
@@ -185,7 +195,7 @@ func (s *Session) observeNextCall(added *request) {
 		return
 	}
 	if o.failed.isBilling && slices.Contains(s.proxy.requests, o.failed) {
-		o.failed.isAnswered, o.failed.isDropped, s.isStatusDue = true, true, true
+		o.failed.isAnswered, s.isStatusDue = true, true
 		o.lastingRisk = fmt.Sprintf("it has not repeated a failed %s", o.failed.frame.Action)
 	}
 	o.failed = nil
@@ -201,6 +211,7 @@ func (s *Session) relayReply(now time.Time, answered *request, reply Frame) {
 			return
 		}
 		// With its own number of attempts the charger would drop this message now, and send the next.
+		s.proxy.lossWarning = fmt.Sprintf("has given up a %s that the CSMS kept answering with %q", answered.frame.Action, reply.ErrorCode)
 		reply = getStandaloneReply(s.config.Version, answered.frame)
 	}
 	if answered.repeats(o.failed) {
@@ -209,14 +220,12 @@ func (s *Session) relayReply(now time.Time, answered *request, reply Frame) {
 	s.answerRequest(now, answered, reply)
 }
 
-// countError reports whether a message that the CSMS has answered with errorCode is given up.
-// An internal error may be an outage of its database.
+// countError reports whether a message that the CSMS has answered with errorCode is given up. Only the
+// codes that end in Violation blame the message. Any other may be an outage of the CSMS.
 func (r *request) countError(now time.Time, errorCode string) (isFinal bool) {
 	r.firstErrorAt = cmp.Or(r.firstErrorAt, now)
-	if errorCode != "InternalError" && errorCode != "GenericError" && errorCode != "SecurityError" {
-		r.rejectionCount++
-	}
-	return r.rejectionCount >= maxRejectionCount || now.Sub(r.firstErrorAt) >= outageDuration
+	duration := now.Sub(r.firstErrorAt)
+	return duration >= outageDuration || duration >= rejectionDuration && strings.HasSuffix(errorCode, "Violation")
 }
 
 // stepBacklog returns to the reported demand once the charger has emptied its queue.

@@ -91,7 +91,7 @@ func TestMessageThatTheCSMSRejectsDoesNotBlockTheQueueForEver(t *testing.T) {
 	h := newProxyHarness(t, ocpp.Version16)
 	h.plug()
 	var actions []string
-	for range 60 {
+	for range 1000 {
 		for h.advance(time.Second); len(h.toUpstream) > 0; h.exchange() {
 			request := h.toUpstream[0]
 			h.toUpstream, actions = h.toUpstream[1:], append(actions, request.Action)

@@ -46,8 +46,10 @@ type Period struct {
 	Amps         int32
 }
 
+// newGuardProfile has two periods, so that a model that stores only one fails its setup.
+// It would otherwise be trusted, and reject every lease.
 func newGuardProfile() Profile {
-	return Profile{ID: GuardProfileID, Level: guardLevel, Start: guardStart, Periods: []Period{{0, 0}}}
+	return Profile{ID: GuardProfileID, Level: guardLevel, Start: guardStart, Periods: []Period{{0, 0}, {1, 0}}}
 }
 
 // profileForm is a way to write a grant.
@@ -95,6 +97,16 @@ func (f profileForm) encodeGrant(version Version, grant *chargerpb.Grant) jsonte
 		encoding.UsesTransactionDefault = true
 	}
 	return f.newProfile(grant).Encode(version, encoding)
+}
+
+// findAmps returns the limit at instant, or the guard's before the profile has begun.
+func (p Profile) findAmps(instant time.Time) (amps int32) {
+	for _, period := range p.Periods {
+		if p.Start.Unix()+period.StartSeconds <= instant.Unix() {
+			amps = period.Amps
+		}
+	}
+	return amps
 }
 
 // findPauseStart returns when the limit becomes 0 A, or the zero time if it never does.

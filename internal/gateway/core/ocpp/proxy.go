@@ -2,8 +2,12 @@ package ocpp
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"hash/fnv"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -21,6 +25,8 @@ const (
 	// maxQueuedCalls bounds the calls that wait in each direction. A station has a
 	// status for each connector, and otherwise one call at a time.
 	maxQueuedCalls = 64
+	// maxQueuedBytes admits one call of the largest size, and small ones beside it.
+	maxQueuedBytes = MaxMessageBytes + 64<<10
 )
 
 type upstreamState int
@@ -48,6 +54,8 @@ type proxyState struct {
 	// repetition gets lateReply, so that the CSMS does not record it twice.
 	late      *request
 	lateReply Frame
+	// lossWarning names the latest billing message that was given up, or is empty.
+	lossWarning string
 	// fault says why the CSMS cannot be used although it is up, or is empty.
 	fault string
 	// calls holds the CSMS's calls that have not been sent.
@@ -64,16 +72,33 @@ type request struct {
 	isBilling bool
 	// isAnswered is set if the gateway has answered. The CSMS is still to learn of it.
 	isAnswered bool
-	// isDropped is set if the charger will not repeat it.
-	isDropped bool
-	// These count the errors with which the CSMS has answered it.
-	firstErrorAt   time.Time
-	rejectionCount int
+	// firstErrorAt is when the CSMS first answered it with an error.
+	firstErrorAt time.Time
+	// digest is the same for each repetition.
+	digest uint64
+}
+
+// offlineField is the part of a TransactionEvent that a repetition may change.
+var offlineField = regexp.MustCompile(`"offline"\s*:\s*\w+\s*,|,\s*"offline"\s*:\s*\w+`)
+
+func newRequest(now time.Time, frame Frame) *request {
+	payload, hash := frame.Payload, fnv.New64a()
+	if bytes.Contains(payload, []byte(`"offline"`)) {
+		payload = offlineField.ReplaceAll(payload, nil)
+	}
+	hash.Write([]byte(frame.Action))
+	hash.Write(payload)
+	added := &request{frame: frame, replyID: frame.ID, receivedAt: now, digest: hash.Sum64()}
+	// Some chargers exceed the length of an id, which the CSMS would reject.
+	if len(frame.ID) > maxIDLength {
+		added.frame.ID = strconv.FormatUint(added.digest, idBase)
+	}
+	return added
 }
 
 // repeats reports whether r is another attempt at earlier, which may be nil.
 func (r *request) repeats(earlier *request) bool {
-	return earlier != nil && r.frame.Action == earlier.frame.Action && bytes.Equal(r.frame.Payload, earlier.frame.Payload)
+	return earlier != nil && r.digest == earlier.digest
 }
 
 // canAnswerLocally is true for the calls without which a charger stops working, and
@@ -128,13 +153,19 @@ func (s *Session) HandleUpstreamMessage(now time.Time, message []byte) {
 
 func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 	p, answered := &s.proxy, s.proxy.inFlight
+	if action := answered.frame.Action; reply.ErrorCode == "InternalError" && (action == bootAction || action == "Authorize") {
+		// A CSMS whose database is down must not keep chargers from booting or vehicles from starting.
+		s.failUpstream(fmt.Errorf("the CSMS has answered %s with %s", action, reply.ErrorCode))
+		p.isUnresponsive = true
+		return
+	}
 	p.removeRequest(answered)
 	p.inFlight, p.isUnresponsive = nil, false
 	if answered.isBilling && reply.Type == TypeResult && answered == s.outage.failed {
 		p.late, p.lateReply = answered, reply
 	}
 	if answered.isAnswered {
-		s.isStatusDue = true // It may have been in the handover.
+		s.isStatusDue = true // The handover no longer lists this call.
 	} else {
 		s.relayReply(now, answered, reply)
 	}
@@ -162,6 +193,7 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 	}
 	if added.isBilling {
 		p.late, p.lateReply = nil, Frame{}
+		s.outage.firstBillingDigest = cmp.Or(s.outage.firstBillingDigest, added.digest)
 	}
 	if failed := s.outage.failed; added.repeats(failed) {
 		failed.replyID, failed.receivedAt, failed.isAnswered, added = added.replyID, now, false, failed
@@ -176,7 +208,7 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 	for _, pending := range p.requests {
 		byteCount += len(pending.frame.Payload)
 	}
-	if len(p.requests) > maxQueuedCalls || byteCount > maxBytesPerSecond {
+	if len(p.requests) > maxQueuedCalls || byteCount > maxQueuedBytes {
 		s.output.Failure = fmt.Errorf("%w: %d calls of %d bytes await the CSMS", ErrRateLimit, len(p.requests), byteCount)
 	}
 }
@@ -196,7 +228,7 @@ func (s *Session) stepProxy(now time.Time) {
 			s.answerWithoutUpstream(now, pending)
 		}
 		// Any other call is a question, whose answer the charger no longer waits for.
-		return pending.isAnswered && !pending.isBilling && !pending.isDropped && !pending.canAnswerLocally()
+		return pending.isAnswered && !pending.isBilling && !pending.canAnswerLocally()
 	})
 	if p.state == upstreamOpen && p.inFlight == nil && len(p.requests) > 0 {
 		p.inFlight, p.sentAt = p.requests[0], now

@@ -18,9 +18,11 @@ import (
 func TestBootIsRepeatedUntilAnOwnerHasItsFirmware(t *testing.T) {
 	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = true })
 	h.advance(20 * time.Second)
-	require.Empty(t, h.sent)
+	require.NotContains(t, joinPayloads(h.sent), "Accepted")
+	require.Equal(t, h.now, h.charger.ReadClock(h.now))
 	h.lacksOwner = false
 	h.connect()
+	h.advance(time.Second)
 	require.Equal(t, "1.0", h.status.Ocpp.FirmwareVersion)
 	require.True(t, h.status.Ocpp.HasRebooted)
 	h.sendGrant(20, 6)
@@ -102,7 +104,7 @@ func TestSamplesOfRealMeters(t *testing.T) {
 		{sample: current + `,"value":"32000","unit":"mA"`, expectedAmps: 32},
 		{sample: current + `,"value":320,"unitOfMeasure":{"unit":"A","multiplier":-1}`, expectedAmps: 32},
 		{sample: current + `,"value":"32"},{` + current + `,"value":"99","phase":"N"`, expectedAmps: 32},
-		{sample: current + `,"value":"32","unit":"A","unit":"A"`, expectedAmps: 32},
+		{sample: current + `,"value":"32","unit":"A","unit":"A"`, expectedAmps: 32, expectedWarning: "malformed"},
 		{sample: power + `,"value":"7.36","unit":"kW"`, expectedAmps: 29},
 		{sample: current + `,"value":"32"`, layout: "2006-01-02T15:04:05", expectedAmps: 32},
 		{sample: current + `,"value":"32"`, layout: "2006-01-02 15:04:05.000-0700", expectedAmps: 32},
@@ -258,4 +260,32 @@ func TestStandbyCurrentIsNotWithdrawnFromAVehicleThatHasJustArrived(t *testing.T
 	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
 	h.exchange()
 	h.requireLimit(0)
+}
+
+func TestMalformedCallWithAnIDAndAnActionIsAnswered(t *testing.T) {
+	for _, message := range []string{
+		`[2,"1","Heartbeat"]`, `[2,1,"Heartbeat",{}]`, `[2,"1","Heartbeat",[]]`, `[2,"1","Heartbeat",{}] x`, `[2,"1","Heartbeat",{},1,2,3]`,
+		`[2,"1","DataTransfer",{"data":` + strings.Repeat("[", 100_000) + `}]`, `[2,"` + strings.Repeat("x", 37) + `","Heartbeat",{}]`,
+	} {
+		h := newHarness(t, ocpp.Version16)
+		h.session.HandleMessage(h.now, nil)
+		h.session.HandleMessage(h.now, []byte(message))
+		require.Len(t, h.session.Step(h.now).ToCharger, 1, "%.60s", message)
+		h.sendGrant(20, 6)
+		require.Regexp(t, "has sent a malformed", h.status.Ocpp.Warnings)
+	}
+}
+
+func TestChargerThatDisconnectsAtEachReadingGetsALimit(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.isStalled = true
+	for range 2 {
+		h.connect()
+		h.config.History = h.session.GetDeviceHistory(h.now)
+	}
+	h.isStalled, h.sent = false, nil
+	h.connect()
+	h.sendGrant(20, 6)
+	h.requireLimit(20)
+	require.Zero(t, h.countSent("GetCompositeSchedule"))
 }

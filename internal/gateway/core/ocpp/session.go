@@ -37,8 +37,7 @@ type Config struct {
 	Version Version
 	// ConnectionID is not 0, and differs from that of the charger's other connections.
 	ConnectionID uint64
-	// ConnectorCount is the highest connector that the device has reported on earlier connections.
-	ConnectorCount int32
+	History      DeviceHistory
 	// Proxy is nil if the gateway answers the charger's calls itself.
 	Proxy *ProxyPolicy
 }
@@ -74,13 +73,19 @@ type Session struct {
 
 	// malformedWarning names the latest call whose payload could not be read.
 	malformedWarning string
-	isStatusDue      bool
-	statusClock      int64
+	// closeWarning is that of the DeviceHistory.
+	closeWarning string
+	isStatusDue  bool
+	statusClock  int64
 }
 
 // NewSession returns the session of a connection that has just been opened.
 func NewSession(config Config, now time.Time) *Session {
-	return &Session{config: config, clock: clockState{readingDueAt: now.Add(firstReadingDelay)}}
+	return &Session{
+		config:    config,
+		admission: admissionState{refusesSessions: config.History.refusesSessions},
+		clock:     clockState{readingDueAt: now.Add(firstReadingDelay)},
+	}
 }
 
 // HandleMessage processes a message from the charger without retaining it.
@@ -114,11 +119,6 @@ func (s *Session) HandleFrame(now time.Time, frame *chargerpb.Downlink) {
 	}
 }
 
-// GetConnectorCount returns the highest connector that the device has reported.
-func (s *Session) GetConnectorCount() int32 {
-	return max(s.config.ConnectorCount, int32(len(s.station.outlets)-1))
-}
-
 // HandleControlFrame counts a WebSocket ping or pong toward the rate limit.
 func (s *Session) HandleControlFrame(now time.Time) {
 	if !s.rate.admit(now, 0) && s.output.Failure == nil {
@@ -139,6 +139,9 @@ func (s *Session) Step(now time.Time) Output {
 		s.sendNextCall(now)
 	}
 	if s.output.Failure != nil {
+		if errors.Is(s.output.Failure, ErrMalformed) || errors.Is(s.output.Failure, ErrRateLimit) {
+			s.closeWarning = fmt.Sprintf("had its last connection closed (%.120q)", s.output.Failure)
+		}
 		return Output{Failure: s.output.Failure}
 	}
 	// Without an anchor the owner could grant nothing.
@@ -204,11 +207,14 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
 			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.station.findResumeFault()}, isEmpty),
-			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.malformedWarning}, isEmpty),
+			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning}, isEmpty),
 		},
 	}
+	if s.boot.firmwareVersion == "" {
+		status.Ocpp.UnacceptedFirmwareVersion = s.config.History.unacceptedFirmwareVersion
+	}
 	s.fillDemand(status)
-	s.fillMeasurement(status.Ocpp)
+	s.fillMeasurement(now, status.Ocpp)
 	return status
 }
 

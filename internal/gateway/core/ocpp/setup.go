@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -54,12 +55,16 @@ func (s *Session) queueSetupCall(added *call) {
 }
 
 // tryOtherForm reports whether a refused grant gets another attempt (O11). The other forms
-// replace the guard, so they are only for a charger that has accepted no lease in this setup.
+// replace the guard, so they are only for a charger that has accepted no guard in this setup.
 func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 	u := &s.setup
-	switch {
-	case !grant.Ocpp.IsSetup || !s.grants.highest.Ocpp.IsSetup || u.hasLease:
+	if !grant.Ocpp.IsSetup || !s.grants.highest.Ocpp.IsSetup || u.hasGuard {
 		return false
+	}
+	if u.hasLease && u.formIndex == 0 {
+		s.resetSetup()
+	}
+	switch {
 	case !u.hasClearedLeaseLevel && !isUnsupported(reply):
 		// Some models reject a profile for a level that a foreign one holds.
 		u.hasClearedLeaseLevel = true
@@ -121,7 +126,7 @@ func (s *Session) stepSetup(now time.Time) {
 func (s *Session) readHighestLevel() {
 	s.queueSetupCall(s.newSettingRead(stackLevelSetting, func(now time.Time, value string, reply Frame) {
 		highestLevel, err := strconv.ParseUint(value, 10, 32)
-		finishSetup := func(now time.Time) {
+		clearLevels := func(now time.Time) {
 			if err != nil || highestLevel > maxStackLevel {
 				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(stackLevelSetting, value, reply))
 			} else {
@@ -133,9 +138,9 @@ func (s *Session) readHighestLevel() {
 			s.setup.formIndex, s.grants.unsent, s.isStatusDue = 1, s.grants.highest, true
 			s.setup.failure = "it has only stack level 0, and so no guard"
 		case s.setup.hasGuard:
-			finishSetup(now)
+			clearLevels(now)
 		default:
-			s.writeGuard(true, finishSetup)
+			s.writeGuard(true, clearLevels)
 		}
 	}))
 }
@@ -192,10 +197,26 @@ func (s *Session) listForeignProfiles(highestLevel int32) []clearCriteria {
 
 func (s *Session) clearAll(remaining []clearCriteria) {
 	if len(remaining) == 0 {
-		s.setup.isDone, s.setup.failure, s.isStatusDue = true, "", true
+		s.finishSetup()
 		return
 	}
 	s.queueClear(remaining[0], func() { s.clearAll(remaining[1:]) })
+}
+
+// finishSetup asks for the number of connectors, which a charger without TriggerMessage reports
+// only after a boot. OCPP 2.0.1 has no such setting.
+func (s *Session) finishSetup() {
+	recordDone := func(_ time.Time, value string, _ Frame) {
+		s.station.configuredOutletCount = min(text(value).parseID(), topology.MaxConnectorCount+1)
+		s.setup.isDone, s.setup.failure = true, ""
+		s.clock.schedule.amps, s.clock.schedule.watts = nil, nil // That limit may be of a foreign profile.
+		s.isStatusDue = true
+	}
+	if s.config.Version == Version16 {
+		s.queueSetupCall(s.newSettingRead(setting{key: "NumberOfConnectors"}, recordDone))
+	} else {
+		recordDone(time.Time{}, "", Frame{})
+	}
 }
 
 func (s *Session) newClearCall(criteria clearCriteria) *call {

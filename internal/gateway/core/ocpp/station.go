@@ -26,6 +26,10 @@ type station struct {
 	// outlets is indexed by the connector id of OCPP 1.6 or the EVSE id of 2.0.1.
 	// Index 0 is the whole station, which has a meter but no vehicle.
 	outlets []outlet
+	// configuredOutletCount is the charger's NumberOfConnectors, or 0.
+	configuredOutletCount int32
+	// mayHaveStopped is that of the handover.
+	mayHaveStopped bool
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
@@ -45,6 +49,12 @@ type outlet struct {
 	// isVacant is set while the latest status shows no usable vehicle, and vacantAt is its time.
 	isVacant bool
 	vacantAt time.Time
+	// stopCount counts the stops since transactions were last admitted.
+	stopCount int
+	// isDisabled is set from the decision to make the outlet inoperative until it is operative
+	// again. isInoperative is set once the charger has answered that call.
+	isDisabled, isInoperative bool
+	availabilityDueAt         time.Time
 	// previousEnergyWh is the energy of the last session.
 	previousEnergyWh float64
 	transaction      transaction
@@ -116,7 +126,7 @@ var observers = map[string]func(*Session, time.Time, *report){
 
 // handleCall processes a CALL of the charger, and reports whether it is a billing message from its queue.
 func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) {
-	added := &request{frame: frame, replyID: frame.ID, receivedAt: now}
+	added := newRequest(now, frame)
 	if observe := observers[frame.Action]; observe != nil {
 		decoded := s.decodeReport(now, frame)
 		added.isBilling = decoded.TransactionID != nil || strings.Contains(frame.Action, "Transaction")
@@ -184,7 +194,7 @@ func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, 
 		o.isVacant = false
 	}
 	switch {
-	case o.transaction.isRunning && o.demand > demandNone && (o.occupiedMask != 0 || !wasOccupied):
+	case o.transaction.state == transactionRunning && o.demand > demandNone && (o.occupiedMask != 0 || !wasOccupied):
 		// The transaction's chargingState says more, and may be of another connector.
 	case o.occupiedMask == 0:
 		o.vacate(occurredAt, status)
@@ -238,7 +248,7 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 	if o.demand == demandUnknown && values.TransactionID != nil && !values.isQueued {
 		o.recordState(now, "Charging")
 	}
-	if o.meter.recordValues(now, &values.MeterValues, &s.clock); o.transaction.isRunning {
+	if o.meter.recordValues(now, &values.MeterValues, &s.clock); o.transaction.state == transactionRunning {
 		o.transaction.id = cmp.Or(o.transaction.id, copyValue(values.TransactionID))
 	}
 }
@@ -298,9 +308,12 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 		// With the last session's energy, a vehicle that may not exist is paused before a real one.
 		extension.Demand, energyWh = demandMaximum, cmp.Or(energyWh, previousEnergyWh)
 	}
-	extension.ConnectorCount, status.SessionEnergyWh = s.GetConnectorCount(), int64(min(energyWh, math.MaxInt32))
+	extension.ConnectorCount, status.SessionEnergyWh = s.getConnectorCount(), int64(min(energyWh, math.MaxInt32))
 	// The idle connector that reports first must not pause the other's vehicle.
 	if encoding := s.grants.encoding; extension.Demand != demandMaximum && (encoding == nil || reportedCount < encoding.ConnectorCount) {
 		extension.Demand = demandUnknown
+	}
+	if extension.Handover != nil {
+		extension.Handover.MayHaveStopped = s.admission.refusesSessions || s.station.mayHaveStopped && reportedCount < s.grants.encoding.ConnectorCount
 	}
 }

@@ -27,16 +27,27 @@ const (
 	remoteStartID = 2_000_000_000
 )
 
+// transactionState changes only in this file and in the handover.
+type transactionState int
+
+const (
+	transactionUnknown transactionState = iota
+	transactionRunning
+	// transactionEnded was ended by the driver, the vehicle or the CSMS.
+	transactionEnded
+	// transactionInterrupted was ended by a limit, and is restarted once it has current again.
+	transactionInterrupted
+)
+
 // transaction is that of an outlet's present vehicle.
 type transaction struct {
 	// id and idToken are JSON, or empty if they are unknown.
 	id, idToken string
-	isRunning   bool
+	state       transactionState
 	startedAt   time.Time
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 
-	// endReason is empty until it has ended.
 	endReason text
 	endedAt   time.Time
 	// isVetoed is set once the CSMS has refused or ended it.
@@ -46,8 +57,6 @@ type transaction struct {
 	mayBeReplaced, isFinishing bool
 	// isEndUnseen is set if endReason is a guess.
 	isEndUnseen bool
-	// isInterrupted is set if a limit has ended it, and not the driver or the vehicle.
-	isInterrupted bool
 	// earlierEnergyWh is what the vehicle had before its interruptions. Without it, a paused
 	// vehicle would pass for an arrival and have the next one paused in turn.
 	earlierEnergyWh float64
@@ -76,8 +85,8 @@ func (t *transaction) getResumeToken() string {
 }
 
 func (t *transaction) markRunning(now time.Time) {
-	if !t.isRunning {
-		*t = transaction{idToken: t.idToken, earlierEnergyWh: t.earlierEnergyWh, isRunning: true, startedAt: now}
+	if t.state != transactionRunning {
+		*t = transaction{idToken: t.idToken, earlierEnergyWh: t.earlierEnergyWh, state: transactionRunning, startedAt: now}
 	}
 }
 
@@ -85,10 +94,10 @@ func (s *Session) observeStart(now time.Time, start *report) {
 	s.station.startingOutletID = -1
 	if o := s.station.getOutlet(start.ConnectorID.parseID()); o != nil && !o.isOutdated(start) {
 		registerWh, _ := start.MeterStart.parseNumber()
-		if o.meter.startSession(registerWh); o.demand == demandUnknown {
-			o.recordEventDemand(start, demandMaximum)
+		if o.meter.startSession(registerWh); o.demand <= demandNone && !start.isQueued {
+			o.setDemand(demandMaximum)
 		}
-		o.transaction.isRunning = false
+		o.transaction.state = transactionEnded
 		o.transaction.markRunning(now)
 		o.transaction.idToken, s.station.startingOutletID = copyValue(start.IDTag), start.ConnectorID.parseID()
 	}
@@ -109,8 +118,8 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	switch state := event.TransactionInfo.ChargingState; {
 	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
 		// With TxStopPoint=EVConnected, a stopped transaction lasts until the vehicle leaves.
-		*t = transaction{idToken: t.idToken, isInterrupted: true}
-	case !t.isInterrupted || event.EventType == "Started" || state == "Charging":
+		*t = transaction{idToken: t.idToken, state: transactionInterrupted}
+	case t.state != transactionInterrupted || event.EventType == "Started" || state == "Charging":
 		t.markRunning(now)
 	}
 	t.id, t.idToken = copyValue(event.TransactionInfo.TransactionID), cmp.Or(copyValue(event.IDToken), t.idToken)
@@ -158,7 +167,7 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 // corrects that, but may wait in the charger for a whole outage of the CSMS.
 func (s *Session) recordFinishing(now time.Time, o *outlet) {
 	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now}
-	if o.isVacant, t.isFinishing = false, true; t.isRunning {
+	if o.isVacant, t.isFinishing = false, true; t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
 		if now.Sub(t.stopSentAt) <= maxStopDelay {
 			end.Reason = "Remote"
 		} else if o.demand <= demandNone && t.startedAt.IsZero() {
@@ -172,9 +181,9 @@ func (s *Session) recordFinishing(now time.Time, o *outlet) {
 
 func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
 	t := &o.transaction
-	t.isRunning, t.endReason, t.endedAt = false, end.getStopReason(), end.occurredAt
+	t.endReason, t.endedAt = end.getStopReason(), end.occurredAt
 	t.idToken, t.mayBeReplaced = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken)), t.mayBeReplaced || now.Sub(t.endedAt) > minReplacementTime
-	if s.judgeEnd(o); t.isInterrupted {
+	if s.judgeEnd(o); t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()
 		o.meter = meter{}
 	}
@@ -185,7 +194,11 @@ func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
 }
 
 func (s *Session) judgeEnd(o *outlet) {
-	o.transaction.isInterrupted = !o.isVacant && !o.transaction.isVetoed && s.isEndedByLimit(&o.transaction)
+	t := &o.transaction
+	t.state = transactionEnded
+	if !o.isVacant && !t.isVetoed && s.isEndedByLimit(t) {
+		t.state = transactionInterrupted
+	}
 }
 
 // getStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
@@ -223,23 +236,27 @@ func (s *Session) vetoResume(request Frame) {
 	for id := range s.station.outlets {
 		t := &s.station.outlets[id].transaction
 		if (outletID <= 0 || int(outletID) == id) && (transactionID == "" || t.id == "" || t.id == transactionID) {
-			t.isInterrupted, t.isVetoed, s.isStatusDue = false, true, true
+			t.isVetoed, s.isStatusDue = true, true
+			if t.state == transactionInterrupted {
+				t.state = transactionEnded
+			}
 		}
 	}
 }
 
 // awaitsResume reports whether the outlet needs current although it has no transaction.
 func (o *outlet) awaitsResume() bool {
-	return o.transaction.isInterrupted && !o.isVacant && o.transaction.resumeCount <= maxResumeCount
+	return o.transaction.state == transactionInterrupted && !o.isVacant && o.transaction.resumeCount <= maxResumeCount
 }
 
 // stepTransactions stops the transactions that do not fit, and resumes those that have current again.
 func (s *Session) stepTransactions(now time.Time) {
 	for id := 1; id < len(s.station.outlets); id++ {
 		o := &s.station.outlets[id]
+		s.updateAvailability(now, id)
 		switch t := &o.transaction; {
-		case t.isRunning && s.admission.refusesSessions:
-			s.stopTransaction(now, t)
+		case t.state == transactionRunning && s.admission.refusesSessions:
+			s.stopTransaction(now, o)
 		case !o.awaitsResume():
 		case s.admission.refusesSessions || s.grants.refusal == nil && s.grants.isPaused(now):
 			t.resumeAt, t.resumeCount = time.Time{}, 0

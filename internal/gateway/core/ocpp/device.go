@@ -1,0 +1,60 @@
+package ocpp
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// crashTimeout is the time after a call within which the end of the connection is blamed on that call.
+	crashTimeout = time.Second
+	// maxReadingCrashCount such connections in a row stop the readings.
+	maxReadingCrashCount = 2
+)
+
+// DeviceHistory is what a gateway keeps in memory from a device's last connection. Unlike the
+// handover it needs no controller, and is known before the first grant. It is only a hint,
+// because the device may have used another gateway since.
+type DeviceHistory struct {
+	// connectorCount and unacceptedFirmwareVersion may not have reached an owner (O9).
+	connectorCount            int32
+	unacceptedFirmwareVersion string
+	refusesSessions           bool
+	// forbidsOverlap is set for a charger that disconnects if it gets a call before it has answered the last.
+	forbidsOverlap bool
+	// readingCrashCount counts the connections in a row that have ended at GetCompositeSchedule.
+	readingCrashCount int
+	// closeWarning says why the gateway closed the connection, if a message was the cause.
+	closeWarning string
+}
+
+// GetDeviceHistory returns Config.History for the next connection. This one has ended at now.
+func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
+	history := s.config.History
+	history.refusesSessions, history.closeWarning = s.admission.refusesSessions, s.closeWarning
+	if count := s.getConnectorCount(); count > 1 {
+		history.connectorCount = count
+	}
+	if s.boot.awaitsOwner {
+		history.unacceptedFirmwareVersion = s.boot.firmwareVersion
+	} else if s.grants.highest != nil {
+		history.unacceptedFirmwareVersion = ""
+	}
+	latest := cmp.Or(s.calls.latest, &call{})
+	switch {
+	case now.Sub(latest.sentAt) > crashTimeout:
+		history.readingCrashCount = 0
+	case latest.kind == readingCall && !s.clock.hasReplied:
+		history.readingCrashCount++
+	case slices.Contains(s.calls.unanswered, latest.overtaken):
+		history.forbidsOverlap = true
+	}
+	history.forbidsOverlap = history.forbidsOverlap && !s.clock.ignoresReadings
+	return history
+}
+
+// getConnectorCount returns the highest connector that the device has reported.
+func (s *Session) getConnectorCount() int32 {
+	return max(s.config.History.connectorCount, s.station.configuredOutletCount, int32(len(s.station.outlets)-1))
+}
