@@ -146,7 +146,7 @@ type OcppGrant struct {
 	Handover *OcppHandover `protobuf:"bytes,6,opt,name=handover,proto3" json:"handover,omitempty"`
 	// The charger follows no limit, and there is no room for what it may draw (O11).
 	// This may change in a repetition of the grant.
-	RefusesSessions bool `protobuf:"varint,7,opt,name=refuses_sessions,json=refusesSessions,proto3" json:"refuses_sessions,omitempty"`
+	RefusesTransactions bool `protobuf:"varint,7,opt,name=refuses_transactions,json=refusesTransactions,proto3" json:"refuses_transactions,omitempty"`
 	// The gateway calls GetCompositeSchedule once the grant is accepted.
 	NeedsReading bool `protobuf:"varint,8,opt,name=needs_reading,json=needsReading,proto3" json:"needs_reading,omitempty"`
 	// It then also writes the guard, which the charger may have lost.
@@ -227,9 +227,9 @@ func (x *OcppGrant) GetHandover() *OcppHandover {
 	return nil
 }
 
-func (x *OcppGrant) GetRefusesSessions() bool {
+func (x *OcppGrant) GetRefusesTransactions() bool {
 	if x != nil {
-		return x.RefusesSessions
+		return x.RefusesTransactions
 	}
 	return false
 }
@@ -442,7 +442,7 @@ type OcppStatus struct {
 	IsMeasurementLowerBound bool         `protobuf:"varint,22,opt,name=is_measurement_lower_bound,json=isMeasurementLowerBound,proto3" json:"is_measurement_lower_bound,omitempty"`
 	Activity                OcppActivity `protobuf:"varint,23,opt,name=activity,proto3,enum=ampgrant.charger.v1.OcppActivity" json:"activity,omitempty"`
 	// That of the latest grant.
-	RefusesSessions bool `protobuf:"varint,24,opt,name=refuses_sessions,json=refusesSessions,proto3" json:"refuses_sessions,omitempty"`
+	RefusesTransactions bool `protobuf:"varint,24,opt,name=refuses_transactions,json=refusesTransactions,proto3" json:"refuses_transactions,omitempty"`
 	// Not set before the first grant, which brings that of earlier connections.
 	Handover *OcppHandover `protobuf:"bytes,25,opt,name=handover,proto3" json:"handover,omitempty"`
 	// Sentences without their subject, the charger.
@@ -647,9 +647,9 @@ func (x *OcppStatus) GetActivity() OcppActivity {
 	return OcppActivity_OCPP_ACTIVITY_IDLE
 }
 
-func (x *OcppStatus) GetRefusesSessions() bool {
+func (x *OcppStatus) GetRefusesTransactions() bool {
 	if x != nil {
-		return x.RefusesSessions
+		return x.RefusesTransactions
 	}
 	return false
 }
@@ -877,36 +877,36 @@ func (x *OcppTransaction) GetMayBeReplaced() bool {
 	return false
 }
 
-// OcppMemory is what the store keeps of a device, so that neither a reconnect nor a
+// OcppDeviceState is what the store keeps of a device, so that neither a reconnect nor a
 // takeover restores its trust (O9).
-type OcppMemory struct {
+type OcppDeviceState struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FirmwareVersion string                 `protobuf:"bytes,1,opt,name=firmware_version,json=firmwareVersion,proto3" json:"firmware_version,omitempty"`
 	// The newest connection that has reported another version than the trusted one.
 	UntrustedFirmwareConnectionId uint64 `protobuf:"varint,2,opt,name=untrusted_firmware_connection_id,json=untrustedFirmwareConnectionId,proto3" json:"untrusted_firmware_connection_id,omitempty"`
 	ConnectorCount                int32  `protobuf:"varint,3,opt,name=connector_count,json=connectorCount,proto3" json:"connector_count,omitempty"`
 	// This is why the record has is_overdrawing.
-	HasLostProfiles bool          `protobuf:"varint,4,opt,name=has_lost_profiles,json=hasLostProfiles,proto3" json:"has_lost_profiles,omitempty"`
-	Handover        *OcppHandover `protobuf:"bytes,5,opt,name=handover,proto3" json:"handover,omitempty"`
-	RefusesSessions bool          `protobuf:"varint,6,opt,name=refuses_sessions,json=refusesSessions,proto3" json:"refuses_sessions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	HasLostProfiles     bool          `protobuf:"varint,4,opt,name=has_lost_profiles,json=hasLostProfiles,proto3" json:"has_lost_profiles,omitempty"`
+	Handover            *OcppHandover `protobuf:"bytes,5,opt,name=handover,proto3" json:"handover,omitempty"`
+	RefusesTransactions bool          `protobuf:"varint,6,opt,name=refuses_transactions,json=refusesTransactions,proto3" json:"refuses_transactions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
-func (x *OcppMemory) Reset() {
-	*x = OcppMemory{}
+func (x *OcppDeviceState) Reset() {
+	*x = OcppDeviceState{}
 	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OcppMemory) String() string {
+func (x *OcppDeviceState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OcppMemory) ProtoMessage() {}
+func (*OcppDeviceState) ProtoMessage() {}
 
-func (x *OcppMemory) ProtoReflect() protoreflect.Message {
+func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
 	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -918,49 +918,49 @@ func (x *OcppMemory) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OcppMemory.ProtoReflect.Descriptor instead.
-func (*OcppMemory) Descriptor() ([]byte, []int) {
+// Deprecated: Use OcppDeviceState.ProtoReflect.Descriptor instead.
+func (*OcppDeviceState) Descriptor() ([]byte, []int) {
 	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *OcppMemory) GetFirmwareVersion() string {
+func (x *OcppDeviceState) GetFirmwareVersion() string {
 	if x != nil {
 		return x.FirmwareVersion
 	}
 	return ""
 }
 
-func (x *OcppMemory) GetUntrustedFirmwareConnectionId() uint64 {
+func (x *OcppDeviceState) GetUntrustedFirmwareConnectionId() uint64 {
 	if x != nil {
 		return x.UntrustedFirmwareConnectionId
 	}
 	return 0
 }
 
-func (x *OcppMemory) GetConnectorCount() int32 {
+func (x *OcppDeviceState) GetConnectorCount() int32 {
 	if x != nil {
 		return x.ConnectorCount
 	}
 	return 0
 }
 
-func (x *OcppMemory) GetHasLostProfiles() bool {
+func (x *OcppDeviceState) GetHasLostProfiles() bool {
 	if x != nil {
 		return x.HasLostProfiles
 	}
 	return false
 }
 
-func (x *OcppMemory) GetHandover() *OcppHandover {
+func (x *OcppDeviceState) GetHandover() *OcppHandover {
 	if x != nil {
 		return x.Handover
 	}
 	return nil
 }
 
-func (x *OcppMemory) GetRefusesSessions() bool {
+func (x *OcppDeviceState) GetRefusesTransactions() bool {
 	if x != nil {
-		return x.RefusesSessions
+		return x.RefusesTransactions
 	}
 	return false
 }
@@ -1039,15 +1039,15 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\x81\x03\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\x89\x03\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
 	"\bis_setup\x18\x03 \x01(\bR\aisSetup\x12%\n" +
 	"\x0eaccepted_epoch\x18\x04 \x01(\x04R\racceptedEpoch\x12+\n" +
 	"\x11accepted_sequence\x18\x05 \x01(\x04R\x10acceptedSequence\x12=\n" +
-	"\bhandover\x18\x06 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12)\n" +
-	"\x10refuses_sessions\x18\a \x01(\bR\x0frefusesSessions\x12#\n" +
+	"\bhandover\x18\x06 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x121\n" +
+	"\x14refuses_transactions\x18\a \x01(\bR\x13refusesTransactions\x12#\n" +
 	"\rneeds_reading\x18\b \x01(\bR\fneedsReading\x12\x1f\n" +
 	"\vneeds_guard\x18\t \x01(\bR\n" +
 	"needsGuard\"?\n" +
@@ -1061,7 +1061,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\x96\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\x9e\n" +
 	"\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
@@ -1091,8 +1091,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0eis_clock_stuck\x18\x14 \x01(\bR\fisClockStuck\x12#\n" +
 	"\rsetup_failure\x18\x15 \x01(\tR\fsetupFailure\x12;\n" +
 	"\x1ais_measurement_lower_bound\x18\x16 \x01(\bR\x17isMeasurementLowerBound\x12=\n" +
-	"\bactivity\x18\x17 \x01(\x0e2!.ampgrant.charger.v1.OcppActivityR\bactivity\x12)\n" +
-	"\x10refuses_sessions\x18\x18 \x01(\bR\x0frefusesSessions\x12=\n" +
+	"\bactivity\x18\x17 \x01(\x0e2!.ampgrant.charger.v1.OcppActivityR\bactivity\x121\n" +
+	"\x14refuses_transactions\x18\x18 \x01(\bR\x13refusesTransactions\x12=\n" +
 	"\bhandover\x18\x19 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12\x16\n" +
 	"\x06faults\x18\x1a \x03(\tR\x06faults\x12\x1a\n" +
 	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12$\n" +
@@ -1118,15 +1118,14 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
-	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\"\xbf\x02\n" +
-	"\n" +
-	"OcppMemory\x12)\n" +
+	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\"\xcc\x02\n" +
+	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
 	"\x0fconnector_count\x18\x03 \x01(\x05R\x0econnectorCount\x12*\n" +
 	"\x11has_lost_profiles\x18\x04 \x01(\bR\x0fhasLostProfiles\x12=\n" +
-	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12)\n" +
-	"\x10refuses_sessions\x18\x06 \x01(\bR\x0frefusesSessions\"\x88\x01\n" +
+	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x121\n" +
+	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
@@ -1166,7 +1165,7 @@ var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(*OcppStatus)(nil),         // 5: ampgrant.charger.v1.OcppStatus
 	(*OcppHandover)(nil),       // 6: ampgrant.charger.v1.OcppHandover
 	(*OcppTransaction)(nil),    // 7: ampgrant.charger.v1.OcppTransaction
-	(*OcppMemory)(nil),         // 8: ampgrant.charger.v1.OcppMemory
+	(*OcppDeviceState)(nil),    // 8: ampgrant.charger.v1.OcppDeviceState
 	(*OcppRefusal)(nil),        // 9: ampgrant.charger.v1.OcppRefusal
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
@@ -1178,7 +1177,7 @@ var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
 	6, // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	7, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
 	7, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
-	6, // 8: ampgrant.charger.v1.OcppMemory.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	6, // 8: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
 	9, // [9:9] is the sub-list for extension type_name

@@ -30,7 +30,7 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.AcceptedEpoch = m.AcceptedEpoch
 	r.AcceptedSequence = m.AcceptedSequence
 	r.Handover = m.Handover.CloneVT()
-	r.RefusesSessions = m.RefusesSessions
+	r.RefusesTransactions = m.RefusesTransactions
 	r.NeedsReading = m.NeedsReading
 	r.NeedsGuard = m.NeedsGuard
 	if len(m.unknownFields) > 0 {
@@ -109,7 +109,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.SetupFailure = m.SetupFailure
 	r.IsMeasurementLowerBound = m.IsMeasurementLowerBound
 	r.Activity = m.Activity
-	r.RefusesSessions = m.RefusesSessions
+	r.RefusesTransactions = m.RefusesTransactions
 	r.Handover = m.Handover.CloneVT()
 	r.HasLostGuard = m.HasLostGuard
 	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
@@ -215,17 +215,17 @@ func (m *OcppTransaction) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *OcppMemory) CloneVT() *OcppMemory {
+func (m *OcppDeviceState) CloneVT() *OcppDeviceState {
 	if m == nil {
-		return (*OcppMemory)(nil)
+		return (*OcppDeviceState)(nil)
 	}
-	r := new(OcppMemory)
+	r := new(OcppDeviceState)
 	r.FirmwareVersion = m.FirmwareVersion
 	r.UntrustedFirmwareConnectionId = m.UntrustedFirmwareConnectionId
 	r.ConnectorCount = m.ConnectorCount
 	r.HasLostProfiles = m.HasLostProfiles
 	r.Handover = m.Handover.CloneVT()
-	r.RefusesSessions = m.RefusesSessions
+	r.RefusesTransactions = m.RefusesTransactions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -233,7 +233,7 @@ func (m *OcppMemory) CloneVT() *OcppMemory {
 	return r
 }
 
-func (m *OcppMemory) CloneMessageVT() proto.Message {
+func (m *OcppDeviceState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -281,7 +281,7 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 	if !this.Handover.EqualVT(that.Handover) {
 		return false
 	}
-	if this.RefusesSessions != that.RefusesSessions {
+	if this.RefusesTransactions != that.RefusesTransactions {
 		return false
 	}
 	if this.NeedsReading != that.NeedsReading {
@@ -431,7 +431,7 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 	if this.Activity != that.Activity {
 		return false
 	}
-	if this.RefusesSessions != that.RefusesSessions {
+	if this.RefusesTransactions != that.RefusesTransactions {
 		return false
 	}
 	if !this.Handover.EqualVT(that.Handover) {
@@ -582,7 +582,7 @@ func (this *OcppTransaction) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *OcppMemory) EqualVT(that *OcppMemory) bool {
+func (this *OcppDeviceState) EqualVT(that *OcppDeviceState) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -603,14 +603,14 @@ func (this *OcppMemory) EqualVT(that *OcppMemory) bool {
 	if !this.Handover.EqualVT(that.Handover) {
 		return false
 	}
-	if this.RefusesSessions != that.RefusesSessions {
+	if this.RefusesTransactions != that.RefusesTransactions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *OcppMemory) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*OcppMemory)
+func (this *OcppDeviceState) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OcppDeviceState)
 	if !ok {
 		return false
 	}
@@ -694,9 +694,9 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.RefusesSessions {
+	if m.RefusesTransactions {
 		i--
-		if m.RefusesSessions {
+		if m.RefusesTransactions {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -950,9 +950,9 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
-	if m.RefusesSessions {
+	if m.RefusesTransactions {
 		i--
-		if m.RefusesSessions {
+		if m.RefusesTransactions {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1338,7 +1338,7 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *OcppMemory) MarshalVT() (dAtA []byte, err error) {
+func (m *OcppDeviceState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1351,12 +1351,12 @@ func (m *OcppMemory) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *OcppMemory) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OcppDeviceState) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *OcppMemory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OcppDeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1368,9 +1368,9 @@ func (m *OcppMemory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RefusesSessions {
+	if m.RefusesTransactions {
 		i--
-		if m.RefusesSessions {
+		if m.RefusesTransactions {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1504,7 +1504,7 @@ func (m *OcppGrant) SizeVT() (n int) {
 		l = m.Handover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RefusesSessions {
+	if m.RefusesTransactions {
 		n += 2
 	}
 	if m.NeedsReading {
@@ -1641,7 +1641,7 @@ func (m *OcppStatus) SizeVT() (n int) {
 	if m.Activity != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Activity))
 	}
-	if m.RefusesSessions {
+	if m.RefusesTransactions {
 		n += 3
 	}
 	if m.Handover != nil {
@@ -1746,7 +1746,7 @@ func (m *OcppTransaction) SizeVT() (n int) {
 	return n
 }
 
-func (m *OcppMemory) SizeVT() (n int) {
+func (m *OcppDeviceState) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1769,7 +1769,7 @@ func (m *OcppMemory) SizeVT() (n int) {
 		l = m.Handover.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RefusesSessions {
+	if m.RefusesTransactions {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1979,7 +1979,7 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusesSessions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesTransactions", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1996,7 +1996,7 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RefusesSessions = bool(v != 0)
+			m.RefusesTransactions = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsReading", wireType)
@@ -2862,7 +2862,7 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 			}
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusesSessions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesTransactions", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2879,7 +2879,7 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RefusesSessions = bool(v != 0)
+			m.RefusesTransactions = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handover", wireType)
@@ -3546,7 +3546,7 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *OcppMemory) UnmarshalVT(dAtA []byte) error {
+func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3569,10 +3569,10 @@ func (m *OcppMemory) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: OcppMemory: wiretype end group for non-group")
+			return fmt.Errorf("proto: OcppDeviceState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OcppMemory: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OcppDeviceState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3703,7 +3703,7 @@ func (m *OcppMemory) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusesSessions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesTransactions", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3720,7 +3720,7 @@ func (m *OcppMemory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RefusesSessions = bool(v != 0)
+			m.RefusesTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,7 @@ const (
 	ocppGrantsFile    = "internal/controller/core/delivery/ocpp_grants.go"
 	ocppTrustFile     = "internal/controller/core/delivery/ocpp_trust.go"
 	sessionBootFile   = "internal/gateway/core/ocpp/boot.go"
-	ocppRationingFile = "internal/controller/core/delivery/ocpp_rationing.go"
+	ocppAdmissionFile = "internal/controller/core/delivery/ocpp_admission.go"
 	ocppStoreFile     = "internal/store/core/state/ocpp.go"
 	sessionGrantFile  = "internal/gateway/core/ocpp/grant.go"
 	sessionClockFile  = "internal/gateway/core/ocpp/clock.go"
@@ -36,7 +36,7 @@ var ocppMutations = []mutation{
 		{sessionBootFile, "reply.Payload = stampTime(now, isBoot, reply.Payload)", "if s.config.Proxy == nil {\nreply.Payload = stampTime(now, isBoot, reply.Payload)\n}"},
 	}},
 	{"O5 ceiling passes for the limit in force", []edit{
-		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.ration.freeAmps))", "limitAmps"},
+		{ocppGrantsFile, "a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps))", "limitAmps"},
 	}},
 	{"O5 limit on a dead connection passes for the one in force", []edit{
 		{ocppMachineFile, "o.accepted = nil", ""},
@@ -66,13 +66,13 @@ var ocppMutations = []mutation{
 		{sessionFilterFile, "payloads = fields.narrow(s.config.Version)", "payloads = append(payloads, request.Payload)"},
 	}},
 	{"O9 the store gets nothing of what a device has shown", []edit{
-		{ocppTrustFile, "o.depot.Authority.SetMemory(o.Index, encoded)", "_ = encoded"},
+		{ocppTrustFile, "o.depot.Authority.SetDeviceState(o.Index, encoded)", "_ = encoded"},
 	}},
 	{"O9 connectors count for one connection", []edit{
-		{ocppTrustFile, "return o.memory.ConnectorCount > model.Connectors", "return o.status.GetOcpp().GetConnectorCount() > model.Connectors"},
+		{ocppTrustFile, "return o.deviceState.ConnectorCount > model.Connectors", "return o.status.GetOcpp().GetConnectorCount() > model.Connectors"},
 	}},
 	{"O9 a boot is accepted before the store has its firmware", []edit{
-		{ocppTrustFile, " && o.depot.Authority.IsMemoryStored(o.Index)", ""},
+		{ocppTrustFile, " && o.depot.Authority.IsDeviceStateStored(o.Index)", ""},
 	}},
 	{"O9 a new guard restores trust after a loss of profiles", []edit{
 		{ocppTrustFile, "a.RecordOverdraw(now, o.Index)", ""},
@@ -81,19 +81,19 @@ var ocppMutations = []mutation{
 		{ocppMachineFile, "o.clockMissingAt = now", ""},
 	}},
 	{"O10 a grant waits for a clock reading", []edit{
-		{sessionClockFile, "if s.recordReading(now, r, compositeSchedule{}); ", "if "},
+		{sessionClockFile, "s.recordReading(now, r, compositeSchedule{})", ""},
 	}},
 	{"O11 a refused lease is tried in no other form, and no session is refused", []edit{
 		{sessionSetupFile, "case u.formIndex+1 < len(profileForms):", "case false:"},
-		admitEverySession,
+		admitEveryTransaction,
 	}},
 	{"O11 a charger without a guard rises before another has fallen", []edit{
-		{ocppRationingFile, "min(drawAmps+o.getLowest(headroom), ", "min("},
+		{ocppAdmissionFile, "min(drawAmps+o.getLowestHeadroom(headroom), ", "min("},
 	}},
-	{"O11 every session is admitted", []edit{admitEverySession}},
+	{"O11 every session is admitted", []edit{admitEveryTransaction}},
 	{"O11 an uncontrolled charger keeps its share beside one without a limit", []edit{
-		{ocppRationingFile, "\tr.lowerLimitable()", ""},
+		{ocppAdmissionFile, "\tr.lowerLimitable()", ""},
 	}},
 }
 
-var admitEverySession = edit{ocppRationingFile, "fits := fixedAmps == 0 ||", "fits := true ||"}
+var admitEveryTransaction = edit{ocppAdmissionFile, "fits := fixedAmps == 0 ||", "fits := true ||"}

@@ -649,8 +649,8 @@ type ChargerRecord struct {
 	RetiredDeviceIds [][]byte `protobuf:"bytes,10,rep,name=retired_device_ids,json=retiredDeviceIds,proto3" json:"retired_device_ids,omitempty"`
 	// The bound OCPP device holds the guard profile (O6).
 	IsConfigured bool `protobuf:"varint,20,opt,name=is_configured,json=isConfigured,proto3" json:"is_configured,omitempty"`
-	// An encoded OcppMemory of the bound device. In a DepotWrite, unset leaves it unchanged.
-	OcppMemory []byte `protobuf:"bytes,21,opt,name=ocpp_memory,json=ocppMemory,proto3,oneof" json:"ocpp_memory,omitempty"`
+	// An encoded OcppDeviceState of the bound device. In a DepotWrite, unset leaves it unchanged.
+	OcppDeviceState []byte `protobuf:"bytes,21,opt,name=ocpp_device_state,json=ocppDeviceState,proto3,oneof" json:"ocpp_device_state,omitempty"`
 	// Upper bounds of the exposure from the starts of scheduled caps on, in time order.
 	StepCeilings []*StepCeiling `protobuf:"bytes,11,rep,name=step_ceilings,json=stepCeilings,proto3" json:"step_ceilings,omitempty"`
 	// If not 0, the exposure is within fallback_ceiling_amps this long after the
@@ -779,9 +779,9 @@ func (x *ChargerRecord) GetIsConfigured() bool {
 	return false
 }
 
-func (x *ChargerRecord) GetOcppMemory() []byte {
+func (x *ChargerRecord) GetOcppDeviceState() []byte {
 	if x != nil {
-		return x.OcppMemory
+		return x.OcppDeviceState
 	}
 	return nil
 }
@@ -1152,7 +1152,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xc2\x06\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xd3\x06\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1168,9 +1168,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\tdevice_id\x18\t \x01(\fR\bdeviceId\x12,\n" +
 	"\x12retired_device_ids\x18\n" +
 	" \x03(\fR\x10retiredDeviceIds\x12#\n" +
-	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\x12$\n" +
-	"\vocpp_memory\x18\x15 \x01(\fH\x00R\n" +
-	"ocppMemory\x88\x01\x01\x12B\n" +
+	"\ris_configured\x18\x14 \x01(\bR\fisConfigured\x12/\n" +
+	"\x11ocpp_device_state\x18\x15 \x01(\fH\x00R\x0focppDeviceState\x88\x01\x01\x12B\n" +
 	"\rstep_ceilings\x18\v \x03(\v2\x1d.ampgrant.wire.v1.StepCeilingR\fstepCeilings\x12\x17\n" +
 	"\ahold_ms\x18\f \x01(\rR\x06holdMs\x12%\n" +
 	"\x0eis_overdrawing\x18\r \x01(\bR\risOverdrawing\x127\n" +
@@ -1180,8 +1179,8 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMs\x12\x1f\n" +
 	"\vis_estimate\x18\x11 \x01(\bR\n" +
 	"isEstimate\x125\n" +
-	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicrosB\x0e\n" +
-	"\f_ocpp_memory\"y\n" +
+	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicrosB\x14\n" +
+	"\x12_ocpp_device_state\"y\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +

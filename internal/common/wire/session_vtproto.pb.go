@@ -261,10 +261,10 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 		}
 		r.RetiredDeviceIds = tmpContainer
 	}
-	if rhs := m.OcppMemory; rhs != nil {
+	if rhs := m.OcppDeviceState; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.OcppMemory = tmpBytes
+		r.OcppDeviceState = tmpBytes
 	}
 	if rhs := m.StepCeilings; rhs != nil {
 		tmpContainer := make([]*StepCeiling, len(rhs))
@@ -816,7 +816,7 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 	if this.IsConfigured != that.IsConfigured {
 		return false
 	}
-	if p, q := this.OcppMemory, that.OcppMemory; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+	if p, q := this.OcppDeviceState, that.OcppDeviceState; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1562,10 +1562,10 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OcppMemory != nil {
-		i -= len(m.OcppMemory)
-		copy(dAtA[i:], m.OcppMemory)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OcppMemory)))
+	if m.OcppDeviceState != nil {
+		i -= len(m.OcppDeviceState)
+		copy(dAtA[i:], m.OcppDeviceState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OcppDeviceState)))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2257,8 +2257,8 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	if m.IsConfigured {
 		n += 3
 	}
-	if m.OcppMemory != nil {
-		l = len(m.OcppMemory)
+	if m.OcppDeviceState != nil {
+		l = len(m.OcppDeviceState)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4252,7 +4252,7 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 			m.IsConfigured = bool(v != 0)
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OcppMemory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OcppDeviceState", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -4279,9 +4279,9 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OcppMemory = append(m.OcppMemory[:0], dAtA[iNdEx:postIndex]...)
-			if m.OcppMemory == nil {
-				m.OcppMemory = []byte{}
+			m.OcppDeviceState = append(m.OcppDeviceState[:0], dAtA[iNdEx:postIndex]...)
+			if m.OcppDeviceState == nil {
+				m.OcppDeviceState = []byte{}
 			}
 			iNdEx = postIndex
 		default:

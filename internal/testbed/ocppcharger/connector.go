@@ -38,7 +38,8 @@ func (c *Charger) SetVehicle(index int, vehicle Vehicle) {
 	o := &c.connectors[index]
 	o.vehicle = vehicle
 	if !vehicle.isPlugged() || vehicle.SessionEnergyWh < o.reported.SessionEnergyWh {
-		if o.hasLeft, o.stopReason = o.reported.isPlugged(), ""; !o.hasLeft {
+		o.hasLeft, o.stopReason = o.reported.isPlugged(), ""
+		if !o.hasLeft {
 			o.startWh, o.endedWh = o.startWh+o.endedWh, 0
 		}
 	}
@@ -78,7 +79,8 @@ func (c *Charger) reportVehicle(now time.Time, index int) {
 		// The status goes first, because it frees the vehicle's current.
 		c.reportStatus(index, timestamp)
 		c.reportEnd(index, timestamp)
-		if o.endedWh = o.reported.SessionEnergyWh; o.hasLeft {
+		o.endedWh = o.reported.SessionEnergyWh
+		if o.hasLeft {
 			o.startWh, o.endedWh = o.startWh+o.reported.SessionEnergyWh, 0
 		}
 		o.reported, o.hasLeft = Vehicle{}, false
@@ -89,7 +91,8 @@ func (c *Charger) reportVehicle(now time.Time, index int) {
 		o.sampleAt = time.Time{}
 	} else if isSampleDue || hasChanged {
 		c.reportTransaction(index, timestamp)
-		if o.reported, o.sampleAt = o.vehicle, (time.Time{}); c.Config.MeterPeriod > 0 {
+		o.reported, o.sampleAt = o.vehicle, (time.Time{})
+		if c.Config.MeterPeriod > 0 {
 			o.sampleAt = now.Add(c.Config.MeterPeriod)
 		}
 	}

@@ -61,7 +61,9 @@ func (c *Charger) Disconnect() {
 		}
 	}
 	l.queue = slices.DeleteFunc(l.queue, func(queued call) bool { return !queued.isBilling })
-	l.isConnected, l.sentAt, c.outbox = false, time.Time{}, nil
+	l.isConnected = false
+	l.sentAt = time.Time{}
+	c.outbox = nil
 }
 
 // GetConnectionID returns the gateway's name for the latest connection, or 0.
@@ -112,7 +114,8 @@ func (c *Charger) sendNextCall(now time.Time) time.Time {
 func (l *link) failCall(now time.Time) {
 	failed := &l.queue[0]
 	failed.failureCount++
-	if l.sentAt = (time.Time{}); failed.isBilling && failed.failureCount < l.maxAttemptCount {
+	l.sentAt = time.Time{}
+	if failed.isBilling && failed.failureCount < l.maxAttemptCount {
 		l.retryAt = now.Add(time.Duration(failed.failureCount*l.retrySeconds) * time.Second)
 	} else {
 		l.queue = l.queue[1:]
@@ -146,7 +149,9 @@ func (c *Charger) handleReply(now time.Time, reply ocpp.Frame) error {
 		return fmt.Errorf("reply to %s: %w", answered.action, err)
 	}
 	if !result.CurrentTime.IsZero() && (!c.clock.isSet || !c.HasQuirk(StuckClock)) {
-		c.clock.isSet, c.clock.reading, c.clock.readAt = true, result.CurrentTime, now
+		c.clock.isSet = true
+		c.clock.reading = result.CurrentTime
+		c.clock.readAt = now
 	}
 	if answered.action == "BootNotification" {
 		l.isAccepted, l.bootAt = result.Status == "Accepted", now.Add(bootRetryDelay)

@@ -51,7 +51,7 @@ type Charger struct {
 
 func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, hasReadings bool) {
 	r := decodeRecord(now, stored)
-	c.written, c.usable, c.grantedAmps, c.memory = r, r.ceiling, r.ceiling.LimitAmps, stored.OcppMemory
+	c.written, c.usable, c.grantedAmps, c.deviceState = r, r.ceiling, r.ceiling.LimitAmps, stored.OcppDeviceState
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps

@@ -15,10 +15,10 @@ import (
 type ocppState struct {
 	// lacksClock is set while grants are anchored at the gateway's time alone (O10).
 	lacksClock bool
-	// memory is never modified. memoryWriteNumber is that of the first write with it,
+	// deviceState is never modified. deviceStateWriteNumber is that of the first write with it,
 	// until the store has it, and otherwise 0.
-	memory            []byte
-	memoryWriteNumber uint64
+	deviceState            []byte
+	deviceStateWriteNumber uint64
 }
 
 // KeepsLimit reports whether the charger counts at its limit until it accepts another,
@@ -44,23 +44,23 @@ func (c *Charger) getHighestFallback() unit.Amps {
 	return c.config.FallbackAmps
 }
 
-// GetMemory returns the argument of the latest SetMemory, by any owner.
-func (c *Charger) GetMemory() []byte {
-	return c.memory
+// GetDeviceState returns the argument of the latest SetDeviceState, by any owner.
+func (c *Charger) GetDeviceState() []byte {
+	return c.deviceState
 }
 
-// SetMemory stores what the charger's device has shown of itself (O9).
-func (c *Charger) SetMemory(memory []byte) {
-	if !bytes.Equal(c.memory, memory) {
+// SetDeviceState stores what the charger's device has shown of itself (O9).
+func (c *Charger) SetDeviceState(deviceState []byte) {
+	if !bytes.Equal(c.deviceState, deviceState) {
 		// In a write, nil would leave the stored value unchanged.
-		c.memory, c.memoryWriteNumber = append([]byte{}, memory...), c.authority.writer.lastNumber+1
+		c.deviceState, c.deviceStateWriteNumber = append([]byte{}, deviceState...), c.authority.writer.lastNumber+1
 		c.authority.writer.urgent.Add(c.index)
 	}
 }
 
-// IsMemoryStored reports whether a successor would get the present result of GetMemory.
-func (c *Charger) IsMemoryStored() bool {
-	return c.memoryWriteNumber == 0
+// IsDeviceStateStored reports whether a successor would get the present result of GetDeviceState.
+func (c *Charger) IsDeviceStateStored() bool {
+	return c.deviceStateWriteNumber == 0
 }
 
 // inheritSetup follows the inheritance of a record.
@@ -129,8 +129,8 @@ func (c *Charger) resolveSetup(number uint64, unblocked *layout.ChargerList) {
 		c.setupWriteNumber = 0
 		unblocked.Add(c.index)
 	}
-	if number >= c.memoryWriteNumber {
-		c.memoryWriteNumber = 0
+	if number >= c.deviceStateWriteNumber {
+		c.deviceStateWriteNumber = 0
 	}
 }
 

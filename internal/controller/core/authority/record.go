@@ -178,8 +178,8 @@ func (c *Charger) encodeRecord(now unit.Instant, encoded *wire.ChargerRecord) *w
 			StartUnixMicros: int64(step.From.Nominal), IsAfterReadings: step.From.IsAfterReadings, Amps: int32(step.Amps),
 		})
 	}
-	if c.memoryWriteNumber != 0 {
-		encoded.OcppMemory = c.memory
+	if c.deviceStateWriteNumber != 0 {
+		encoded.OcppDeviceState = c.deviceState
 	}
 	if !c.binding.isStored {
 		encoded.DeviceId = c.binding.deviceID

@@ -115,8 +115,8 @@ type Depot struct {
 	// NeedsProbes is set when a prompt charger turns late under a pending cap. Others
 	// may be silent too, and finding them one cut at a time would take a timeout each.
 	NeedsProbes bool
-	// NeedsRationing is set while Ration must be called at each scan of the timers.
-	NeedsRationing bool
+	// NeedsAdmissionControl is set while ControlAdmission must be called at each scan of the timers.
+	NeedsAdmissionControl bool
 
 	roundTrips roundTrips
 	// StepsProvisionalUntil allows for the store's second division of a scheduled total, the first that knows the depot's base load.

@@ -52,7 +52,7 @@ type ocpp struct {
 	needsGrant bool
 
 	ocppTrust
-	ration ration
+	admission admission
 }
 
 func newOCPP(progress Progress, now unit.Instant) *ocpp {
@@ -68,8 +68,8 @@ func newOCPP(progress Progress, now unit.Instant) *ocpp {
 		PhaseCount:             int32(phaseCount),
 		Voltage:                o.depot.Layout.Voltage,
 	}
-	o.ration = newRation(config)
-	o.loadMemory(now)
+	o.admission = newAdmission(config)
+	o.loadDeviceState(now)
 	o.updateDeadline()
 	return o
 }
@@ -77,14 +77,15 @@ func newOCPP(progress Progress, now unit.Instant) *ocpp {
 // HandleStatus implements Machine.
 func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Status) (needsService bool) {
 	a := o.Authority
-	if o.speaksOtherProtocol = status.Ocpp == nil; o.speaksOtherProtocol || !isWellFormed(status) || o.isOutdated(status) {
+	o.speaksOtherProtocol = status.Ocpp == nil
+	if o.speaksOtherProtocol || !isWellFormed(status) || o.isOutdated(status) {
 		return false
 	}
 	if !a.AcceptEpoch(unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
 		return false
 	}
 	defer o.updateDeadline()
-	o.updateMemory(status)
+	o.updateDeviceState(status)
 	if status.Ocpp.AwaitsBootAcceptance {
 		o.handleBoot(now, route, status)
 		return true
@@ -95,10 +96,14 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		previous = nil
 		o.startConnection(now, status)
 	}
-	if o.status = status; o.useRoute(route) || previous == nil {
+	o.status = status
+	if o.useRoute(route) || previous == nil {
 		// What awaits an answer went to another connection, and is never sent on this one (O1).
 		o.endExchange(Current)
-		o.frame, o.needsGrant, o.connectedAt, o.retryAt = nil, true, now, unit.DistantFuture
+		o.frame = nil
+		o.needsGrant = true
+		o.connectedAt = now
+		o.retryAt = unit.DistantFuture
 	}
 	o.recordStatus(now)
 	if previous == nil || status.Ocpp.ReadingCount != previous.Ocpp.ReadingCount {
@@ -114,7 +119,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 		o.Reported.LimitAmps = a.GetAccount().GetStandingLimit()
 	}
 	o.updateTrust(now)
-	o.ration.isPolicyDue = true
+	o.admission.isSendDue = true
 	var ownSequence uint64
 	if o.isOwn(status.Epoch) {
 		ownSequence = status.Sequence
@@ -127,7 +132,9 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
 	o.prepareHandover(now)
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()
-	o.energyBaseWh, o.suspicion, o.showsWrongLimit = o.Demand.EnergyWh-status.SessionEnergyWh, nil, false
+	o.energyBaseWh = o.Demand.EnergyWh - status.SessionEnergyWh
+	o.limitMismatch = nil
+	o.showsWrongLimit = false
 	// The last connection may have been dead for long, and an earlier owner have cut the limit since (O5).
 	if !o.isOwn(o.accepted.GetEpoch()) {
 		o.accepted = nil
@@ -204,7 +211,8 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 	o.acceptedUntil = now.Add(time.Duration(status.Ocpp.ExpiresAt-status.Clock) * time.Microsecond)
 	if status.Epoch != o.accepted.GetEpoch() || status.Sequence != o.accepted.GetSequence() {
 		o.accepted = status
-		if o.RuleVersion = unit.Revision(status.RuleVersion); isOwn {
+		o.RuleVersion = unit.Revision(status.RuleVersion)
+		if isOwn {
 			a.Acknowledge(now, sequence)
 			o.unacceptedSince = unit.DistantFuture
 		}

@@ -39,7 +39,7 @@ func (o *ocpp) listFaults() (faults []string) {
 	case o.hasLostProfiles():
 		faults = append(faults, "has lost its charging profiles")
 	}
-	if o.ration.refusesSessions && reported.GetActivity() != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
+	if o.admission.refusesTransactions && reported.GetActivity() != chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE {
 		faults = append(faults, "has its sessions refused or stopped, because what it may draw does not fit")
 	}
 	if o.getConfig().Draining && o.IsUncontrolled {

@@ -60,8 +60,8 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	defer o.updateDeadline()
-	o.depot.NeedsRationing = o.depot.NeedsRationing || o.needsRation()
-	o.sendSessionPolicy()
+	o.depot.NeedsAdmissionControl = o.depot.NeedsAdmissionControl || o.needsAdmissionControl()
+	o.sendAdmission()
 	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	allowedAmps := o.clampLimit(now, limitAmps)
@@ -128,13 +128,13 @@ func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	a, config := o.Authority, o.getConfig()
-	limitAmps = max(limitAmps, min(o.ration.freeAmps, a.GetGoal().TargetAmps))
+	limitAmps = max(limitAmps, min(o.admission.freeAmps, a.GetGoal().TargetAmps))
 	// A charger that accepts nothing must not hold current for ever.
 	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
-	limitAmps = min(limitAmps, a.GetCeiling(), o.ration.maxAmps)
-	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.ration.freeAmps)))
+	limitAmps = min(limitAmps, a.GetCeiling(), o.admission.maxAmps)
+	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps)))
 }
 
 func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) ledger.Profile {
@@ -223,7 +223,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 
 	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
-	o.ration.recordGrant(terms.LimitAmps)
+	o.admission.recordGrant(terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})
 	return true
@@ -240,14 +240,14 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 		ExpiresAt:    from.clock + getLeaseDuration(config).Microseconds(),
 		SeenClock:    o.status.Clock,
 		Ocpp: &chargerpb.OcppGrant{
-			Encoding:         o.encoding,
-			Anchor:           time.UnixMicro(from.clock).Unix(),
-			IsSetup:          o.allowsSetup(now),
-			AcceptedEpoch:    o.accepted.GetEpoch(),
-			AcceptedSequence: o.accepted.GetSequence(),
-			RefusesSessions:  o.ration.refusesSessions,
-			NeedsReading:     o.suspicion != nil,
-			NeedsGuard:       o.needsGuard,
+			Encoding:            o.encoding,
+			Anchor:              time.UnixMicro(from.clock).Unix(),
+			IsSetup:             o.allowsSetup(now),
+			AcceptedEpoch:       o.accepted.GetEpoch(),
+			AcceptedSequence:    o.accepted.GetSequence(),
+			RefusesTransactions: o.admission.refusesTransactions,
+			NeedsReading:        o.limitMismatch != nil,
+			NeedsGuard:          o.needsGuard,
 		},
 	}
 	if o.status.Ocpp.Handover == nil {

@@ -22,12 +22,12 @@ const (
 
 // ocppTrust is the evidence on which a charger's profiles are relied on.
 type ocppTrust struct {
-	// memory is what the store gets. handover also has pause_start, which each renewal changes.
-	memory   *chargerpb.OcppMemory
-	handover *chargerpb.OcppHandover
+	// deviceState is what the store gets. handover also has pause_start, which each renewal changes.
+	deviceState *chargerpb.OcppDeviceState
+	handover    *chargerpb.OcppHandover
 	// handoverConnectionID is the latest connection that was sent handover.
 	handoverConnectionID uint64
-	// bootAcceptance, unless it is nil, goes to bootRoute once the store has memory.
+	// bootAcceptance, unless it is nil, goes to bootRoute once the store has deviceState.
 	bootAcceptance *chargerpb.OcppBootAcceptance
 	bootRoute      Route
 	// setupFailure lasts until a setup is completed, on any connection.
@@ -40,14 +40,14 @@ type ocppTrust struct {
 
 	// needsGuard is set from a doubt about the profiles until a grant that renews the guard is accepted.
 	needsGuard bool
-	// suspicion ends with its connection, which may have been dead before the latest cut.
-	suspicion *suspicion
+	// limitMismatch ends with its connection, which may have been dead before the latest cut.
+	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
 	showsWrongLimit bool
 }
 
-// suspicion is a reading with a higher limit than any that the charger was sent.
-type suspicion struct {
+// limitMismatch is a reading with a higher limit than any that the charger was sent.
+type limitMismatch struct {
 	shownAmps unit.Amps
 	// sequence is that of the latest grant before the reading.
 	sequence      unit.Sequence
@@ -55,20 +55,20 @@ type suspicion struct {
 	wasConfigured bool
 }
 
-// loadMemory starts from what earlier owners have stored.
-func (o *ocpp) loadMemory(now unit.Instant) {
-	o.memory = &chargerpb.OcppMemory{}
-	if err := o.memory.UnmarshalVT(o.Authority.GetMemory()); err != nil {
-		panic(fmt.Sprintf("charger %s: decode ocpp_memory: %v", o.getConfig().ID, err))
+// loadDeviceState starts from what earlier owners have stored.
+func (o *ocpp) loadDeviceState(now unit.Instant) {
+	o.deviceState = &chargerpb.OcppDeviceState{}
+	if err := o.deviceState.UnmarshalVT(o.Authority.GetDeviceState()); err != nil {
+		panic(fmt.Sprintf("charger %s: decode ocpp_device_state: %v", o.getConfig().ID, err))
 	}
-	o.handover, o.setupAllowedAt = o.memory.Handover, unit.DistantPast
-	o.ration.refusesSessions = o.memory.RefusesSessions
-	o.applyMemory(now)
+	o.handover, o.setupAllowedAt = o.deviceState.Handover, unit.DistantPast
+	o.admission.refusesTransactions = o.deviceState.RefusesTransactions
+	o.applyDeviceState(now)
 }
 
-// updateMemory keeps what status shows beyond the end of its connection (O9).
-func (o *ocpp) updateMemory(status *chargerpb.Status) {
-	m, reported := o.memory, status.Ocpp
+// updateDeviceState keeps what status shows beyond the end of its connection (O9).
+func (o *ocpp) updateDeviceState(status *chargerpb.Status) {
+	m, reported := o.deviceState, status.Ocpp
 	// A new owner also gets the last Status of connections that have long been dead.
 	isCurrent := status.BootId == o.handoverConnectionID || o.isOwn(status.Epoch) || o.isOwn(reported.Refusal.GetEpoch())
 	hasNewHandover := isCurrent && reported.Handover != nil && !reported.Handover.EqualVT(o.handover)
@@ -90,7 +90,7 @@ func (o *ocpp) updateMemory(status *chargerpb.Status) {
 		o.handover, m.Handover = reported.Handover, reported.Handover.CloneVT()
 		m.Handover.PauseStart = 0
 	}
-	o.storeMemory()
+	o.storeDeviceState()
 }
 
 // prepareHandover adds what the owner knows of the time before a new connection.
@@ -99,7 +99,7 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 	for _, interrupted := range handover.Interrupted {
 		interrupted.MayBeReplaced = interrupted.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
 	}
-	handover.MayHaveStopped = handover.MayHaveStopped || o.ration.refusesSessions
+	handover.MayHaveStopped = handover.MayHaveStopped || o.admission.refusesTransactions
 	// A new owner does not know since when the limit may have been 0 A.
 	if o.status == nil && o.Demand.MaxAmps > 0 && min(config.FallbackAmps, o.GrantedAmps) == 0 {
 		handover.PauseStart = guardStartSeconds
@@ -110,7 +110,7 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 // recordFirmware takes the trusted version only from a connection that is certainly not older
 // than one with another version. A paused gateway may report a boot long after the next one.
 func (o *ocpp) recordFirmware(connectionID uint64, version string) {
-	m := o.memory
+	m := o.deviceState
 	switch untrustedID := m.UntrustedFirmwareConnectionId; {
 	case o.isUntrustedFirmware(version):
 		m.FirmwareVersion, m.UntrustedFirmwareConnectionId = version, max(untrustedID, connectionID)
@@ -125,22 +125,22 @@ func (o *ocpp) isUntrustedFirmware(version string) bool {
 	return version != "" && trustedVersion != "" && version != trustedVersion
 }
 
-func (o *ocpp) storeMemory() {
-	o.memory.RefusesSessions = o.ration.refusesSessions
-	encoded, _ := o.memory.MarshalVT() // The generated code has no failing path for this message.
-	o.Authority.SetMemory(encoded)
+func (o *ocpp) storeDeviceState() {
+	o.deviceState.RefusesTransactions = o.admission.refusesTransactions
+	encoded, _ := o.deviceState.MarshalVT() // The generated code has no failing path for this message.
+	o.Authority.SetDeviceState(encoded)
 }
 
 // handleBoot takes the Status of a charger that executes no call until its boot is accepted.
 func (o *ocpp) handleBoot(now unit.Instant, route Route, status *chargerpb.Status) {
 	o.HandleDetach(o.route)
 	o.bootAcceptance, o.bootRoute = &chargerpb.OcppBootAcceptance{FirmwareVersion: status.Ocpp.FirmwareVersion}, route
-	o.applyMemory(now)
+	o.applyDeviceState(now)
 }
 
 // acceptBoot waits for the store, because a charger reports its firmware only until it is accepted (O9).
 func (o *ocpp) acceptBoot() {
-	if o.bootAcceptance != nil && o.Authority.IsMemoryStored() {
+	if o.bootAcceptance != nil && o.Authority.IsDeviceStateStored() {
 		o.notifyGateway(o.bootRoute, &chargerpb.Downlink{OcppBootAcceptance: o.bootAcceptance})
 		o.bootAcceptance = nil
 	}
@@ -155,7 +155,7 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	if reported.HasLostGuard {
 		o.requireSetup(now)
 	}
-	o.applyMemory(now)
+	o.applyDeviceState(now)
 	if !a.IsConfigured() && !o.IsUncontrolled && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
 		a.RecordSetup()
 	}
@@ -165,7 +165,8 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 
 // recordAbortedSetup spares the flash of a charger that crashes at one of the setup's calls.
 func (o *ocpp) recordAbortedSetup(now unit.Instant) {
-	if o.abortedSetupCount++; o.abortedSetupCount >= maxAbortedSetupCount {
+	o.abortedSetupCount++
+	if o.abortedSetupCount >= maxAbortedSetupCount {
 		o.setupFailure, o.setupAllowedAt = "its connection ends during each setup", now.Add(abortedSetupDelay)
 	}
 }
@@ -174,15 +175,16 @@ func (o *ocpp) allowsSetup(now unit.Instant) bool {
 	return now >= o.setupAllowedAt && o.Authority.AllowsSetup()
 }
 
-// applyMemory acts on what is known of the device, whether or not it is connected.
-func (o *ocpp) applyMemory(now unit.Instant) {
+// applyDeviceState acts on what is known of the device, whether or not it is connected.
+func (o *ocpp) applyDeviceState(now unit.Instant) {
 	o.distrust = o.findDistrust()
-	if o.IsUncontrolled = o.distrust != "" || o.setupFailure != "" && !o.Authority.IsConfigured(); o.IsUncontrolled {
+	o.IsUncontrolled = o.distrust != "" || o.setupFailure != "" && !o.Authority.IsConfigured()
+	if o.IsUncontrolled {
 		o.requireSetup(now)
 	}
-	if o.hasUndeclaredConnector() && o.encoding.Divisor != o.memory.ConnectorCount {
+	if o.hasUndeclaredConnector() && o.encoding.Divisor != o.deviceState.ConnectorCount {
 		o.encoding, o.needsGrant = o.encoding.CloneVT(), true
-		o.encoding.Divisor = o.memory.ConnectorCount
+		o.encoding.Divisor = o.deviceState.ConnectorCount
 	}
 }
 
@@ -202,9 +204,9 @@ func (o *ocpp) findDistrust() string {
 		return "it does not support charging profiles"
 	case o.hasUndeclaredConnector():
 		return fmt.Sprintf("it has more than the %d of ocpp.connectors, and may give its limit to each", model.Connectors)
-	case o.isUntrustedFirmware(o.memory.FirmwareVersion):
-		return fmt.Sprintf("it runs firmware %q, and its trust is for %q", o.memory.FirmwareVersion, model.FirmwareVersion)
-	case model.FirmwareVersion != "" && o.memory.FirmwareVersion == "" && !isConfigured:
+	case o.isUntrustedFirmware(o.deviceState.FirmwareVersion):
+		return fmt.Sprintf("it runs firmware %q, and its trust is for %q", o.deviceState.FirmwareVersion, model.FirmwareVersion)
+	case model.FirmwareVersion != "" && o.deviceState.FirmwareVersion == "" && !isConfigured:
 		return "it must reboot to report its firmware version"
 	}
 	return ""
@@ -212,12 +214,12 @@ func (o *ocpp) findDistrust() string {
 
 func (o *ocpp) hasUndeclaredConnector() bool {
 	model := o.getConfig().OCPP
-	return o.memory.ConnectorCount > model.Connectors && model.LimitMode != topology.LimitStation
+	return o.deviceState.ConnectorCount > model.Connectors && model.LimitMode != topology.LimitStation
 }
 
 // hasLostProfiles is true until an admin's reset.
 func (o *ocpp) hasLostProfiles() bool {
-	return o.memory.HasLostProfiles && o.Authority.IsOverdrawing()
+	return o.deviceState.HasLostProfiles && o.Authority.IsOverdrawing()
 }
 
 // checkProfiles compares the limit in the latest reading with those that were sent (O9). Many
@@ -230,21 +232,23 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 	if o.status.Ocpp.HasRebooted && (!isShown || isExcessive || shownAmps >= config.HardwareMaxAmps) {
 		o.needsGuard = true
 	}
-	switch suspected := o.suspicion; {
-	case suspected == nil:
+	switch mismatch := o.limitMismatch; {
+	case mismatch == nil:
 		if isExcessive && !o.showsWrongLimit && (wasConfigured || o.IsUncontrolled) {
-			o.suspicion, o.needsGrant, o.needsGuard = &suspicion{shownAmps, o.lease.sequence, o.status.Ocpp.Anchor, wasConfigured}, true, true
+			o.limitMismatch = &limitMismatch{shownAmps, o.lease.sequence, o.status.Ocpp.Anchor, wasConfigured}
+			o.needsGrant = true
+			o.needsGuard = true
 		}
-	case o.isOwn(o.status.Epoch) && unit.Sequence(o.status.Sequence) > suspected.sequence && o.status.Ocpp.IsReadingCurrent:
-		o.suspicion, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
+	case o.isOwn(o.status.Epoch) && unit.Sequence(o.status.Sequence) > mismatch.sequence && o.status.Ocpp.IsReadingCurrent:
+		o.limitMismatch, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
 		// A reading that was long delayed may show a lease that the ledger had released by its arrival.
-		wasRecent := time.Duration(o.status.Ocpp.Anchor-suspected.anchorSeconds)*time.Second < getClockMargin(config)
-		if !o.showsWrongLimit && wasRecent && shownAmps < suspected.shownAmps && suspected.wasConfigured {
+		wasRecent := time.Duration(o.status.Ocpp.Anchor-mismatch.anchorSeconds)*time.Second < getClockMargin(config)
+		if !o.showsWrongLimit && wasRecent && shownAmps < mismatch.shownAmps && mismatch.wasConfigured {
 			// It may do so again while it is cut off, so a new guard does not restore its trust.
 			a.RecordOverdraw(now)
 			o.requireSetup(now)
-			o.memory.HasLostProfiles = true
-			o.storeMemory()
+			o.deviceState.HasLostProfiles = true
+			o.storeDeviceState()
 		}
 	}
 }

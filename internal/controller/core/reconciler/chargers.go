@@ -188,8 +188,8 @@ func (r *Reconciler) scanTimers(now unit.Instant) {
 		}
 	}
 	r.shared.NeedsProbes = false
-	if r.shared.NeedsRationing {
-		r.shared.Ration(now, r.authority, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
+	if r.shared.NeedsAdmissionControl {
+		r.shared.ControlAdmission(now, r.authority, r.policy, func(index int) delivery.Machine { return r.chargers[index].machine }, &r.dirty)
 	}
 }
 

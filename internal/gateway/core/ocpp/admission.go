@@ -22,7 +22,7 @@ const (
 
 // admissionState keeps a charger that follows no limit from running sessions that do not fit (O11).
 type admissionState struct {
-	refusesSessions bool
+	refusesTransactions bool
 	// requestedAt is the time of the latest Authorize, unless it was refused.
 	requestedAt time.Time
 	heldReplies []heldReply
@@ -38,15 +38,15 @@ type heldReply struct {
 // authorization has the fields of a reply that lets a session start, in both versions.
 type authorization struct {
 	Info16 struct {
-		Status text `json:"status"`
+		Status lenientString `json:"status"`
 	} `json:"idTagInfo"`
 	Info201 struct {
-		Status text `json:"status"`
+		Status lenientString `json:"status"`
 	} `json:"idTokenInfo"`
 	TransactionID jsontext.Value `json:"transactionId"`
 }
 
-func (a authorization) getStatus() text {
+func (a authorization) getStatus() lenientString {
 	return cmp.Or(a.Info16.Status, a.Info201.Status)
 }
 
@@ -78,7 +78,7 @@ func (s *Session) mustHold(held *heldReply) bool {
 	switch {
 	case held.action == bootAction:
 		return s.boot.awaitsOwner
-	case !s.admission.refusesSessions:
+	case !s.admission.refusesTransactions:
 		return false
 	case held.action == "StartTransaction" || held.action == "TransactionEvent":
 		if o := s.station.getOutlet(s.station.startingOutletID); o == nil || o.transaction.state != transactionRunning || !o.transaction.stopSentAt.IsZero() && o.transaction.stopSentAt.Before(held.heldAt) {
@@ -97,7 +97,7 @@ func (s *Session) releaseReplies(now time.Time) {
 		case held.action == bootAction && s.isDue(now, held.heldAt.Add(bootHoldTimeout)):
 			held.frame = NewResult(held.frame.ID, s.deferBoot(now))
 		case held.action != bootAction && s.isDue(now, held.heldAt.Add(admissionTimeout)):
-			held.frame.Payload = s.refuseSession(now, &held)
+			held.frame.Payload = s.refuseTransaction(now, &held)
 		default:
 			return false
 		}
@@ -106,10 +106,11 @@ func (s *Session) releaseReplies(now time.Time) {
 	})
 }
 
-// refuseSession returns the payload that replaces that of held. The refusal expires at once,
+// refuseTransaction returns the payload that replaces that of held. The refusal expires at once,
 // or the charger's authorization cache would lock the driver out.
-func (s *Session) refuseSession(now time.Time, held *heldReply) jsontext.Value {
-	s.admission.requestedAt, s.isStatusDue = time.Time{}, true
+func (s *Session) refuseTransaction(now time.Time, held *heldReply) jsontext.Value {
+	s.admission.requestedAt = time.Time{}
+	s.isStatusDue = true
 	info := s.encodeAuthorization(s.config.Version.choose("Blocked", "NotAtThisTime"), now)
 	if transactionID := copyValue(parseAuthorization(held.frame).TransactionID); transactionID != "" {
 		return formatPayload(`{%s,"transactionId":%s}`, info, transactionID)
@@ -147,7 +148,7 @@ func (s *Session) stopTransaction(now time.Time, o *outlet) {
 
 // updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.
 func (s *Session) updateAvailability(now time.Time, outletID int) {
-	o, isRefused := &s.station.outlets[outletID], s.admission.refusesSessions
+	o, isRefused := &s.station.outlets[outletID], s.admission.refusesTransactions
 	if !isRefused {
 		o.stopCount = 0
 	}
@@ -168,7 +169,8 @@ func (s *Session) updateAvailability(now time.Time, outletID int) {
 		changed := &s.station.outlets[outletID]
 		changed.isDisabled, changed.isInoperative = isRefused, isRefused
 		// The admission must last until the vehicle has started again.
-		s.admission.requestedAt, s.isStatusDue = now, true
+		s.admission.requestedAt = now
+		s.isStatusDue = true
 	}})
 }
 

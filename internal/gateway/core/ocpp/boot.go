@@ -56,7 +56,8 @@ func (s *Session) observeBoot(now time.Time, boot *report) {
 
 func (s *Session) stepBoot(now time.Time) {
 	if b := &s.boot; b.awaitsOwner && s.isDue(now, b.reportAt) {
-		b.reportAt, s.isStatusDue = now.Add(bootReportPeriod), true
+		b.reportAt = now.Add(bootReportPeriod)
+		s.isStatusDue = true
 		s.scheduleStep(b.reportAt)
 	}
 }
@@ -84,7 +85,8 @@ func (s *Session) sendReply(now time.Time, action string, reply Frame) {
 	}
 	if isBoot && reply.IsAccepted() {
 		s.restartReading(now)
-		if s.boot.phase = bootAccepted; s.grants.encoding != nil {
+		s.boot.phase = bootAccepted
+		if s.grants.encoding != nil {
 			s.prepareForOutage()
 		}
 	}

@@ -17,12 +17,12 @@ const (
 	InitialReplyTimeout = 30 * time.Second
 
 	// OCPP allows one call at a time, but some chargers never answer a call that they do not
-	// implement. A new limit therefore waits only urgentWait for the reply to an earlier call,
-	// and any other call routineWait. Both wait at least twice the charger's round trip.
-	urgentWait  = 500 * time.Millisecond
-	routineWait = 5 * time.Second
-	// ignoredReadingWait replaces them after a reading, if the last one was ignored.
-	ignoredReadingWait = 100 * time.Millisecond
+	// implement. A new limit therefore waits only urgentCallDelay for the reply to an earlier call,
+	// and any other call routineCallDelay. Both wait at least twice the charger's round trip.
+	urgentCallDelay  = 500 * time.Millisecond
+	routineCallDelay = 5 * time.Second
+	// ignoredReadingDelay replaces them after a reading, if the last one was ignored.
+	ignoredReadingDelay = 100 * time.Millisecond
 
 	// idBase is that of the numbers in message ids.
 	idBase = 36
@@ -83,7 +83,8 @@ type callQueue struct {
 
 // removeCalls forgets the selected calls, so that their replies are ignored.
 func (q *callQueue) removeCalls(isSelected func(*call) bool) {
-	if q.unanswered = slices.DeleteFunc(q.unanswered, isSelected); q.latest != nil && isSelected(q.latest) {
+	q.unanswered = slices.DeleteFunc(q.unanswered, isSelected)
+	if q.latest != nil && isSelected(q.latest) {
 		q.latest = nil
 	}
 }
@@ -97,7 +98,8 @@ func (s *Session) handleReply(now time.Time, reply Frame) bool {
 	if !s.calls.hasReplied {
 		s.replaceExpiredAnchor(answered.sentAt)
 	}
-	if s.calls.hasReplied = true; answered.kind != upstreamCall && answered.overtaken == nil {
+	s.calls.hasReplied = true
+	if answered.kind != upstreamCall && answered.overtaken == nil {
 		s.calls.roundTrip = now.Sub(answered.sentAt)
 	}
 	s.finishCall(now, answered, reply)
@@ -113,7 +115,8 @@ func (q *callQueue) findUnanswered(id string) *call {
 
 func (s *Session) finishCall(now time.Time, finished *call, reply Frame) {
 	s.calls.removeCalls(func(c *call) bool { return c == finished })
-	if finished.answeredAt = now; finished.handleReply != nil {
+	finished.answeredAt = now
+	if finished.handleReply != nil {
 		finished.handleReply(now, reply)
 	}
 }
@@ -182,16 +185,16 @@ func (s *Session) takeNextCall(now time.Time) *call {
 		return nil
 	}
 	hasWaited := func(wait time.Duration) bool { return latest == nil || s.isDue(now, latest.sentAt.Add(wait)) }
-	wait := max(routineWait, s.getUrgentWait())
+	wait := max(routineCallDelay, s.getUrgentDelay())
 	// A steady flow of grants must not keep the reading for their renewal waiting.
 	isReadingLate := latest == nil && now.Sub(s.clock.readingDueAt) > maxReadingDelay
 	switch {
-	case len(q.urgent) > 0 && hasWaited(s.getUrgentWait()):
+	case len(q.urgent) > 0 && hasWaited(s.getUrgentDelay()):
 		return takeFirst(&q.urgent)
-	case s.isGrantDue(now) && !isReadingLate && hasWaited(s.getGrantWait(wait)):
+	case s.isGrantDue(now) && !isReadingLate && hasWaited(s.getGrantDelay(wait)):
 		return s.takeGrantCall()
 	case latest != nil && latest.kind == readingCall:
-		if hasWaited(s.getProbeWait(wait)) {
+		if hasWaited(s.getProbeDelay(wait)) {
 			return s.newProbeCall(latest.reading)
 		}
 	case s.isDue(now, s.clock.readingDueAt) && !s.isFirstReadingPending() && hasWaited(wait):
@@ -204,21 +207,21 @@ func (s *Session) takeNextCall(now time.Time) *call {
 	return nil
 }
 
-// getUrgentWait returns how long a new limit waits for the reply to another call.
-func (s *Session) getUrgentWait() time.Duration {
+// getUrgentDelay returns how long a new limit waits for the reply to another call.
+func (s *Session) getUrgentDelay() time.Duration {
 	if s.config.History.forbidsOverlap {
 		return ReplyTimeout
 	}
-	return max(urgentWait, 2*s.calls.roundTrip)
+	return max(urgentCallDelay, 2*s.calls.roundTrip)
 }
 
-// getProbeWait is short for the first reading, because no cut can be sent before it.
-func (s *Session) getProbeWait(wait time.Duration) time.Duration {
+// getProbeDelay is short for the first reading, because no cut can be sent before it.
+func (s *Session) getProbeDelay(wait time.Duration) time.Duration {
 	switch {
 	case s.clock.ignoresReadings:
-		return ignoredReadingWait
+		return ignoredReadingDelay
 	case s.clock.readingCount == 0:
-		return s.getUrgentWait()
+		return s.getUrgentDelay()
 	}
 	return wait
 }

@@ -54,8 +54,8 @@ type clockState struct {
 	acceptedBefore *chargerpb.Grant
 	// ignoresReadings is set if the latest one got no reply.
 	ignoresReadings bool
-	// hasReplied is set once any reading or probe has got one.
-	hasReplied bool
+	// hasReadingReply is set once any reading or probe has got one.
+	hasReadingReply bool
 
 	timestamps timestampSkew
 }
@@ -85,13 +85,13 @@ func (s *Session) newReadingCall(now time.Time) *call {
 	return &call{kind: readingCall, action: readingAction, payload: payload, reading: r, handleReply: func(arrival time.Time, reply Frame) {
 		switch {
 		case !isTimeout(reply):
-			s.clock.hasReplied, s.clock.ignoresReadings = true, false
+			s.clock.hasReadingReply, s.clock.ignoresReadings = true, false
 			if probe := s.calls.latest; probe != nil && probe.reading == r {
 				s.calls.latest = nil // A charger that was busy may have discarded the probe.
 			}
 			s.recordReading(arrival, r, parseCompositeSchedule(reply))
 		case r.isRecorded:
-		case s.clock.hasReplied:
+		case s.clock.hasReadingReply:
 			s.failForTimeout(readingAction, arrival.Sub(now))
 		default:
 			s.recordIgnoredReading(arrival, r)
@@ -119,12 +119,12 @@ func (s *Session) restartReading(now time.Time) {
 	}
 }
 
-// newProbeCall follows an unanswered reading. A charger that is merely slow answers both in
+// newProbeCall returns the call to send after an unanswered reading. A charger that is merely slow answers both in
 // order, so one that answers the probe first has ignored the reading (O10).
 func (s *Session) newProbeCall(r *reading) *call {
 	probe := s.newSettingRead(stackLevelSetting, func(now time.Time, _ string, reply Frame) {
 		if !isTimeout(reply) && !r.isRecorded {
-			s.clock.hasReplied = true
+			s.clock.hasReadingReply = true
 			s.recordIgnoredReading(now, r)
 		}
 	})
@@ -135,17 +135,19 @@ func (s *Session) newProbeCall(r *reading) *call {
 func (s *Session) recordIgnoredReading(now time.Time, r *reading) {
 	s.clock.ignoresReadings = true
 	phase := s.boot.phase
-	if s.recordReading(now, r, compositeSchedule{}); !s.calls.hasReplied {
+	s.recordReading(now, r, compositeSchedule{})
+	if !s.calls.hasReplied {
 		// The link may just be stalled, and the clock behind. A lease from this anchor has ended,
 		// so it can only cut. A reply to it shows that the reading was really ignored.
 		s.clock.anchor, s.boot.phase = expiredAnchor.Unix(), phase
 	}
 }
 
-// replaceExpiredAnchor follows the first reply on a connection, to a call from sentAt.
+// replaceExpiredAnchor allows leases again once the charger has answered a call from sentAt.
 func (s *Session) replaceExpiredAnchor(sentAt time.Time) {
 	if c := &s.clock; c.anchor == expiredAnchor.Unix() {
-		c.anchor, s.isStatusDue = sentAt.Unix(), true
+		c.anchor = sentAt.Unix()
+		s.isStatusDue = true
 		c.readingCount++
 	}
 }
@@ -175,13 +177,19 @@ func (s *Session) advanceReading(now time.Time) {
 
 func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSchedule) {
 	c := &s.clock
-	if r.isRecorded = true; r.sentAt.Before(c.readAt) {
+	r.isRecorded = true
+	if r.sentAt.Before(c.readAt) {
 		return
 	}
 	c.readingCount++
 	c.printsOtherTime = c.printsOtherTime || !schedule.start.IsZero() && s.followsUTC(r, schedule)
-	c.anchor, c.lacksClock, c.offsetSeconds = r.sentAt.Unix(), c.printsOtherTime || !s.showsClock(r, schedule.start), 0
-	c.schedule, c.readAt, c.acceptedBefore, s.isStatusDue = schedule, r.sentAt, r.acceptedBefore, true
+	c.anchor = r.sentAt.Unix()
+	c.lacksClock = c.printsOtherTime || !s.showsClock(r, schedule.start)
+	c.offsetSeconds = 0
+	c.schedule = schedule
+	c.readAt = r.sentAt
+	c.acceptedBefore = r.acceptedBefore
+	s.isStatusDue = true
 	if s.boot.phase == bootAccepted {
 		s.boot.phase = bootRead
 	}
@@ -245,11 +253,11 @@ type compositeSchedule struct {
 
 func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
 	type period struct {
-		Limit text `json:"limit"`
+		Limit lenientString `json:"limit"`
 	}
 	type schedule struct {
-		Start   text                `json:"scheduleStart"`
-		Unit    text                `json:"chargingRateUnit"`
+		Start   lenientString       `json:"scheduleStart"`
+		Unit    lenientString       `json:"chargingRateUnit"`
 		Periods eachElement[period] `json:"chargingSchedulePeriod"`
 	}
 	limit := math.Inf(1)
@@ -259,10 +267,10 @@ func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {
 		}
 	}
 	result := struct {
-		Status      text     `json:"status"`
-		Start       text     `json:"scheduleStart"`
-		Schedule16  schedule `json:"chargingSchedule"`
-		Schedule201 schedule `json:"schedule"`
+		Status      lenientString `json:"status"`
+		Start       lenientString `json:"scheduleStart"`
+		Schedule16  schedule      `json:"chargingSchedule"`
+		Schedule201 schedule      `json:"schedule"`
 	}{Schedule16: schedule{Periods: readPeriod}, Schedule201: schedule{Periods: readPeriod}}
 	if reply.Type != TypeResult || decodeLeniently(reply.Payload, &result) != nil || result.Status != "Accepted" {
 		return parsed

@@ -20,7 +20,7 @@ type DeviceHistory struct {
 	// connectorCount and unacceptedFirmwareVersion may not have reached an owner (O9).
 	connectorCount            int32
 	unacceptedFirmwareVersion string
-	refusesSessions           bool
+	refusesTransactions       bool
 	// forbidsOverlap is set for a charger that disconnects if it gets a call before it has answered the last.
 	forbidsOverlap bool
 	// readingCrashCount counts the connections in a row that have ended at GetCompositeSchedule.
@@ -32,7 +32,7 @@ type DeviceHistory struct {
 // GetDeviceHistory returns Config.History for the next connection. This one has ended at now.
 func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	history := s.config.History
-	history.refusesSessions, history.closeWarning = s.admission.refusesSessions, s.closeWarning
+	history.refusesTransactions, history.closeWarning = s.admission.refusesTransactions, s.closeWarning
 	if count := s.getConnectorCount(); count > 1 {
 		history.connectorCount = count
 	}
@@ -45,7 +45,7 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	switch {
 	case now.Sub(latest.sentAt) > crashTimeout:
 		history.readingCrashCount = 0
-	case latest.kind == readingCall && !s.clock.hasReplied:
+	case latest.kind == readingCall && !s.clock.hasReadingReply:
 		history.readingCrashCount++
 	case slices.Contains(s.calls.unanswered, latest.overtaken):
 		history.forbidsOverlap = true

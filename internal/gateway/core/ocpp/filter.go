@@ -168,7 +168,8 @@ func (s *Session) filterClear(request Frame) {
 	replyIfComplete()
 	for _, payload := range payloads {
 		s.relayUpstreamCall(clearProfileAction, payload, func(reply Frame) {
-			if remainingCount--; reply.IsAccepted() {
+			remainingCount--
+			if reply.IsAccepted() {
 				status = "Accepted"
 			}
 			replyIfComplete()

@@ -77,7 +77,8 @@ func ParseFrame(message []byte) (Frame, error) {
 		}
 	}
 	// OCPP-J 1.6 permits null for an empty payload.
-	if frame.Payload = elements.values[elements.count-1]; frame.Payload.Kind() == 'n' {
+	frame.Payload = elements.values[elements.count-1]
+	if frame.Payload.Kind() == 'n' {
 		frame.Payload = emptyPayload
 	}
 	return frame, frame.validate()
@@ -109,7 +110,8 @@ func (e *boundedElements) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // completeError fills in the description and the details of a CALLERROR. Some firmware omits
 // them, sends the details in place of the description, or sends a string as the details.
 func (e *boundedElements) completeError() {
-	if e.count = len(e.values); e.values[3].Kind() != '"' {
+	e.count = len(e.values)
+	if e.values[3].Kind() != '"' {
 		e.values[3] = jsontext.Value(`""`)
 	}
 	if e.values[4].Kind() != '{' {

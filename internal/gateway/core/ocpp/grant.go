@@ -43,8 +43,9 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		return
 	}
 	order := cmp.Or(cmp.Compare(grant.Epoch, g.highest.GetEpoch()), cmp.Compare(grant.Sequence, g.highest.GetSequence()))
-	if order >= 0 && s.admission.refusesSessions != grant.Ocpp.RefusesSessions {
-		s.admission.refusesSessions, s.isStatusDue = grant.Ocpp.RefusesSessions, true
+	if order >= 0 && s.admission.refusesTransactions != grant.Ocpp.RefusesTransactions {
+		s.admission.refusesTransactions = grant.Ocpp.RefusesTransactions
+		s.isStatusDue = true
 	}
 	if order == 0 && s.calls.latest == nil {
 		// The owner repeats a grant to learn whether the charger is alive. A reading shows that without a write.
@@ -54,13 +55,15 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 		return
 	}
 	previous := g.encoding
-	g.highest, g.unsent, g.encoding = grant, grant, grant.Ocpp.Encoding
+	g.highest = grant
+	g.unsent = grant
+	g.encoding = grant.Ocpp.Encoding
 	g.receivedAt = now
 	s.advanceReading(now)
 	if !grant.Ocpp.IsSetup || previous.GetUsesTransactionDefault() != g.encoding.UsesTransactionDefault {
 		s.resetSetup()
 	}
-	if grant.Ocpp.RefusesSessions {
+	if grant.Ocpp.RefusesTransactions {
 		s.requestTransactions() // One may have begun on a connection that reached no owner.
 	}
 	if previous == nil {
@@ -79,12 +82,12 @@ func (s *Session) isGrantDue(now time.Time) bool {
 	return s.grants.unsent != nil && (blocking == nil || !blocking.answeredAt.IsZero() || s.isDue(now, blocking.sentAt.Add(ReplyTimeout)))
 }
 
-// getGrantWait returns how long the unsent grant waits for the reply to another call.
-func (s *Session) getGrantWait(renewalWait time.Duration) time.Duration {
+// getGrantDelay returns how long the unsent grant waits for the reply to another call.
+func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 	if g := &s.grants; g.accepted != nil && g.accepted.LimitAmps == g.unsent.LimitAmps {
 		return renewalWait
 	}
-	return s.getUrgentWait()
+	return s.getUrgentDelay()
 }
 
 func (s *Session) takeGrantCall() *call {
@@ -117,14 +120,14 @@ func (s *Session) newGrantCall(grant *chargerpb.Grant, form profileForm) *call {
 	}
 }
 
-// repeatDroppedGrant is for a charger that discards a call while it is busy with another.
+// repeatDroppedGrant sends a grant again if the charger seems to have discarded it while busy with another call.
 // It repeats the same profile, so the order of the two writes does not matter.
 func (s *Session) repeatDroppedGrant(now time.Time) {
 	dropped := s.calls.latest
 	if dropped == nil || dropped.kind != profileCall || dropped.overtaken == nil || dropped.overtaken.answeredAt.IsZero() {
 		return
 	}
-	if s.isDue(now, dropped.overtaken.answeredAt.Add(max(urgentWait, 2*s.calls.roundTrip))) {
+	if s.isDue(now, dropped.overtaken.answeredAt.Add(max(urgentCallDelay, 2*s.calls.roundTrip))) {
 		s.calls.removeCalls(func(c *call) bool { return c == dropped })
 		dropped.overtaken = nil
 		s.calls.urgent = append(s.calls.urgent, dropped)
@@ -134,7 +137,9 @@ func (s *Session) repeatDroppedGrant(now time.Time) {
 func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form profileForm) {
 	g := &s.grants
 	g.recordPause(now, form.newProfile(grant).findPauseStart())
-	g.accepted, g.refusal, s.isStatusDue = grant, nil, true
+	g.accepted = grant
+	g.refusal = nil
+	s.isStatusDue = true
 	if s.boot.phase == bootRead {
 		s.boot.phase = bootChecked
 	}
@@ -148,14 +153,16 @@ func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form p
 	}
 }
 
-// recordPause follows the acceptance of a profile that reaches 0 A at start, or never if that is zero.
+// recordPause updates the times at 0 A for an accepted profile. It reaches 0 A at start, or never if that is zero.
 func (g *grantState) recordPause(now, start time.Time) {
 	switch isPaused := !start.IsZero() && !start.After(now); {
 	case isPaused && !g.isPaused(now):
 		g.pauseStart = now
 	case isPaused:
 	case g.isPaused(now):
-		g.lastPauseStart, g.lastPauseEnd, g.pauseStart = g.pauseStart, now, start
+		g.lastPauseStart = g.pauseStart
+		g.lastPauseEnd = now
+		g.pauseStart = start
 	default:
 		g.pauseStart = start
 	}

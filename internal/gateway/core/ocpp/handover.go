@@ -16,7 +16,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	if s.grants.encoding == nil {
 		return nil
 	}
-	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.lastingRisk, HasBacklog: s.outage.failed != nil}
+	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.observedRisk, HasBacklog: s.outage.failedRequest != nil}
 	if !s.grants.pauseStart.IsZero() {
 		handover.PauseStart = s.grants.pauseStart.Unix()
 	}
@@ -30,7 +30,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		}
 		known := &chargerpb.OcppTransaction{
 			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced,
-			IsStopping: !t.isVetoed && (s.admission.refusesSessions || cmp.Or(t.endedAt, now).Sub(t.stopSentAt) <= maxStopDelay),
+			IsStopping: !t.isVetoed && (s.admission.refusesTransactions || cmp.Or(t.endedAt, now).Sub(t.stopSentAt) <= maxStopDelay),
 		}
 		if s.config.Proxy != nil && !t.isEndUnseen && !t.isVetoed {
 			known.IdToken = t.idToken
@@ -44,7 +44,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	byteCount := 0
 	for _, pending := range s.proxy.requests {
 		// A billing message is included because some models do not repeat it after an error.
-		isNeeded := pending.isAnswered && (pending.isBilling || pending.frame.Action == bootAction) || pending.isBilling && pending == s.outage.failed
+		isNeeded := pending.isAnswered && (pending.isBilling || pending.frame.Action == bootAction) || pending.isBilling && pending == s.outage.failedRequest
 		if isNeeded && byteCount+len(pending.frame.Payload) <= maxHandoverBytes {
 			byteCount += len(pending.frame.Payload)
 			handover.UnrelayedCalls = append(handover.UnrelayedCalls, pending.frame.Encode())
@@ -84,7 +84,8 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 			s.observeEnd(now, end)
 		}
 	}
-	if s.station.earlyEnds = nil; s.config.Proxy != nil {
+	s.station.earlyEnds = nil
+	if s.config.Proxy != nil {
 		s.inheritOutage(now, handover)
 	}
 }
@@ -95,7 +96,8 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		return
 	}
 	t := &o.transaction
-	if t.idToken = cmp.Or(t.idToken, earlier.IdToken); earlier.IsStopping || s.station.mayHaveStopped {
+	t.idToken = cmp.Or(t.idToken, earlier.IdToken)
+	if earlier.IsStopping || s.station.mayHaveStopped {
 		t.stopSentAt = now.Add(-stopRetryDelay)
 	}
 	switch {
@@ -118,11 +120,11 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover) {
 	o := &s.outage
 	if !o.hasRestarted {
-		o.lastingRisk = handover.GetBillingRisk()
+		o.observedRisk = handover.GetBillingRisk()
 	}
 	if handover.GetHasBacklog() && !o.hasReceivedCall {
 		// libocpp sends nothing on a new connection until the call from the last one has timed out.
-		o.failed, o.isBlocked = &request{}, true
+		o.failedRequest, o.isBlocked = &request{}, true
 	}
 	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
 		frame, err := ParseFrame(message)
@@ -134,7 +136,7 @@ func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover)
 		}
 		s.proxy.requests = slices.Insert(s.proxy.requests, 0, inherited)
 		if inherited.isBilling && o.firstBillingDigest == 0 {
-			o.failed, o.firstBillingDigest = inherited, inherited.digest
+			o.failedRequest, o.firstBillingDigest = inherited, inherited.digest
 		}
 	}
 }

@@ -26,8 +26,8 @@ type harness struct {
 	encoding *chargerpb.OcppEncoding
 	sequence uint64
 	// These are the owner's part.
-	lacksOwner, refusesSessions, repeatsSetup bool
-	handover                                  *chargerpb.OcppHandover
+	lacksOwner, refusesTransactions, repeatsSetup bool
+	handover                                      *chargerpb.OcppHandover
 
 	status  *chargerpb.Status
 	failure error
@@ -129,7 +129,7 @@ func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
 		Epoch: 1, Sequence: h.sequence, BootId: connectionID, LimitAmps: limitAmps, FallbackAmps: fallbackAmps,
 		ExpiresAt: time.Unix(anchor+27, 0).UnixMicro(),
 		Ocpp: &chargerpb.OcppGrant{
-			Encoding: h.encoding, Anchor: anchor, IsSetup: h.sequence == 1 || h.repeatsSetup, Handover: h.handover, RefusesSessions: h.refusesSessions,
+			Encoding: h.encoding, Anchor: anchor, IsSetup: h.sequence == 1 || h.repeatsSetup, Handover: h.handover, RefusesTransactions: h.refusesTransactions,
 		},
 	}
 }

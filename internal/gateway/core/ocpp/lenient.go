@@ -24,11 +24,11 @@ func decodeLeniently(payload jsontext.Value, target any) error {
 	return json.Unmarshal(payload, target, lenientOptions)
 }
 
-// text is a JSON string without its surrounding spaces and control characters, or a
+// lenientString is a JSON string without its surrounding spaces and control characters, or a
 // number or boolean as it was written. It is empty for any other value.
-type text string
+type lenientString string
 
-func (t *text) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+func (t *lenientString) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if kind := decoder.PeekKind(); kind == '{' || kind == '[' || kind == 'n' {
 		return decoder.SkipValue()
 	}
@@ -37,7 +37,7 @@ func (t *text) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return err
 	}
 	if value := token.String(); len(value) <= maxTextBytes {
-		*t = text(removeControlCharacters(strings.TrimSpace(value)))
+		*t = lenientString(removeControlCharacters(strings.TrimSpace(value)))
 	}
 	return nil
 }
@@ -53,7 +53,7 @@ func removeControlCharacters(value string) string {
 }
 
 // parseNumber also reads a decimal comma, as in "15,9".
-func (t text) parseNumber() (value float64, isNumber bool) {
+func (t lenientString) parseNumber() (value float64, isNumber bool) {
 	if t == "" {
 		return 0, false
 	}
@@ -65,7 +65,7 @@ func (t text) parseNumber() (value float64, isNumber bool) {
 }
 
 // parseID returns 0 for a missing connector or EVSE id, and -1 for an invalid one.
-func (t text) parseID() int32 {
+func (t lenientString) parseID() int32 {
 	if t == "" {
 		return 0
 	}
@@ -122,7 +122,7 @@ func (s *Session) parseChargerFrame(message []byte) (Frame, error) {
 	}
 	// Vendor names in Latin-1 are common.
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(bytes.ToValidUTF8(message, []byte("?"))), lenientOptions)
-	readText := func() (value text) {
+	readText := func() (value lenientString) {
 		_ = value.UnmarshalJSONFrom(decoder) // It is empty after an error.
 		return value
 	}

@@ -35,7 +35,10 @@ type meter struct {
 }
 
 func (m *meter) startSession(registerWh float64) {
-	m.startWh, m.registerWh, m.hasRegister, m.hasSessionStart = registerWh, registerWh, true, true
+	m.startWh = registerWh
+	m.registerWh = registerWh
+	m.hasRegister = true
+	m.hasSessionStart = true
 }
 
 func (m *meter) getEnergyWh() float64 {
@@ -47,7 +50,8 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 		m.startSession(values.startWh)
 	}
 	if values.hasRegister {
-		if m.registerWh = values.registerWh; !m.hasRegister {
+		m.registerWh = values.registerWh
+		if !m.hasRegister {
 			m.startWh, m.hasRegister = values.registerWh, true
 		}
 		m.reportCount++

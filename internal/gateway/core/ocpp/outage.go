@@ -36,18 +36,18 @@ type outageState struct {
 	isPreparing bool
 	// isPrepared is set if the charger's settings make it repeat a message for outageDuration.
 	isPrepared bool
-	// settingsRisk says why they do not. lastingRisk is a reason that they do not show.
-	settingsRisk, lastingRisk string
+	// settingsRisk says why they do not. observedRisk is a reason that they do not show.
+	settingsRisk, observedRisk string
 	// allowsOfflineStart is set if the charger accepts every id tag while it is offline.
 	allowsOfflineStart bool
 
-	// hasRestarted is set once the charger has certainly restarted, which ends lastingRisk.
+	// hasRestarted is set once the charger has certainly restarted, which ends observedRisk.
 	hasRestarted    bool
 	hasReceivedCall bool
 	// firstBillingDigest is that of the connection's first billing message, or 0.
 	firstBillingDigest uint64
-	// failed is the latest call that has not reached the CSMS, until the charger has moved on.
-	failed *request
+	// failedRequest is the latest call that has not reached the CSMS, until the charger has moved on.
+	failedRequest *request
 	// isBlocked is set while that call may keep the charger from reporting a new vehicle. That
 	// is assumed from blockedAt on, unless the charger has sent a requested status by then.
 	isBlocked bool
@@ -58,7 +58,7 @@ type outageState struct {
 }
 
 func (o *outageState) getWarning() string {
-	if risk := cmp.Or(o.lastingRisk, o.settingsRisk); risk != "" {
+	if risk := cmp.Or(o.observedRisk, o.settingsRisk); risk != "" {
 		return "may drop billing messages in an outage of the CSMS, because " + risk
 	}
 	return ""
@@ -66,12 +66,12 @@ func (o *outageState) getWarning() string {
 
 // keepsFailedCalls reports whether the charger can be sent errors without losing a message.
 func (o *outageState) keepsFailedCalls() bool {
-	return o.isPrepared && o.lastingRisk == ""
+	return o.isPrepared && o.observedRisk == ""
 }
 
 // recordRestart is not called for every BootNotification, because many models send one on each connection.
 func (o *outageState) recordRestart() {
-	o.hasRestarted, o.lastingRisk = true, ""
+	o.hasRestarted, o.observedRisk = true, ""
 }
 
 // prepareForOutage reads the charger's settings, and writes only those that fall short.
@@ -133,7 +133,7 @@ func (s *Session) writeOutageSetting(target setting, value int, next func(stored
 	s.queueCall(s.newSettingWrite(target, value, func(status string) {
 		switch status {
 		case "RebootRequired":
-			s.outage.lastingRisk = fmt.Sprintf("it needs a Reset to apply its new %s", target.getName(s.config.Version))
+			s.outage.observedRisk = fmt.Sprintf("it needs a Reset to apply its new %s", target.getName(s.config.Version))
 			next(value)
 		case "Accepted":
 			next(value)
@@ -144,10 +144,13 @@ func (s *Session) writeOutageSetting(target setting, value int, next func(stored
 }
 
 func (s *Session) finishPreparation(risk string) {
-	s.outage.isPreparing, s.outage.isPrepared, s.outage.settingsRisk, s.isStatusDue = false, risk == "", risk, true
+	s.outage.isPreparing = false
+	s.outage.isPrepared = risk == ""
+	s.outage.settingsRisk = risk
+	s.isStatusDue = true
 }
 
-// answerWithoutUpstream is for a call that the CSMS has not answered yet.
+// answerWithoutUpstream answers a call in place of the CSMS, or closes the connection, once it has waited long enough.
 func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	p, o, frame := &s.proxy, &s.outage, pending.frame
 	hasWaited := func(delay time.Duration) bool { return s.isDue(now, pending.receivedAt.Add(delay)) }
@@ -174,8 +177,8 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 // recordFailure assumes a vehicle until the charger shows that it can report one.
 func (s *Session) recordFailure(now time.Time, pending *request) {
 	o := &s.outage
-	if o.failed == nil || !o.failed.isBilling || pending.isBilling {
-		o.failed, s.isStatusDue = pending, s.isStatusDue || o.failed == nil
+	if o.failedRequest == nil || !o.failedRequest.isBilling || pending.isBilling {
+		o.failedRequest, s.isStatusDue = pending, s.isStatusDue || o.failedRequest == nil
 	}
 	if !o.isBlocked && !o.hasSeparateQueue && o.blockedAt.IsZero() {
 		o.blockedAt = now.Add(backlogGap)
@@ -186,19 +189,21 @@ func (s *Session) recordFailure(now time.Time, pending *request) {
 // observeNextCall takes a call that is no repetition, and finds out what has become of the failed one.
 func (s *Session) observeNextCall(added *request) {
 	o := &s.outage
-	if o.hasReceivedCall = true; o.failed == nil {
+	o.hasReceivedCall = true
+	if o.failedRequest == nil {
 		return
 	}
 	o.isBlocked, o.blockedAt, s.isStatusDue = false, time.Time{}, s.isStatusDue || o.isBlocked
-	if o.failed.isBilling && !added.isBilling {
+	if o.failedRequest.isBilling && !added.isBilling {
 		o.hasSeparateQueue = true
 		return
 	}
-	if o.failed.isBilling && slices.Contains(s.proxy.requests, o.failed) {
-		o.failed.isAnswered, s.isStatusDue = true, true
-		o.lastingRisk = fmt.Sprintf("it has not repeated a failed %s", o.failed.frame.Action)
+	if o.failedRequest.isBilling && slices.Contains(s.proxy.requests, o.failedRequest) {
+		o.failedRequest.isAnswered = true
+		s.isStatusDue = true
+		o.observedRisk = fmt.Sprintf("it has not repeated a failed %s", o.failedRequest.frame.Action)
 	}
-	o.failed = nil
+	o.failedRequest = nil
 }
 
 // relayReply passes the CSMS's reply to a call that the charger still waits for.
@@ -214,8 +219,8 @@ func (s *Session) relayReply(now time.Time, answered *request, reply Frame) {
 		s.proxy.lossWarning = fmt.Sprintf("has given up a %s that the CSMS kept answering with %q", answered.frame.Action, reply.ErrorCode)
 		reply = getStandaloneReply(s.config.Version, answered.frame)
 	}
-	if answered.repeats(o.failed) {
-		o.failed, o.backlogEndsAt = nil, now.Add(backlogGap)
+	if answered.repeats(o.failedRequest) {
+		o.failedRequest, o.backlogEndsAt = nil, now.Add(backlogGap)
 	}
 	s.answerRequest(now, answered, reply)
 }
@@ -232,12 +237,16 @@ func (r *request) countError(now time.Time, errorCode string) (isFinal bool) {
 func (s *Session) stepBacklog(now time.Time) {
 	o := &s.outage
 	if s.isDue(now, o.blockedAt) {
-		o.isBlocked, o.blockedAt, s.isStatusDue = o.failed != nil, time.Time{}, true
+		o.isBlocked = o.failedRequest != nil
+		o.blockedAt = time.Time{}
+		s.isStatusDue = true
 	}
-	if o.failed != nil || !s.isDue(now, o.backlogEndsAt) {
+	if o.failedRequest != nil || !s.isDue(now, o.backlogEndsAt) {
 		return
 	}
-	o.isBlocked, o.backlogEndsAt, s.isStatusDue = false, time.Time{}, true
+	o.isBlocked = false
+	o.backlogEndsAt = time.Time{}
+	s.isStatusDue = true
 	for id := range s.station.outlets {
 		if target := &s.station.outlets[id]; target.queuedDemand != demandUnknown {
 			target.setDemand(target.queuedDemand)

@@ -78,7 +78,9 @@ func (f profileForm) newProfile(grant *chargerpb.Grant) Profile {
 	anchor := time.Unix(grant.Ocpp.Anchor, 0)
 	profile := Profile{ID: LeaseProfileID, Level: leaseLevel, Start: anchor.Add(-leaseBackdating), Periods: []Period{{0, grant.LimitAmps}}}
 	if f.isSingle {
-		profile.ID, profile.Level, profile.Start = singleProfileID, guardLevel, anchor.Add(-singleBackdating)
+		profile.ID = singleProfileID
+		profile.Level = guardLevel
+		profile.Start = anchor.Add(-singleBackdating)
 	}
 	if f.isConstant {
 		return profile

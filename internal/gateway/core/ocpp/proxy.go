@@ -50,10 +50,10 @@ type proxyState struct {
 	sentAt   time.Time
 	// isUnresponsive is set from a timeout until the next reply.
 	isUnresponsive bool
-	// late is the latest billing message whose reply may have missed the charger. Its
-	// repetition gets lateReply, so that the CSMS does not record it twice.
-	late      *request
-	lateReply Frame
+	// cachedRequest is the latest billing message whose reply may have missed the charger. Its
+	// repetition gets cachedReply, so that the CSMS does not record it twice.
+	cachedRequest *request
+	cachedReply   Frame
 	// lossWarning names the latest billing message that was given up, or is empty.
 	lossWarning string
 	// fault says why the CSMS cannot be used although it is up, or is empty.
@@ -122,7 +122,8 @@ func (r *request) supersedes(older *request) bool {
 // has ended or failed to open. The calls that the CSMS has not answered are sent again.
 func (s *Session) HandleUpstreamState(isOpen bool) {
 	p := &s.proxy
-	if p.state = upstreamDown; isOpen {
+	p.state = upstreamDown
+	if isOpen {
 		p.state, p.fault = upstreamOpen, ""
 	}
 	p.generation++
@@ -131,7 +132,8 @@ func (s *Session) HandleUpstreamState(isOpen bool) {
 
 // HandleVersionMismatch records that the CSMS has refused the session's version.
 func (s *Session) HandleVersionMismatch() {
-	s.proxy.fault, s.isStatusDue = fmt.Sprintf("speaks %s, which the CSMS refuses, so nothing is relayed", s.config.Version), true
+	s.proxy.fault = fmt.Sprintf("speaks %s, which the CSMS refuses, so nothing is relayed", s.config.Version)
+	s.isStatusDue = true
 }
 
 // HandleUpstreamMessage processes a message from the CSMS without retaining it.
@@ -161,8 +163,8 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 	}
 	p.removeRequest(answered)
 	p.inFlight, p.isUnresponsive = nil, false
-	if answered.isBilling && reply.Type == TypeResult && answered == s.outage.failed {
-		p.late, p.lateReply = answered, reply
+	if answered.isBilling && reply.Type == TypeResult && answered == s.outage.failedRequest {
+		p.cachedRequest, p.cachedReply = answered, reply
 	}
 	if answered.isAnswered {
 		s.isStatusDue = true // The handover no longer lists this call.
@@ -187,16 +189,19 @@ func (s *Session) failUpstream(cause error) {
 
 func (s *Session) queueForUpstream(now time.Time, added *request) {
 	p := &s.proxy
-	if added.repeats(p.late) {
-		s.relayReply(now, added, p.lateReply)
+	if added.repeats(p.cachedRequest) {
+		s.relayReply(now, added, p.cachedReply)
 		return
 	}
 	if added.isBilling {
-		p.late, p.lateReply = nil, Frame{}
+		p.cachedRequest, p.cachedReply = nil, Frame{}
 		s.outage.firstBillingDigest = cmp.Or(s.outage.firstBillingDigest, added.digest)
 	}
-	if failed := s.outage.failed; added.repeats(failed) {
-		failed.replyID, failed.receivedAt, failed.isAnswered, added = added.replyID, now, false, failed
+	if failed := s.outage.failedRequest; added.repeats(failed) {
+		failed.replyID = added.replyID
+		failed.receivedAt = now
+		failed.isAnswered = false
+		added = failed
 	} else {
 		s.observeNextCall(added)
 	}
@@ -217,7 +222,8 @@ func (s *Session) stepProxy(now time.Time) {
 	p := &s.proxy
 	if expired := p.inFlight; expired != nil && s.isDue(now, p.sentAt.Add(HoldTimeout)) {
 		s.failUpstream(fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, expired.frame.Action, HoldTimeout))
-		if p.isUnresponsive = true; expired.frame.Action != bootAction {
+		p.isUnresponsive = true
+		if expired.frame.Action != bootAction {
 			// One message that the CSMS never answers must not block the others.
 			p.removeRequest(expired)
 			p.requests = append(p.requests, expired)

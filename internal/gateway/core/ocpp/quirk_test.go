@@ -211,14 +211,14 @@ func TestTransactionThatADriverEndsIsNotResumed(t *testing.T) {
 func TestSessionsThatDoNotFitAreRefusedOrStopped(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
 		h := newHarness(t, version)
-		h.charger.Fault, h.refusesSessions = ocppcharger.LacksSmartCharging, true
+		h.charger.Fault, h.refusesTransactions = ocppcharger.LacksSmartCharging, true
 		h.sendGrant(20, 6)
 		h.receive(`[2,"a","Authorize",{}]`)
 		h.advance(time.Second)
 		require.Regexp(t, "Blocked|NotAtThisTime", joinPayloads(h.sent))
 		h.plug()
 		for _, expectedAmps := range []int32{0, 32, 0, 32} {
-			h.refusesSessions = expectedAmps == 0
+			h.refusesTransactions = expectedAmps == 0
 			h.sendGrant(20, 6)
 			h.advance(3 * time.Second)
 			h.requireDraw(expectedAmps)

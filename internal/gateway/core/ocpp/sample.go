@@ -18,15 +18,15 @@ const maxSampleSpread = 2 * time.Second
 
 // sample is a sampledValue of either version.
 type sample struct {
-	Value         text `json:"value"`
-	Context       text `json:"context"`
-	Format        text `json:"format"`
-	Measurand     text `json:"measurand"`
-	Phase         text `json:"phase"`
-	Unit          text `json:"unit"`
+	Value         lenientString `json:"value"`
+	Context       lenientString `json:"context"`
+	Format        lenientString `json:"format"`
+	Measurand     lenientString `json:"measurand"`
+	Phase         lenientString `json:"phase"`
+	Unit          lenientString `json:"unit"`
 	UnitOfMeasure struct {
-		Unit       text `json:"unit"`
-		Multiplier text `json:"multiplier"`
+		Unit       lenientString `json:"unit"`
+		Multiplier lenientString `json:"multiplier"`
 	} `json:"unitOfMeasure"`
 }
 
@@ -37,7 +37,7 @@ var unitFactors = map[string]float64{"": 1, "a": 1, "amp": 1, "ma": 1e-3, "w": 1
 func (s *sample) parseValue() (value float64, isValid bool) {
 	digits := strings.TrimRight(string(s.Value), "AWhkm ")
 	unit := cmp.Or(strings.TrimSpace(string(s.Value[len(digits):])), string(s.Unit), string(s.UnitOfMeasure.Unit))
-	value, isValid = text(digits).parseNumber()
+	value, isValid = lenientString(digits).parseNumber()
 	factor, isKnownUnit := unitFactors[strings.ToLower(unit)]
 	exponent, _ := s.UnitOfMeasure.Multiplier.parseNumber()
 	value = math.Abs(value) * factor * math.Pow(10, exponent)
@@ -107,7 +107,8 @@ func (m *samples) addSample(s *sample) {
 	case isPower:
 		m.load.watts.addValue(phaseIndex, value)
 	case phaseIndex == noPhase && (s.Measurand == "" || isMeasurand("Energy.Active.Import.Register")):
-		if m.registerWh, m.hasRegister = value, true; s.Context == "Transaction.Begin" {
+		m.registerWh, m.hasRegister = value, true
+		if s.Context == "Transaction.Begin" {
 			m.startWh, m.hasStart = value, true
 		}
 	}
@@ -117,12 +118,12 @@ func (m *samples) addSample(s *sample) {
 type meterValues struct {
 	samples
 	// timestamp is that of the last element, and loadTimestamp that of load.
-	timestamp, loadTimestamp text
+	timestamp, loadTimestamp lenientString
 }
 
 type meterValue struct {
-	Timestamp text    `json:"timestamp"`
-	Samples   samples `json:"sampledValue"`
+	Timestamp lenientString `json:"timestamp"`
+	Samples   samples       `json:"sampledValue"`
 }
 
 func (m *meterValues) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {

@@ -83,7 +83,7 @@ type Session struct {
 func NewSession(config Config, now time.Time) *Session {
 	return &Session{
 		config:    config,
-		admission: admissionState{refusesSessions: config.History.refusesSessions},
+		admission: admissionState{refusesTransactions: config.History.refusesTransactions},
 		clock:     clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
 }
@@ -146,7 +146,8 @@ func (s *Session) Step(now time.Time) Output {
 	}
 	// Without an anchor the owner could grant nothing.
 	if s.isStatusDue && (s.clock.readingCount > 0 || s.boot.awaitsOwner) {
-		s.output.Status, s.isStatusDue = s.buildStatus(now), false
+		s.output.Status = s.buildStatus(now)
+		s.isStatusDue = false
 	}
 	s.scheduleStep(now.Add(InitialReplyTimeout))
 	output := s.output
@@ -203,7 +204,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			ScheduledAmps:        s.clock.schedule.amps,
 			ScheduledWatts:       s.clock.schedule.watts,
 			IsClockStuck:         s.clock.isStuck,
-			RefusesSessions:      s.admission.refusesSessions,
+			RefusesTransactions:  s.admission.refusesTransactions,
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
 			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.station.findResumeFault()}, isEmpty),

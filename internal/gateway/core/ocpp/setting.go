@@ -36,10 +36,10 @@ func (t setting) encodeVariable() string {
 
 // settingResult is an element of a reply about settings, in both versions.
 type settingResult struct {
-	Key            text `json:"key"`
-	Value          text `json:"value"`
-	AttributeValue text `json:"attributeValue"`
-	Status         text `json:"attributeStatus"`
+	Key            lenientString `json:"key"`
+	Value          lenientString `json:"value"`
+	AttributeValue lenientString `json:"attributeValue"`
+	Status         lenientString `json:"attributeStatus"`
 }
 
 // findResult selects by key, because some chargers return all of their keys.

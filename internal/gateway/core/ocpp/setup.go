@@ -79,11 +79,14 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 	return true
 }
 
-// startSetup follows the acceptance of a grant with is_setup.
+// startSetup queues the first call of a setup, or reports that the accepted form allows none.
 func (s *Session) startSetup(now time.Time, form profileForm) {
 	switch u := &s.setup; {
 	case !form.isSingle && !u.hasLease:
-		u.hasLease, u.hasClearedLeaseLevel, u.formIndex, u.retryAt = true, false, 0, time.Time{}
+		u.hasLease = true
+		u.hasClearedLeaseLevel = false
+		u.formIndex = 0
+		u.retryAt = time.Time{}
 		s.readHighestLevel()
 	case !form.isSingle:
 	case u.hasLease && !u.hasClearedLeaseLevel:
@@ -98,7 +101,9 @@ func (s *Session) startSetup(now time.Time, form profileForm) {
 func (s *Session) failSetup(now time.Time, format string, arguments ...any) {
 	u := &s.setup
 	u.retryDelay = min(max(2*u.retryDelay, minSetupDelay), maxSetupDelay)
-	u.failure, u.retryAt, s.isStatusDue = fmt.Sprintf(format, arguments...), now.Add(u.retryDelay), true
+	u.failure = fmt.Sprintf(format, arguments...)
+	u.retryAt = now.Add(u.retryDelay)
+	s.isStatusDue = true
 }
 
 // stepSetup resumes a failed setup. It repeats no write that the charger has accepted.
@@ -107,7 +112,8 @@ func (s *Session) stepSetup(now time.Time) {
 	if grant != s.grants.highest || !s.isDue(now, u.retryAt) {
 		return
 	}
-	if u.retryAt = (time.Time{}); u.hasLease {
+	u.retryAt = time.Time{}
+	if u.hasLease {
 		s.readHighestLevel()
 		return
 	}
@@ -135,7 +141,9 @@ func (s *Session) readHighestLevel() {
 		}
 		switch {
 		case err == nil && highestLevel < leaseLevel:
-			s.setup.formIndex, s.grants.unsent, s.isStatusDue = 1, s.grants.highest, true
+			s.setup.formIndex = 1
+			s.grants.unsent = s.grants.highest
+			s.isStatusDue = true
 			s.setup.failure = "it has only stack level 0, and so no guard"
 		case s.setup.hasGuard:
 			clearLevels(now)
@@ -161,7 +169,7 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 	}))
 }
 
-// renewGuard directly follows an accepted lease, which limits the charger if the write fails.
+// renewGuard writes the guard directly after an accepted lease, which limits the charger if the write fails.
 func (s *Session) renewGuard() {
 	s.calls.urgent = append(s.calls.urgent, s.newGuardCall(func(time.Time) { s.isStatusDue = true }))
 }
@@ -169,7 +177,8 @@ func (s *Session) renewGuard() {
 func (s *Session) newGuardCall(next func(now time.Time)) *call {
 	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
 	return &call{kind: profileCall, action: setProfileAction, payload: payload, handleReply: func(now time.Time, reply Frame) {
-		if s.grants.guardFailure = ""; !reply.IsAccepted() {
+		s.grants.guardFailure = ""
+		if !reply.IsAccepted() {
 			s.grants.guardFailure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
 		}
 		next(now)
@@ -207,7 +216,7 @@ func (s *Session) clearAll(remaining []clearCriteria) {
 // only after a boot. OCPP 2.0.1 has no such setting.
 func (s *Session) finishSetup() {
 	recordDone := func(_ time.Time, value string, _ Frame) {
-		s.station.configuredOutletCount = min(text(value).parseID(), topology.MaxConnectorCount+1)
+		s.station.configuredOutletCount = min(lenientString(value).parseID(), topology.MaxConnectorCount+1)
 		s.setup.isDone, s.setup.failure = true, ""
 		s.clock.schedule.amps, s.clock.schedule.watts = nil, nil // That limit may be of a foreign profile.
 		s.isStatusDue = true

@@ -78,34 +78,34 @@ func (s *station) hasVehicle() bool {
 
 // report has the fields of all the calls that the session observes, in both versions.
 type report struct {
-	FirmwareVersion text `json:"firmwareVersion"`
+	FirmwareVersion lenientString `json:"firmwareVersion"`
 	ChargingStation struct {
-		FirmwareVersion text `json:"firmwareVersion"`
+		FirmwareVersion lenientString `json:"firmwareVersion"`
 	} `json:"chargingStation"`
 
-	ConnectorID     text `json:"connectorId"`
-	EVSEID          text `json:"evseId"`
-	Status          text `json:"status"`
-	ConnectorStatus text `json:"connectorStatus"`
-	Timestamp       text `json:"timestamp"`
+	ConnectorID     lenientString `json:"connectorId"`
+	EVSEID          lenientString `json:"evseId"`
+	Status          lenientString `json:"status"`
+	ConnectorStatus lenientString `json:"connectorStatus"`
+	Timestamp       lenientString `json:"timestamp"`
 
-	MeterStart    text           `json:"meterStart"`
+	MeterStart    lenientString  `json:"meterStart"`
 	MeterValues   meterValues    `json:"meterValue"`
 	TransactionID jsontext.Value `json:"transactionId"`
 	IDTag         jsontext.Value `json:"idTag"`
-	Reason        text           `json:"reason"`
+	Reason        lenientString  `json:"reason"`
 
-	EventType     text           `json:"eventType"`
-	TriggerReason text           `json:"triggerReason"`
-	Offline       text           `json:"offline"`
+	EventType     lenientString  `json:"eventType"`
+	TriggerReason lenientString  `json:"triggerReason"`
+	Offline       lenientString  `json:"offline"`
 	IDToken       jsontext.Value `json:"idToken"`
 	EVSE          struct {
-		ID text `json:"id"`
+		ID lenientString `json:"id"`
 	} `json:"evse"`
 	TransactionInfo struct {
 		TransactionID jsontext.Value `json:"transactionId"`
-		ChargingState text           `json:"chargingState"`
-		StoppedReason text           `json:"stoppedReason"`
+		ChargingState lenientString  `json:"chargingState"`
+		StoppedReason lenientString  `json:"stoppedReason"`
 	} `json:"transactionInfo"`
 
 	// occurredAt is the timestamp by the gateway's clock, or the time of arrival without one.
@@ -131,7 +131,7 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 		decoded := s.decodeReport(now, frame)
 		added.isBilling = decoded.TransactionID != nil || strings.Contains(frame.Action, "Transaction")
 		isQueuedBilling = added.isBilling && decoded.isQueued
-		if !added.repeats(s.outage.failed) {
+		if !added.repeats(s.outage.failedRequest) {
 			observe(s, now, decoded)
 			s.isStatusDue = s.isStatusDue || !isQueuedBilling
 		}
@@ -180,16 +180,17 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	case status == "Finishing":
 		s.recordFinishing(now, o)
 	case getDemand(status) == demandNone:
-		o.vacate(notification.occurredAt, status)
+		o.recordVacancy(notification.occurredAt, status)
 	default:
 		o.recordState(now, status)
 	}
 }
 
 // recordConnectorStatus takes a status of OCPP 2.0.1, in which an EVSE may have several connectors.
-func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, status text) {
+func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, status lenientString) {
 	wasOccupied, bit := o.occupiedMask != 0, uint32(1)<<(connectorID&31)
-	if o.occupiedMask &^= bit; status == "Occupied" {
+	o.occupiedMask &^= bit
+	if status == "Occupied" {
 		o.occupiedMask |= bit
 		o.isVacant = false
 	}
@@ -197,14 +198,14 @@ func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, 
 	case o.transaction.state == transactionRunning && o.demand > demandNone && (o.occupiedMask != 0 || !wasOccupied):
 		// The transaction's chargingState says more, and may be of another connector.
 	case o.occupiedMask == 0:
-		o.vacate(occurredAt, status)
+		o.recordVacancy(occurredAt, status)
 	case !wasOccupied:
 		o.setDemand(demandMaximum)
 	}
 }
 
 // getDemand takes a status of OCPP 1.6 or a chargingState of 2.0.1.
-func getDemand(state text) chargerpb.OcppDemand {
+func getDemand(state lenientString) chargerpb.OcppDemand {
 	switch state {
 	case "Preparing", "EVConnected", "Charging", "SuspendedEVSE":
 		return demandMaximum
@@ -215,25 +216,30 @@ func getDemand(state text) chargerpb.OcppDemand {
 }
 
 // recordState takes a state in which a vehicle is present.
-func (o *outlet) recordState(now time.Time, state text) {
+func (o *outlet) recordState(now time.Time, state lenientString) {
 	o.setDemand(getDemand(state))
 	o.transaction.isFinishing = false
 	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
-	if o.isVacant = false; state == "Charging" || state == "SuspendedEV" {
+	o.isVacant = false
+	if state == "Charging" || state == "SuspendedEV" {
 		o.transaction.markRunning(now)
 	}
 }
 
-// vacate keeps the transaction through a fault, which may pass with the vehicle still there.
-func (o *outlet) vacate(occurredAt time.Time, status text) {
+// recordVacancy keeps the transaction through a fault, which may pass with the vehicle still there.
+func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 	o.setDemand(demandNone)
-	if o.isVacant, o.transaction.mayBeReplaced, o.transaction.isFinishing = true, true, false; status != "Faulted" {
+	o.isVacant = true
+	o.transaction.mayBeReplaced = true
+	o.transaction.isFinishing = false
+	if status != "Faulted" {
 		o.transaction, o.vacantAt = transaction{}, occurredAt
 	}
 }
 
 func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
-	if o.demand, o.queuedDemand = demand, demandUnknown; demand == demandNone {
+	o.demand, o.queuedDemand = demand, demandUnknown
+	if demand == demandNone {
 		// Meter values end with the transaction, so the last one would stay for ever.
 		o.previousEnergyWh, o.meter = cmp.Or(o.meter.getEnergyWh(), o.previousEnergyWh), meter{}
 	}
@@ -248,7 +254,8 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 	if o.demand == demandUnknown && values.TransactionID != nil && !values.isQueued {
 		o.recordState(now, "Charging")
 	}
-	if o.meter.recordValues(now, &values.MeterValues, &s.clock); o.transaction.state == transactionRunning {
+	o.meter.recordValues(now, &values.MeterValues, &s.clock)
+	if o.transaction.state == transactionRunning {
 		o.transaction.id = cmp.Or(o.transaction.id, copyValue(values.TransactionID))
 	}
 }
@@ -297,15 +304,17 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 		if o.demand != demandUnknown {
 			reportedCount++
 		}
-		if extension.Demand = max(extension.Demand, o.demand); o.awaitsResume() {
+		extension.Demand = max(extension.Demand, o.demand)
+		if o.awaitsResume() {
 			extension.Demand = demandMaximum
 		}
 		energyWh, previousEnergyWh = energyWh+o.meter.getEnergyWh()+o.transaction.earlierEnergyWh, previousEnergyWh+o.previousEnergyWh
 		extension.IsEnergyPartial = extension.IsEnergyPartial || o.demand != demandNone && !o.meter.hasSessionStart
 	}
 	// In OCPP 2.0.1 only a transaction's event, which waits in the queue, would show that a vehicle resumes.
-	if s.outage.isBlocked || s.outage.failed != nil && s.config.Version == Version201 && extension.Demand == demandMinimum {
-		// With the last session's energy, a vehicle that may not exist is paused before a real one.
+	if s.outage.isBlocked || s.outage.failedRequest != nil && s.config.Version == Version201 && extension.Demand == demandMinimum {
+		// The allocator pauses the vehicles with the most energy first. An assumed vehicle gets the
+		// energy of the previous one, because with 0 Wh it would displace vehicles that certainly exist.
 		extension.Demand, energyWh = demandMaximum, cmp.Or(energyWh, previousEnergyWh)
 	}
 	extension.ConnectorCount, status.SessionEnergyWh = s.getConnectorCount(), int64(min(energyWh, math.MaxInt32))
@@ -314,6 +323,6 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 		extension.Demand = demandUnknown
 	}
 	if extension.Handover != nil {
-		extension.Handover.MayHaveStopped = s.admission.refusesSessions || s.station.mayHaveStopped && reportedCount < s.grants.encoding.ConnectorCount
+		extension.Handover.MayHaveStopped = s.admission.refusesTransactions || s.station.mayHaveStopped && reportedCount < s.grants.encoding.ConnectorCount
 	}
 }

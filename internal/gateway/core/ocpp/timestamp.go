@@ -16,7 +16,7 @@ const (
 )
 
 // parseTimestamp returns the zero time if it cannot read value, and takes one without a zone for UTC.
-func parseTimestamp(value text) (parsed time.Time, hasZone bool) {
+func parseTimestamp(value lenientString) (parsed time.Time, hasZone bool) {
 	if value == "" {
 		return time.Time{}, false
 	}

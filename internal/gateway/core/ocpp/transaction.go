@@ -48,7 +48,7 @@ type transaction struct {
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 
-	endReason text
+	endReason lenientString
 	endedAt   time.Time
 	// isVetoed is set once the CSMS has refused or ended it.
 	isVetoed bool
@@ -94,7 +94,8 @@ func (s *Session) observeStart(now time.Time, start *report) {
 	s.station.startingOutletID = -1
 	if o := s.station.getOutlet(start.ConnectorID.parseID()); o != nil && !o.isOutdated(start) {
 		registerWh, _ := start.MeterStart.parseNumber()
-		if o.meter.startSession(registerWh); o.demand <= demandNone && !start.isQueued {
+		o.meter.startSession(registerWh)
+		if o.demand <= demandNone && !start.isQueued {
 			o.setDemand(demandMaximum)
 		}
 		o.transaction.state = transactionEnded
@@ -167,7 +168,8 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 // corrects that, but may wait in the charger for a whole outage of the CSMS.
 func (s *Session) recordFinishing(now time.Time, o *outlet) {
 	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now}
-	if o.isVacant, t.isFinishing = false, true; t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
+	o.isVacant, t.isFinishing = false, true
+	if t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
 		if now.Sub(t.stopSentAt) <= maxStopDelay {
 			end.Reason = "Remote"
 		} else if o.demand <= demandNone && t.startedAt.IsZero() {
@@ -183,7 +185,8 @@ func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
 	t := &o.transaction
 	t.endReason, t.endedAt = end.getStopReason(), end.occurredAt
 	t.idToken, t.mayBeReplaced = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken)), t.mayBeReplaced || now.Sub(t.endedAt) > minReplacementTime
-	if s.judgeEnd(o); t.state == transactionInterrupted {
+	s.judgeEnd(o)
+	if t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()
 		o.meter = meter{}
 	}
@@ -202,7 +205,7 @@ func (s *Session) judgeEnd(o *outlet) {
 }
 
 // getStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
-func (r *report) getStopReason() text {
+func (r *report) getStopReason() lenientString {
 	switch {
 	case r.TriggerReason == "StopAuthorized":
 		return r.TriggerReason
@@ -222,13 +225,13 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
 		return isOwnStop || !pauseStart.IsZero()
 	case "Local", "EVDisconnected":
-		// Later in a pause, it is the driver.
+		// Drivers cause these reasons too, so they count only directly after the limit became 0 A.
 		return !pauseStart.IsZero() && min(t.endedAt.Sub(pauseStart), t.endedAt.Sub(t.startedAt)) <= maxEndDelay
 	}
 	return false
 }
 
-// vetoResume follows a call with which the CSMS ends transactions.
+// vetoResume prevents the restart of the transactions that a call of the CSMS ends.
 func (s *Session) vetoResume(request Frame) {
 	var target report
 	_ = decodeLeniently(request.Payload, &target) // A call that names nothing applies to every outlet.
@@ -236,7 +239,8 @@ func (s *Session) vetoResume(request Frame) {
 	for id := range s.station.outlets {
 		t := &s.station.outlets[id].transaction
 		if (outletID <= 0 || int(outletID) == id) && (transactionID == "" || t.id == "" || t.id == transactionID) {
-			t.isVetoed, s.isStatusDue = true, true
+			t.isVetoed = true
+			s.isStatusDue = true
 			if t.state == transactionInterrupted {
 				t.state = transactionEnded
 			}
@@ -255,10 +259,10 @@ func (s *Session) stepTransactions(now time.Time) {
 		o := &s.station.outlets[id]
 		s.updateAvailability(now, id)
 		switch t := &o.transaction; {
-		case t.state == transactionRunning && s.admission.refusesSessions:
+		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, o)
 		case !o.awaitsResume():
-		case s.admission.refusesSessions || s.grants.refusal == nil && s.grants.isPaused(now):
+		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
@@ -273,7 +277,8 @@ func (s *Session) stepTransactions(now time.Time) {
 func (s *Session) resumeTransaction(now time.Time, outletID int) {
 	t, version := &s.station.outlets[outletID].transaction, s.config.Version
 	t.resumeCount++
-	t.resumeAt, s.isStatusDue = now.Add(firstResumeDelay<<t.resumeCount), true
+	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
+	s.isStatusDue = true
 	s.scheduleStep(t.resumeAt)
 	idToken := t.getResumeToken()
 	if s.config.Proxy == nil {

@@ -14,8 +14,8 @@ const MaxRetiredDeviceCount = 16
 type binding struct {
 	deviceID         []byte
 	retiredDeviceIDs [][]byte
-	// ocppMemory is opaque to the store, and ends with the device.
-	ocppMemory []byte
+	// ocppDeviceState is opaque to the store, and ends with the device.
+	ocppDeviceState []byte
 }
 
 func (b binding) canBind(deviceID []byte) bool {
@@ -46,7 +46,7 @@ type bindingLog []byte
 
 func (l *bindingLog) appendBinding(added binding) bindingSpan {
 	start := len(*l)
-	*l = appendMessage(*l, &wire.ChargerRecord{DeviceId: added.deviceID, RetiredDeviceIds: added.retiredDeviceIDs, OcppMemory: added.ocppMemory})
+	*l = appendMessage(*l, &wire.ChargerRecord{DeviceId: added.deviceID, RetiredDeviceIds: added.retiredDeviceIDs, OcppDeviceState: added.ocppDeviceState})
 	return bindingSpan{uint32(start), uint32(len(*l))}
 }
 
@@ -59,20 +59,20 @@ func (l *bindingLog) getBinding(span bindingSpan) binding {
 }
 
 func decodeBinding(encoded *wire.ChargerRecord) binding {
-	return binding{encoded.DeviceId, encoded.RetiredDeviceIds, encoded.OcppMemory}
+	return binding{encoded.DeviceId, encoded.RetiredDeviceIds, encoded.OcppDeviceState}
 }
 
 // writeBinding applies the part of written that concerns the device. The records must be writable.
 func (d *depot) writeBinding(written *wire.ChargerRecord) {
-	if len(written.DeviceId) == 0 && written.OcppMemory == nil {
+	if len(written.DeviceId) == 0 && written.OcppDeviceState == nil {
 		return
 	}
 	next, previousCapacity := d.getBinding(int(written.Index)), cap(d.bindings)
 	if len(next.deviceID) == 0 {
 		next.deviceID = written.DeviceId
 	}
-	if written.OcppMemory != nil {
-		next.ocppMemory = written.OcppMemory
+	if written.OcppDeviceState != nil {
+		next.ocppDeviceState = written.OcppDeviceState
 	}
 	d.records[written.Index].binding = d.bindings.appendBinding(next)
 	if cap(d.bindings) != previousCapacity {

@@ -11,37 +11,37 @@ import (
 )
 
 // The ledger counts a charger without trust at its hardware maximum. If two 32 A chargers on
-// a 40 A fuse both lose their trust, it can only say that the fuse may be exceeded. Rationing
+// a 40 A fuse both lose their trust, it can only say that the fuse may be exceeded. Admission control
 // keeps what they really draw within 40 A all the same, by the means that are left (O11).
 // It frees nothing in the ledger, so no trusted charger's limit depends on it.
 
-// ration is a charger's part in that.
-type ration struct {
+// admission is a charger's part in that.
+type admission struct {
 	// maxAmps lowers the limit of an uncontrolled charger beside one that follows no limit.
 	maxAmps unit.Amps
 	// freeAmps is what other chargers without a guard have left to this one.
 	freeAmps unit.Amps
-	// refusesSessions is set for a charger that follows no limit, unless its session fits.
-	refusesSessions bool
-	// isPolicyDue is set until refusesSessions has been compared with the gateway's.
-	isPolicyDue bool
+	// refusesTransactions is set for a charger that follows no limit, unless its transaction fits.
+	refusesTransactions bool
+	// isSendDue is set until refusesTransactions has been compared with the gateway's.
+	isSendDue bool
 
 	// drawAmps is the highest limit that the vehicle may still follow. It becomes settlingAmps at settledAt.
 	drawAmps, settlingAmps unit.Amps
 	settledAt              unit.Instant
 }
 
-func newRation(config *layout.Charger) ration {
-	return ration{maxAmps: unit.Unlimited, drawAmps: config.HardwareMaxAmps, settledAt: unit.DistantFuture}
+func newAdmission(config *layout.Charger) admission {
+	return admission{maxAmps: unit.Unlimited, drawAmps: config.HardwareMaxAmps, settledAt: unit.DistantFuture}
 }
 
-func (r *ration) recordGrant(limitAmps unit.Amps) {
+func (r *admission) recordGrant(limitAmps unit.Amps) {
 	r.drawAmps, r.settlingAmps = max(r.drawAmps, limitAmps), max(r.settlingAmps, limitAmps)
 }
 
 // getDrawBound returns the most that the charger draws if it follows the limits that it accepts.
 func (o *ocpp) getDrawBound(now unit.Instant) unit.Amps {
-	r := &o.ration
+	r := &o.admission
 	if r.settledAt == unit.DistantFuture && o.hasAcceptedLatest() && o.lease.terms.LimitAmps < r.drawAmps {
 		r.settlingAmps, r.settledAt = o.lease.terms.LimitAmps, now.Add(o.getConfig().Settle)
 	}
@@ -56,10 +56,10 @@ func (o *ocpp) ignoresGrants() bool {
 	return o.unansweredCount >= 2
 }
 
-// isUnlimited reports whether only the end of its session can lower what the charger draws.
+// isUnlimited reports whether only the end of its transaction can lower what the charger draws.
 // One refusal may be a failed write, so it takes two.
 func (o *ocpp) isUnlimited() bool {
-	keepsRefusing := o.refusal != nil && (o.refusal.IsUnsupported || o.retryDelay > minRetryDelay || o.ration.refusesSessions)
+	keepsRefusing := o.refusal != nil && (o.refusal.IsUnsupported || o.retryDelay > minRetryDelay || o.admission.refusesTransactions)
 	return keepsRefusing || o.ignoresGrants() || o.Authority.IsOverdrawing() && !o.hasLostProfiles()
 }
 
@@ -79,32 +79,32 @@ func (o *ocpp) isUnreachableLoad() bool {
 	if o.IsConnected {
 		return !o.isLimitable() && !o.isUnlimited()
 	}
-	return o.Demand.MaxAmps > 0 && !o.ration.refusesSessions
+	return o.Demand.MaxAmps > 0 && !o.admission.refusesTransactions
 }
 
-func (o *ocpp) needsRation() bool {
-	return o.isUnlimited() || o.lacksOnlyGuard() || o.ration.refusesSessions
+func (o *ocpp) needsAdmissionControl() bool {
+	return o.isUnlimited() || o.lacksOnlyGuard() || o.admission.refusesTransactions
 }
 
-// sendSessionPolicy repeats the latest grant if the gateway has another refuses_sessions.
-func (o *ocpp) sendSessionPolicy() {
-	r := &o.ration
-	if !r.isPolicyDue || o.frame == nil {
+// sendAdmission repeats the latest grant if the gateway has another refuses_transactions.
+func (o *ocpp) sendAdmission() {
+	r := &o.admission
+	if !r.isSendDue || o.frame == nil {
 		return
 	}
-	r.isPolicyDue = false
-	hasChanged := o.frame.Grant.Ocpp.RefusesSessions != r.refusesSessions
+	r.isSendDue = false
+	hasChanged := o.frame.Grant.Ocpp.RefusesTransactions != r.refusesTransactions
 	if hasChanged {
 		o.frame = o.frame.CloneVT()
-		o.frame.Grant.Ocpp.RefusesSessions = r.refusesSessions
+		o.frame.Grant.Ocpp.RefusesTransactions = r.refusesTransactions
 	}
-	if hasChanged || o.status.Ocpp.RefusesSessions != r.refusesSessions {
+	if hasChanged || o.status.Ocpp.RefusesTransactions != r.refusesTransactions {
 		o.notifyGateway(o.route, o.frame)
 	}
 }
 
-// rationing is one call of Ration.
-type rationing struct {
+// admissionPass is one call of ControlAdmission.
+type admissionPass struct {
 	*Depot
 	now        unit.Instant
 	limits     *policy.Policy
@@ -113,31 +113,31 @@ type rationing struct {
 	stations   []*ocpp
 }
 
-// Ration updates the rations of all OCPP chargers, and adds those that Serve is due for to changed.
-func (d *Depot) Ration(now unit.Instant, a *authority.Authority, limits *policy.Policy, getMachine func(index int) Machine, changed *layout.ChargerList) {
-	r := rationing{Depot: d, now: now, limits: limits, authority: a, getMachine: getMachine}
-	var previous []ration
+// ControlAdmission updates the admission of all OCPP chargers, and adds those that Serve is due for to changed.
+func (d *Depot) ControlAdmission(now unit.Instant, a *authority.Authority, limits *policy.Policy, getMachine func(index int) Machine, changed *layout.ChargerList) {
+	r := admissionPass{Depot: d, now: now, limits: limits, authority: a, getMachine: getMachine}
+	var previous []admission
 	for index := range d.Layout.Chargers {
 		if o, isOCPP := getMachine(index).(*ocpp); isOCPP {
-			r.stations, previous = append(r.stations, o), append(previous, o.ration)
+			r.stations, previous = append(r.stations, o), append(previous, o.admission)
 		}
 	}
 	r.lowerLimitable()
 	r.shareAmongUnguarded()
-	r.admitSessions()
+	r.admitTransactions()
 	for position, o := range r.stations {
-		if o.ration != previous[position] {
-			o.ration.isPolicyDue = true
-			o.storeMemory()
+		if o.admission != previous[position] {
+			o.admission.isSendDue = true
+			o.storeDeviceState()
 			changed.Add(o.Index)
 		}
 	}
-	d.NeedsRationing = slices.ContainsFunc(r.stations, (*ocpp).needsRation)
+	d.NeedsAdmissionControl = slices.ContainsFunc(r.stations, (*ocpp).needsAdmissionControl)
 }
 
 // computeHeadroom returns what the caps leave if each charger draws the result of getAmps.
 // Its second argument is nil for a native charger.
-func (r *rationing) computeHeadroom(getAmps func(index int, o *ocpp) unit.Amps) layout.Counters {
+func (r *admissionPass) computeHeadroom(getAmps func(index int, o *ocpp) unit.Amps) layout.Counters {
 	headroom := slices.Clone(r.limits.Caps)
 	for index := range r.Layout.Chargers {
 		o, _ := r.getMachine(index).(*ocpp)
@@ -146,8 +146,8 @@ func (r *rationing) computeHeadroom(getAmps func(index int, o *ocpp) unit.Amps) 
 	return headroom
 }
 
-// getLowest returns the least of values on the charger's circuits and phases.
-func (o *ocpp) getLowest(values layout.Counters) unit.Amps {
+// getLowestHeadroom returns the least of values on the charger's circuits and phases.
+func (o *ocpp) getLowestHeadroom(values layout.Counters) unit.Amps {
 	amps := unit.Unlimited / 2
 	for _, counter := range o.getConfig().Counters {
 		amps = min(amps, values[counter])
@@ -156,7 +156,7 @@ func (o *ocpp) getLowest(values layout.Counters) unit.Amps {
 }
 
 // getFixedAmps returns what a charger goes on drawing if it follows no further limit.
-func (r *rationing) getFixedAmps(index int) unit.Amps {
+func (r *admissionPass) getFixedAmps(index int) unit.Amps {
 	if r.authority.GetCharger(index).IsOverdrawing() {
 		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	}
@@ -165,7 +165,7 @@ func (r *rationing) getFixedAmps(index int) unit.Amps {
 
 // lowerLimitable makes room for the chargers that follow no limit. The planner does that only
 // with trusted chargers: it leaves each uncontrolled one the share that it has if all obey.
-func (r *rationing) lowerLimitable() {
+func (r *admissionPass) lowerLimitable() {
 	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
 		if o != nil && o.isUnlimited() {
 			return r.getFixedAmps(index)
@@ -173,25 +173,26 @@ func (r *rationing) lowerLimitable() {
 		return r.authority.GetCharger(index).GetGoal().TargetAmps
 	})
 	for _, o := range r.stations {
-		o.ration.maxAmps = unit.Unlimited
+		o.admission.maxAmps = unit.Unlimited
 	}
 	for _, mayPause := range []bool{false, true} {
 		for _, o := range r.stations {
-			excessAmps, goal := -o.getLowest(headroom), o.Authority.GetGoal()
+			excessAmps, goal := -o.getLowestHeadroom(headroom), o.Authority.GetGoal()
 			if excessAmps <= 0 || !o.isLimitable() {
 				continue
 			}
-			previousAmps := min(goal.TargetAmps, o.ration.maxAmps)
-			if o.ration.maxAmps = 0; !mayPause {
-				o.ration.maxAmps = min(previousAmps, max(previousAmps-excessAmps, goal.Demand.GetLowerAmps(o.getConfig().MinAmps)))
+			previousAmps := min(goal.TargetAmps, o.admission.maxAmps)
+			o.admission.maxAmps = 0
+			if !mayPause {
+				o.admission.maxAmps = min(previousAmps, max(previousAmps-excessAmps, goal.Demand.GetLowerAmps(o.getConfig().MinAmps)))
 			}
-			headroom.Add(o.getConfig(), previousAmps-o.ration.maxAmps)
+			headroom.Add(o.getConfig(), previousAmps-o.admission.maxAmps)
 		}
 	}
 }
 
 // shareAmongUnguarded lets a charger without a guard rise into what another such charger has given up.
-func (r *rationing) shareAmongUnguarded() {
+func (r *admissionPass) shareAmongUnguarded() {
 	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
 		if o != nil && o.lacksOnlyGuard() {
 			return o.getDrawBound(r.now)
@@ -199,18 +200,19 @@ func (r *rationing) shareAmongUnguarded() {
 		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	})
 	for _, o := range r.stations {
-		if o.ration.freeAmps = 0; !o.lacksOnlyGuard() || !o.IsConnected || r.authority.IsUnconfirmed() {
+		o.admission.freeAmps = 0
+		if !o.lacksOnlyGuard() || !o.IsConnected || r.authority.IsUnconfirmed() {
 			continue
 		}
 		drawAmps := o.getDrawBound(r.now)
-		o.ration.freeAmps = min(drawAmps+o.getLowest(headroom), o.Authority.GetGoal().TargetAmps)
-		headroom.Add(o.getConfig(), -max(o.ration.freeAmps-drawAmps, 0))
+		o.admission.freeAmps = min(drawAmps+o.getLowestHeadroom(headroom), o.Authority.GetGoal().TargetAmps)
+		headroom.Add(o.getConfig(), -max(o.admission.freeAmps-drawAmps, 0))
 	}
 }
 
-// admitSessions keeps an admitted session if it fits once the other chargers have been cut,
+// admitTransactions keeps an admitted transaction if it fits once the other chargers have been cut,
 // and admits another only into current that is free already.
-func (r *rationing) admitSessions() {
+func (r *admissionPass) admitTransactions() {
 	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
 		if r.getMachine(index).GetProgress().state != Silent || o != nil && !o.isUnreachableLoad() {
 			return 0
@@ -223,14 +225,14 @@ func (r *rationing) admitSessions() {
 			switch {
 			case !o.isUnlimited():
 				// An earlier owner's refusal lasts until the charger has accepted a limit.
-				o.ration.refusesSessions = o.ration.refusesSessions && o.accepted == nil
+				o.admission.refusesTransactions = o.admission.refusesTransactions && o.accepted == nil
 			case !o.IsConnected || o.getActivity() != activity:
 			case activity == activityIdle:
-				o.ration.refusesSessions = true
-			case o.ration.refusesSessions:
+				o.admission.refusesTransactions = true
+			case o.admission.refusesTransactions:
 				candidates = append(candidates, o)
 			default:
-				r.admitSession(o, headroom, r.getFixedAmps(o.Index))
+				r.admitTransaction(o, headroom, r.getFixedAmps(o.Index))
 			}
 		}
 	}
@@ -239,27 +241,28 @@ func (r *rationing) admitSessions() {
 	}
 }
 
-func (r *rationing) admitCandidates(candidates []*ocpp) {
+func (r *admissionPass) admitCandidates(candidates []*ocpp) {
 	getDrawAmps := func(index int, o *ocpp) unit.Amps {
 		switch {
 		case o != nil && o.isLimitable():
 			return o.getDrawBound(r.now)
-		case o != nil && o.IsConnected && o.ration.refusesSessions && o.getActivity() != activityRunning:
+		case o != nil && o.IsConnected && o.admission.refusesTransactions && o.getActivity() != activityRunning:
 			return 0
 		}
 		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	}
 	headroom := r.computeHeadroom(getDrawAmps)
 	for _, o := range candidates {
-		r.admitSession(o, headroom, o.Authority.GetAccount().GetExposure()-getDrawAmps(o.Index, o))
+		r.admitTransaction(o, headroom, o.Authority.GetAccount().GetExposure()-getDrawAmps(o.Index, o))
 	}
 }
 
-// admitSession takes addedAmps from headroom, or refuses the charger's sessions.
-func (r *rationing) admitSession(o *ocpp, headroom layout.Counters, addedAmps unit.Amps) {
+// admitTransaction takes addedAmps from headroom, or refuses the charger's transactions.
+func (r *admissionPass) admitTransaction(o *ocpp, headroom layout.Counters, addedAmps unit.Amps) {
 	fixedAmps := r.getFixedAmps(o.Index)
-	fits := fixedAmps == 0 || addedAmps <= o.getLowest(headroom) && min(fixedAmps, o.getConfig().MaxAmps) <= r.limits.Chargers[o.Index].CapAmps
-	if o.ration.refusesSessions = !fits; fits {
+	fits := fixedAmps == 0 || addedAmps <= o.getLowestHeadroom(headroom) && min(fixedAmps, o.getConfig().MaxAmps) <= r.limits.Chargers[o.Index].CapAmps
+	o.admission.refusesTransactions = !fits
+	if fits {
 		headroom.Add(o.getConfig(), -addedAmps)
 	}
 }
@@ -272,7 +275,7 @@ const (
 
 // getActivity assumes that an admitted vehicle is charging until this connection says otherwise.
 func (o *ocpp) getActivity() chargerpb.OcppActivity {
-	if o.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && o.Demand.MaxAmps > 0 && !o.ration.refusesSessions {
+	if o.status.Ocpp.Demand == chargerpb.OcppDemand_OCPP_DEMAND_UNKNOWN && o.Demand.MaxAmps > 0 && !o.admission.refusesTransactions {
 		return activityRunning
 	}
 	return o.status.Ocpp.Activity
