@@ -66,7 +66,7 @@ var ocppMutations = []mutation{
 		{sessionFilterFile, "payloads = fields.narrow(s.config.Version)", "payloads = append(payloads, request.Payload)"},
 	}},
 	{"O9 the store gets nothing of what a device has shown", []edit{
-		{ocppTrustFile, "o.depot.Authority.SetDeviceState(o.Index, encoded)", "_ = encoded"},
+		{ocppTrustFile, "o.Authority.SetDeviceState(encoded)", "_ = encoded"},
 	}},
 	{"O9 connectors count for one connection", []edit{
 		{ocppTrustFile, "return o.deviceState.ConnectorCount > model.Connectors", "return o.status.GetOcpp().GetConnectorCount() > model.Connectors"},

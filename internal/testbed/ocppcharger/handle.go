@@ -105,6 +105,9 @@ func (c *Charger) executeCall(now time.Time, frame ocpp.Frame, fields *request) 
 		return newResult(`{"status":%q}`, c.startRemotely(cmp.Or(fields.ConnectorID, fields.EVSEID))), nil
 	case "RemoteStopTransaction", "RequestStopTransaction":
 		return newResult(`{"status":%q}`, c.stopRemotely(string(fields.TransactionID))), nil
+	case "GetTransactionStatus":
+		isOngoing := slices.ContainsFunc(c.connectors, func(o connector) bool { return o.isRunning() && o.transactionID == string(fields.TransactionID) })
+		return newResult(`{"ongoingIndicator":%t,"messagesInQueue":%t}`, isOngoing, len(c.link.queue) > 0), nil
 	case "TriggerMessage":
 		return newResult(`{"status":%q}`, c.trigger(now, fields.RequestedMessage)), nil
 	}

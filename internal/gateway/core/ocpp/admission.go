@@ -124,11 +124,13 @@ func (s *Session) encodeAuthorization(status string, expiry time.Time) []byte {
 }
 
 // stopTransaction asks for the end of a transaction that the owner has not admitted.
-func (s *Session) stopTransaction(now time.Time, o *outlet) {
+func (s *Session) stopTransaction(now time.Time, outletID int) {
+	o, version := &s.station.outlets[outletID], s.config.Version
 	t := &o.transaction
 	if !s.isDue(now, t.startedAt.Add(admissionTimeout)) || !s.isDue(now, t.stopSentAt.Add(stopRetryDelay)) || len(s.calls.urgent) >= len(s.station.outlets) {
 		return
 	}
+	isRepeated := !t.stopSentAt.IsZero()
 	t.stopSentAt = now
 	o.stopCount++
 	if o.stopCount == maxStopCount && !o.isDisabled {
@@ -138,12 +140,17 @@ func (s *Session) stopTransaction(now time.Time, o *outlet) {
 		s.scheduleStep(o.availabilityDueAt)
 	}
 	s.scheduleStep(now.Add(stopRetryDelay))
-	if t.id == "" {
+	switch {
+	case isRepeated && o.stopCount == maxStopCount:
+		// These calls need no transaction id, which may wait in the charger for a whole outage of the CSMS.
+		payload := formatPayload(version.choose(`{"connectorId":%d}`, `{"type":"Immediate","evseId":%d}`), outletID)
+		s.calls.urgent = append(s.calls.urgent, &call{action: version.choose("UnlockConnector", "Reset"), payload: payload})
+	case t.id == "":
 		s.requestTransactions()
-		return
+	default:
+		action := version.choose("RemoteStopTransaction", "RequestStopTransaction")
+		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id)})
 	}
-	action := s.config.Version.choose("RemoteStopTransaction", "RequestStopTransaction")
-	s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id)})
 }
 
 // updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.

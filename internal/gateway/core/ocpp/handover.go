@@ -114,7 +114,24 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		s.recordFinishing(now, o)
 	case t.id == "" || t.id == earlier.TransactionId:
 		t.id, t.state = earlier.TransactionId, transactionRunning
+		if s.config.Version == Version201 && t.id != "" && !t.stopSentAt.IsZero() {
+			s.confirmTransaction(earlier.OutletId, t.id)
+		}
 	}
+}
+
+// confirmTransaction finds an end that was reported after the last handover. In OCPP 2.0.1 no status shows it.
+func (s *Session) confirmTransaction(outletID int32, transactionID string) {
+	s.queueCall(&call{action: "GetTransactionStatus", payload: formatPayload(`{"transactionId":%s}`, transactionID), handleReply: func(_ time.Time, reply Frame) {
+		var status struct {
+			IsOngoing lenientString `json:"ongoingIndicator"`
+		}
+		_ = decodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
+		if t := &s.station.outlets[outletID].transaction; status.IsOngoing == "false" && t.id == transactionID && t.state == transactionRunning {
+			t.state, t.isEndUnseen = transactionInterrupted, true
+			s.isStatusDue = true
+		}
+	}})
 }
 
 func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover) {

@@ -64,6 +64,13 @@ func (o *outageState) getWarning() string {
 	return ""
 }
 
+func (o *outageState) getFault() string {
+	if failed := o.failedRequest; failed != nil && !failed.firstErrorAt.IsZero() {
+		return fmt.Sprintf("repeats a %s that the CSMS answers with an error, so its later billing messages wait", failed.frame.Action)
+	}
+	return ""
+}
+
 // keepsFailedCalls reports whether the charger can be sent errors without losing a message.
 func (o *outageState) keepsFailedCalls() bool {
 	return o.isPrepared && o.observedRisk == ""
@@ -178,7 +185,8 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 func (s *Session) recordFailure(now time.Time, pending *request) {
 	o := &s.outage
 	if o.failedRequest == nil || !o.failedRequest.isBilling || pending.isBilling {
-		o.failedRequest, s.isStatusDue = pending, s.isStatusDue || o.failedRequest == nil
+		s.isStatusDue = s.isStatusDue || o.failedRequest == nil
+		o.failedRequest = pending
 	}
 	if !o.isBlocked && !o.hasSeparateQueue && o.blockedAt.IsZero() {
 		o.blockedAt = now.Add(backlogGap)
@@ -193,7 +201,8 @@ func (s *Session) observeNextCall(added *request) {
 	if o.failedRequest == nil {
 		return
 	}
-	o.isBlocked, o.blockedAt, s.isStatusDue = false, time.Time{}, s.isStatusDue || o.isBlocked
+	s.isStatusDue = s.isStatusDue || o.isBlocked
+	o.isBlocked, o.blockedAt = false, time.Time{}
 	if o.failedRequest.isBilling && !added.isBilling {
 		o.hasSeparateQueue = true
 		return

@@ -99,4 +99,15 @@ func TestMessageThatTheCSMSRejectsDoesNotBlockTheQueueForEver(t *testing.T) {
 		}
 	}
 	require.Contains(t, actions, "MeterValues")
+	require.Regexp(t, "repeats a .* that the CSMS answers with an error", h.status.Ocpp.Faults)
+}
+
+func TestTransactionWithoutAnIDIsStoppedInAnOutage(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.session.HandleUpstreamState(false)
+	h.plug()
+	h.refusesTransactions = true
+	h.sendGrant(0, 0)
+	h.advance(18 * time.Second)
+	require.Equal(t, 1, h.countSent("UnlockConnector"))
 }

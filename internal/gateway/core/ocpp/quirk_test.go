@@ -289,3 +289,15 @@ func TestChargerThatDisconnectsAtEachReadingGetsALimit(t *testing.T) {
 	h.requireLimit(20)
 	require.Zero(t, h.countSent("GetCompositeSchedule"))
 }
+
+func TestNonstandardStatusKeepsTheDemandOfAPausedVehicle(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.plug()
+	h.sendGrant(0, 0)
+	for _, status := range []string{"Occupied", "Unavailable"} {
+		h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":%q}]`, status)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand, status)
+	}
+	h.receive(`[2,"b","StopTransaction",{"transactionId":1}]`)
+	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+}

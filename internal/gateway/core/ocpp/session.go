@@ -207,7 +207,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			RefusesTransactions:  s.admission.refusesTransactions,
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
-			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.station.findResumeFault()}, isEmpty),
+			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.outage.getFault(), s.station.findResumeFault()}, isEmpty),
 			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning}, isEmpty),
 		},
 	}

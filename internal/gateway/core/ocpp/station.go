@@ -179,6 +179,8 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
 	case status == "Finishing":
 		s.recordFinishing(now, o)
+	case status == "Unavailable" && o.transaction.state == transactionRunning && s.grants.isPaused(now):
+		o.transaction.isUnavailable = true
 	case getDemand(status) == demandNone:
 		o.recordVacancy(notification.occurredAt, status)
 	default:
@@ -204,10 +206,10 @@ func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, 
 	}
 }
 
-// getDemand takes a status of OCPP 1.6 or a chargingState of 2.0.1.
+// getDemand takes a status of OCPP 1.6 or a chargingState of 2.0.1. Some firmware keeps the Occupied of OCPP 1.5.
 func getDemand(state lenientString) chargerpb.OcppDemand {
 	switch state {
-	case "Preparing", "EVConnected", "Charging", "SuspendedEVSE":
+	case "Preparing", "EVConnected", "Charging", "SuspendedEVSE", "Occupied":
 		return demandMaximum
 	case "SuspendedEV":
 		return demandMinimum
@@ -218,7 +220,7 @@ func getDemand(state lenientString) chargerpb.OcppDemand {
 // recordState takes a state in which a vehicle is present.
 func (o *outlet) recordState(now time.Time, state lenientString) {
 	o.setDemand(getDemand(state))
-	o.transaction.isFinishing = false
+	o.transaction.isFinishing, o.transaction.isUnavailable = false, false
 	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
 	o.isVacant = false
 	if state == "Charging" || state == "SuspendedEV" {
@@ -255,8 +257,9 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 		o.recordState(now, "Charging")
 	}
 	o.meter.recordValues(now, &values.MeterValues, &s.clock)
-	if o.transaction.state == transactionRunning {
-		o.transaction.id = cmp.Or(o.transaction.id, copyValue(values.TransactionID))
+	// The id from a handover may be that of an earlier transaction.
+	if t := &o.transaction; t.state == transactionRunning && (t.id == "" || t.startedAt.IsZero() && !values.isQueued) {
+		t.id = cmp.Or(copyValue(values.TransactionID), t.id)
 	}
 }
 

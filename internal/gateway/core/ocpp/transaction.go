@@ -55,6 +55,8 @@ type transaction struct {
 	// mayBeReplaced is set if the outlet has not been watched since its end. isFinishing disproves
 	// that in OCPP 1.6, where another vehicle would make it Preparing.
 	mayBeReplaced, isFinishing bool
+	// isUnavailable is set by that status under 0 A. It means a pause, unless the transaction ends.
+	isUnavailable bool
 	// isEndUnseen is set if endReason is a guess.
 	isEndUnseen bool
 	// earlierEnergyWh is what the vehicle had before its interruptions. Without it, a paused
@@ -183,7 +185,11 @@ func (s *Session) recordFinishing(now time.Time, o *outlet) {
 
 func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
 	t := &o.transaction
-	t.endReason, t.endedAt = end.getStopReason(), end.occurredAt
+	if t.isUnavailable {
+		o.recordVacancy(end.occurredAt, "Unavailable")
+		return
+	}
+	t.endReason, t.endedAt, t.resumeCount = end.getStopReason(), end.occurredAt, 0
 	t.idToken, t.mayBeReplaced = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken)), t.mayBeReplaced || now.Sub(t.endedAt) > minReplacementTime
 	s.judgeEnd(o)
 	if t.state == transactionInterrupted {
@@ -220,7 +226,7 @@ func (r *report) getStopReason() lenientString {
 func (s *Session) isEndedByLimit(t *transaction) bool {
 	isOwnStop, pauseStart := t.endedAt.Sub(t.stopSentAt) <= maxStopDelay, s.grants.findPauseStart(t.endedAt)
 	switch t.endReason {
-	case "Remote", "DeAuthorized":
+	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset":
 		return isOwnStop
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
 		return isOwnStop || !pauseStart.IsZero()
@@ -260,7 +266,7 @@ func (s *Session) stepTransactions(now time.Time) {
 		s.updateAvailability(now, id)
 		switch t := &o.transaction; {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
-			s.stopTransaction(now, o)
+			s.stopTransaction(now, id)
 		case !o.awaitsResume():
 		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now):
 			t.resumeAt, t.resumeCount = time.Time{}, 0
@@ -279,14 +285,15 @@ func (s *Session) resumeTransaction(now time.Time, outletID int) {
 	t.resumeCount++
 	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
 	s.isStatusDue = true
-	s.scheduleStep(t.resumeAt)
 	idToken := t.getResumeToken()
 	if s.config.Proxy == nil {
 		idToken = cmp.Or(idToken, version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
 	}
 	if idToken == "" {
-		t.resumeOutcome = "its driver is not certain"
+		// Nothing is sent, so a longer delay would only keep the current from other vehicles.
+		t.resumeOutcome, t.resumeAt = "its driver is not certain", now.Add(firstResumeDelay)
 	}
+	s.scheduleStep(t.resumeAt)
 	if idToken == "" || t.resumeCount > maxResumeCount {
 		return
 	}
