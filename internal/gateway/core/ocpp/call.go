@@ -15,6 +15,7 @@ const (
 	// InitialReplyTimeout suits the longest lease. It applies until the first grant, because
 	// a charger that is too slow for it would never get one.
 	InitialReplyTimeout = 30 * time.Second
+	idleTimeout         = 2 * InitialReplyTimeout
 
 	// OCPP allows one call at a time, but some chargers never answer a call that they do not
 	// implement. A new limit therefore waits only urgentCallDelay for the reply to an earlier call,
@@ -136,6 +137,11 @@ func (s *Session) getReplyTimeout(c *call) time.Duration {
 }
 
 func (s *Session) expireCalls(now time.Time) {
+	// In these states no call's timeout ends a dead connection, whose reports would displace those of the next.
+	if (s.boot.awaitsOwner || !s.calls.hasReplied) && s.isDue(now, s.receivedAt.Add(idleTimeout)) {
+		s.failForTimeout("any message", idleTimeout)
+		return
+	}
 	for {
 		index := slices.IndexFunc(s.calls.unanswered, func(c *call) bool { return s.isDue(now, c.sentAt.Add(s.getReplyTimeout(c))) })
 		if index < 0 {

@@ -114,7 +114,7 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		s.recordFinishing(now, o)
 	case t.id == "" || t.id == earlier.TransactionId:
 		t.id, t.state = earlier.TransactionId, transactionRunning
-		if s.config.Version == Version201 && t.id != "" && !t.stopSentAt.IsZero() {
+		if s.config.Version == Version201 && t.id != "" {
 			s.confirmTransaction(earlier.OutletId, t.id)
 		}
 	}
@@ -128,7 +128,10 @@ func (s *Session) confirmTransaction(outletID int32, transactionID string) {
 		}
 		_ = decodeLeniently(reply.Payload, &status) // Without an answer it counts as running.
 		if t := &s.station.outlets[outletID].transaction; status.IsOngoing == "false" && t.id == transactionID && t.state == transactionRunning {
-			t.state, t.isEndUnseen = transactionInterrupted, true
+			t.state, t.isEndUnseen = transactionEnded, true
+			if !t.stopSentAt.IsZero() {
+				t.state = transactionInterrupted
+			}
 			s.isStatusDue = true
 		}
 	}})

@@ -77,14 +77,17 @@ type Session struct {
 	closeWarning string
 	isStatusDue  bool
 	statusClock  int64
+	// receivedAt is the time of the charger's latest message, or of the connection.
+	receivedAt time.Time
 }
 
 // NewSession returns the session of a connection that has just been opened.
 func NewSession(config Config, now time.Time) *Session {
 	return &Session{
-		config:    config,
-		admission: admissionState{refusesTransactions: config.History.refusesTransactions},
-		clock:     clockState{readingDueAt: now.Add(firstReadingDelay)},
+		config:     config,
+		receivedAt: now,
+		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
+		clock:      clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
 }
 
@@ -93,6 +96,7 @@ func (s *Session) HandleMessage(now time.Time, message []byte) {
 	if s.output.Failure != nil {
 		return
 	}
+	s.receivedAt = now
 	frame, err := s.parseChargerFrame(message)
 	if err != nil {
 		s.output.Failure = fmt.Errorf("%w: %w", ErrMalformed, err)

@@ -177,6 +177,9 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	case o == nil || status == "":
 	case s.config.Version == Version201:
 		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
+		if o.occupiedMask != 0 && o.transaction.state == transactionUnknown && s.outage.failedRequest != nil {
+			o.transaction.markRunning(now) // Its Started event would wait in the charger's queue.
+		}
 	case status == "Finishing":
 		s.recordFinishing(now, o)
 	case status == "Unavailable" && o.transaction.state == transactionRunning && s.grants.isPaused(now):
