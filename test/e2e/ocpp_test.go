@@ -225,6 +225,7 @@ func TestDashboardNamesUncontrolledAndFaultyChargers(t *testing.T) {
 	c.patchCharger("ignoring", object{"meter_period_ms": 500})
 	c.plug("default", "rejecting", "ignoring", "native")
 	c.waitForLimits(limits{"rejecting": 32, "ignoring": 32})
+	c.waitForOutput("status north", `rejecting +main +charging`) // A fault during its setup would leave it uncontrolled.
 	c.patchCharger("rejecting", object{"profile_fault": "reject"})
 	c.patchCharger("ignoring", object{"profile_fault": "ignore"})
 	c.putRule("first", newChargerCap("rejecting", 10))
@@ -234,7 +235,7 @@ func TestDashboardNamesUncontrolledAndFaultyChargers(t *testing.T) {
 	b.click(getRowSelector("depots", "north") + " a")
 	for _, test := range []struct{ chargerID, expectedState, expectedText string }{
 		{"default", "uncontrolled up to 40", "default is uncontrolled"},
-		{"rejecting", "faulty", "rejecting rejects profiles (SetChargingProfile: Rejected)."},
+		{"rejecting", "faulty", "rejecting rejects profiles (SetChargingProfile: Rejected); has its sessions refused or stopped"},
 		{"ignoring", "uncontrolled up to 32", "ignoring draws more than its limit."},
 	} {
 		b.waitForText("#charger-problems", test.expectedText)

@@ -72,10 +72,10 @@ var ocppMutations = []mutation{
 		{ocppTrustFile, "return o.deviceState.ConnectorCount > model.Connectors", "return o.status.GetOcpp().GetConnectorCount() > model.Connectors"},
 	}},
 	{"O9 a boot is accepted before the store has its firmware", []edit{
-		{ocppTrustFile, " && o.depot.Authority.IsDeviceStateStored(o.Index)", ""},
+		{ocppTrustFile, " && o.Authority.IsDeviceStateStored()", ""},
 	}},
 	{"O9 a new guard restores trust after a loss of profiles", []edit{
-		{ocppTrustFile, "a.RecordOverdraw(now, o.Index)", ""},
+		{ocppTrustFile, "a.RecordOverdraw(now)", ""},
 	}},
 	{"O10 expiry frees current without a clock reading", []edit{
 		{ocppMachineFile, "o.clockMissingAt = now", ""},
