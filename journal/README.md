@@ -69,6 +69,7 @@ then; [docs/](../docs) describes it as it is.
 
 - [Simulation](simulation.md)
 - [Data of earlier releases as a test](released-data.md)
+- [The duration of CI](ci-duration.md)
 - [The verifier](verifier.md)
 - [Injecting faults into real processes](chaos.md)
 - [The independent check](independent-check.md)

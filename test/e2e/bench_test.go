@@ -21,7 +21,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/testbed/workload"
 )
 
-// coresPerVerifiedRun leaves a small cluster three times the processors that it uses.
+// coresPerVerifiedRun is four times what a run must pass with.
 const coresPerVerifiedRun = 8
 
 // TestVerifiedRuns is not parallel: every run is verified, and P4 does not hold on a machine
