@@ -452,8 +452,10 @@ type OcppStatus struct {
 	HasLostGuard bool `protobuf:"varint,28,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
 	// From a boot on an earlier connection that no owner has seen. It may be outdated.
 	UnacceptedFirmwareVersion string `protobuf:"bytes,29,opt,name=unaccepted_firmware_version,json=unacceptedFirmwareVersion,proto3" json:"unaccepted_firmware_version,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The latest state of some outlet is Charging.
+	IsCharging    bool `protobuf:"varint,30,opt,name=is_charging,json=isCharging,proto3" json:"is_charging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -689,6 +691,13 @@ func (x *OcppStatus) GetUnacceptedFirmwareVersion() string {
 	return ""
 }
 
+func (x *OcppStatus) GetIsCharging() bool {
+	if x != nil {
+		return x.IsCharging
+	}
+	return false
+}
+
 // OcppHandover is what one connection has learned and the next one needs. A gateway
 // stores nothing, so the depot's owner keeps it in between.
 type OcppHandover struct {
@@ -808,6 +817,8 @@ type OcppTransaction struct {
 	IsStopping bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// Nobody has watched its outlet for long enough that another vehicle may be there.
 	MayBeReplaced bool `protobuf:"varint,5,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
+	// The CSMS has refused or ended it.
+	IsVetoed      bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +884,13 @@ func (x *OcppTransaction) GetIsStopping() bool {
 func (x *OcppTransaction) GetMayBeReplaced() bool {
 	if x != nil {
 		return x.MayBeReplaced
+	}
+	return false
+}
+
+func (x *OcppTransaction) GetIsVetoed() bool {
+	if x != nil {
+		return x.IsVetoed
 	}
 	return false
 }
@@ -1061,7 +1079,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\x9e\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xbf\n" +
 	"\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
@@ -1097,7 +1115,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x06faults\x18\x1a \x03(\tR\x06faults\x12\x1a\n" +
 	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12$\n" +
 	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuard\x12>\n" +
-	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersionB\x10\n" +
+	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersion\x12\x1f\n" +
+	"\vis_charging\x18\x1e \x01(\bR\n" +
+	"isChargingB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
 	"\x10_scheduled_watts\"\xfe\x02\n" +
@@ -1111,14 +1131,15 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vpause_start\x18\x06 \x01(\x03R\n" +
 	"pauseStart\x12.\n" +
 	"\x13disabled_outlet_ids\x18\a \x03(\x05R\x11disabledOutletIds\x12(\n" +
-	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\"\xb9\x01\n" +
+	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\"\xd6\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
-	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\"\xcc\x02\n" +
+	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\x12\x1b\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xcc\x02\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +

@@ -113,6 +113,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.Handover = m.Handover.CloneVT()
 	r.HasLostGuard = m.HasLostGuard
 	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
+	r.IsCharging = m.IsCharging
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -204,6 +205,7 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r.IdToken = m.IdToken
 	r.IsStopping = m.IsStopping
 	r.MayBeReplaced = m.MayBeReplaced
+	r.IsVetoed = m.IsVetoed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -461,6 +463,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 	if this.UnacceptedFirmwareVersion != that.UnacceptedFirmwareVersion {
 		return false
 	}
+	if this.IsCharging != that.IsCharging {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -570,6 +575,9 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 		return false
 	}
 	if this.MayBeReplaced != that.MayBeReplaced {
+		return false
+	}
+	if this.IsVetoed != that.IsVetoed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -894,6 +902,18 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCharging {
+		i--
+		if m.IsCharging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.UnacceptedFirmwareVersion) > 0 {
 		i -= len(m.UnacceptedFirmwareVersion)
@@ -1296,6 +1316,16 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsVetoed {
+		i--
+		if m.IsVetoed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MayBeReplaced {
 		i--
 		if m.MayBeReplaced {
@@ -1667,6 +1697,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsCharging {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1740,6 +1773,9 @@ func (m *OcppTransaction) SizeVT() (n int) {
 		n += 2
 	}
 	if m.MayBeReplaced {
+		n += 2
+	}
+	if m.IsVetoed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3032,6 +3068,26 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnacceptedFirmwareVersion = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCharging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCharging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3524,6 +3580,26 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeReplaced = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVetoed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVetoed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,9 @@ var startOfDay = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // impairments, the connection and the observation.
 type station struct {
 	*device
-	charger *ocppcharger.Charger
+	// hasReconnected is set if its vehicle has been there since before this connection.
+	hasReconnected bool
+	charger        *ocppcharger.Charger
 	// silenceTimeout is when it gives up a connection that brings nothing.
 	silenceTimeout time.Duration
 	lastMessageAt  time.Duration
@@ -85,6 +87,7 @@ func (s *station) changeDemand() {
 
 func (s *station) setDemand(amps int32) {
 	s.demand.MaxAmps = amps
+	s.hasReconnected = s.hasReconnected && amps > 0
 	s.logf(s, "demands %d A", s.demand.MaxAmps)
 	s.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: s.demand.MaxAmps})
 	s.step()
@@ -137,6 +140,7 @@ func (s *station) connect() {
 	}
 	c.session, s.connection = ocpp.NewSession(config, c.readClock()), c.connection
 	c.session.HandleUpstreamState(true)
+	s.hasReconnected = s.demand.MaxAmps > 0
 	s.charger.Connect()
 	g.register(c.connection)
 	c.step()
@@ -257,7 +261,7 @@ func (c *ocppConnection) step() {
 			s.logf(c.gateway, "reports %s of %v", encoded, s)
 		}
 		c.gateway.handleStatus(c.connection, output.Status)
-		if strings.Contains(strings.Join(output.Status.Ocpp.Faults, ""), "its driver is not certain") {
+		if s.hasReconnected && strings.Contains(strings.Join(output.Status.Ocpp.Faults, ""), "its driver is not certain") {
 			s.schedule(s.now, nil, s.replugIfStopped) // The status asks for that.
 		}
 	}
@@ -291,7 +295,8 @@ func (c *ocppConnection) sendFromCSMS(frame ocpp.Frame) {
 
 // observeStationOrder checks P3.
 func (o *oracle) observeStationOrder(s *station, previous, current ocppcharger.State) {
-	if current.RuleVersion < previous.RuleVersion {
+	hasLostProfiles := s.charger.HasQuirk(ocppcharger.VolatileProfiles) && current.RuleVersion == 0
+	if current.RuleVersion < previous.RuleVersion && !hasLostProfiles {
 		o.reportViolation(PropertyOrder, "%v applied rule version %d after %d", s, current.RuleVersion, previous.RuleVersion)
 	}
 }

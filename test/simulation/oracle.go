@@ -114,7 +114,8 @@ type observation struct {
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {
-	if !o.HasQuirks || property == PropertyNoPanic {
+	// The other properties assume that each charger follows its limit.
+	if !o.HasQuirks || property == PropertyNoPanic || property == PropertyOrder {
 		o.recordViolation(property, format, arguments...)
 	}
 }

@@ -63,7 +63,7 @@ type Header struct {
 	WarmUpMicros   int64  `json:"warm_up_us,omitempty"`
 	HottestDepot   string `json:"hottest_depot,omitempty"`
 	// UncontrolledDepot, unless it is empty, has only uncontrolled chargers, whose limits need not reach their targets.
-	UncontrolledDepot string
+	UncontrolledDepot string `json:"uncontrolled_depot,omitempty"`
 	HubDepot          string `json:"hub_depot,omitempty"`
 	// ScheduleMicros, if not 0, is the offset of the instant that the events' daily
 	// windows call ScheduleStart. The generator shifts the windows to the real time.

@@ -218,7 +218,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	terms := o.offerTerms(now, limitAmps, from)
 	grant, reservation := o.buildGrant(now, terms, from)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
-	grant.RequiresIdle = a.IsTrusted() && o.requiresIdle(terms.LimitAmps, lane)
+	grant.RequiresIdle = a.IsTrusted() && !o.hasUnusableClock() && o.requiresIdle(terms.LimitAmps, lane)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
 	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard}

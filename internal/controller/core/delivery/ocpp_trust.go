@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -96,8 +97,8 @@ func (o *ocpp) updateDeviceState(status *chargerpb.Status) {
 // prepareHandover adds what the owner knows of the time before a new connection.
 func (o *ocpp) prepareHandover(now unit.Instant) {
 	config, handover := o.getConfig(), cmp.Or(o.handover.CloneVT(), &chargerpb.OcppHandover{})
-	for _, interrupted := range handover.Interrupted {
-		interrupted.MayBeReplaced = interrupted.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
+	for _, transaction := range slices.Concat(handover.Running, handover.Interrupted) {
+		transaction.MayBeReplaced = transaction.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
 	}
 	handover.MayHaveStopped = handover.MayHaveStopped || o.admission.refusesTransactions
 	// A new owner does not know since when the limit may have been 0 A.
@@ -161,6 +162,11 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	}
 	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
 	o.checkProfiles(now)
+	// No profile has begun by an unset clock, so nothing limits this vehicle (A3). Some models
+	// report Charging at 0 A, so it counts only if no reading shows the charger's state.
+	if reported.IsCharging && reported.LacksClock && o.hasUnsetClock() && !a.IsOverdrawing() {
+		a.RecordOverdraw(now)
+	}
 }
 
 // recordAbortedSetup spares the flash of a charger that crashes at one of the setup's calls.
@@ -269,5 +275,11 @@ func (o *ocpp) getShownLimit() (amps unit.Amps, isShown bool) {
 func (o *ocpp) hasUnusableClock() bool {
 	config, reported := o.getConfig(), o.status.GetOcpp()
 	reserveSeconds := int64(getLeaseDuration(config)/time.Second) - int64(config.OCPP.LeaseSeconds/3)
-	return reported.GetIsClockStuck() && (reported.ClockOffsetSeconds >= reserveSeconds || o.status.Clock/1e6+reported.ClockOffsetSeconds < guardStartSeconds)
+	return reported.GetIsClockStuck() && reported.ClockOffsetSeconds >= reserveSeconds || o.hasUnsetClock()
+}
+
+// hasUnsetClock reports whether the charger's clock stays before the start of the guard.
+func (o *ocpp) hasUnsetClock() bool {
+	reported := o.status.GetOcpp()
+	return reported.GetIsClockStuck() && o.status.Clock/1e6+reported.ClockOffsetSeconds < guardStartSeconds
 }

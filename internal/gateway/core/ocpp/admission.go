@@ -133,7 +133,7 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 	isRepeated := !t.stopSentAt.IsZero()
 	t.stopSentAt = now
 	o.stopCount++
-	if o.stopCount == maxStopCount && !o.isDisabled {
+	if o.stopCount == maxStopCount && !o.isDisabled && !t.isVetoed {
 		// The delay lets the store learn of it first, so that a later connection can undo it.
 		o.isDisabled, o.availabilityDueAt = true, now.Add(admissionTimeout)
 		s.isStatusDue = true

@@ -49,9 +49,7 @@ func (s *Session) observeBoot(now time.Time, boot *report) {
 		s.outage.recordRestart()
 	}
 	s.resetSetup()
-	for id := range s.station.outlets {
-		s.station.outlets[id].transaction.mayBeReplaced = true
-	}
+	s.station.recordUnobserved(now)
 }
 
 func (s *Session) stepBoot(now time.Time) {

@@ -79,7 +79,7 @@ func (s *Session) newReadingCall(now time.Time) *call {
 	payload := formatPayload(`{%q:0,"duration":%d}`, s.config.Version.choose("connectorId", "evseId"), durationSeconds)
 	s.clock.readingDueAt = now.Add(s.getNextReadingDelay(now))
 	r := &reading{sentAt: now, acceptedBefore: s.grants.accepted}
-	if s.config.History.readingCrashCount >= maxReadingCrashCount {
+	if s.config.History.readingCrashCount >= maxReadingCrashCount && s.clock.readingCount < skippedReadingCount {
 		return s.newProbeCall(r)
 	}
 	return &call{kind: readingCall, action: readingAction, payload: payload, reading: r, handleReply: func(arrival time.Time, reply Frame) {

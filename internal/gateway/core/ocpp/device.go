@@ -9,8 +9,9 @@ import (
 const (
 	// crashTimeout is the time after a call within which the end of the connection is blamed on that call.
 	crashTimeout = time.Second
-	// maxReadingCrashCount such connections in a row stop the readings.
+	// maxReadingCrashCount such connections in a row make the next skip its first skippedReadingCount readings.
 	maxReadingCrashCount = 2
+	skippedReadingCount  = 20
 )
 
 // DeviceHistory is what a gateway keeps in memory from a device's last connection. Unlike the

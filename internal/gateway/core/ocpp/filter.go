@@ -1,6 +1,7 @@
 package ocpp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -88,7 +89,8 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		s.sendToUpstream(refusal)
 		return
 	}
-	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset"}, request.Action) {
+	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset"}, request.Action) ||
+		request.Action == "ChangeAvailability" && bytes.Contains(request.Payload, []byte("Inoperative")) {
 		s.vetoResume(request)
 	}
 	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {

@@ -136,7 +136,14 @@ func (s *Session) repeatDroppedGrant(now time.Time) {
 
 func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form profileForm) {
 	g := &s.grants
+	wasPaused := g.isPaused(now)
 	g.recordPause(now, form.newProfile(grant).findPauseStart())
+	for id := range s.station.outlets {
+		// Finishing makes the owner grant 0 A, which the StopTransaction that follows must not be blamed on.
+		if t := &s.station.outlets[id].transaction; t.state == transactionEnded && !t.isEndUnseen && !wasPaused && g.isPaused(now) {
+			t.isVetoed = true
+		}
+	}
 	g.accepted = grant
 	g.refusal = nil
 	s.isStatusDue = true

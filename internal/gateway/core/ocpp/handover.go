@@ -29,7 +29,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 			continue
 		}
 		known := &chargerpb.OcppTransaction{
-			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced,
+			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced, IsVetoed: t.isVetoed,
 			IsStopping: !t.isVetoed && (s.admission.refusesTransactions || cmp.Or(t.endedAt, now).Sub(t.stopSentAt) <= maxStopDelay),
 		}
 		if s.config.Proxy != nil && !t.isEndUnseen && !t.isVetoed {
@@ -99,6 +99,9 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 	t.idToken = cmp.Or(t.idToken, earlier.IdToken)
 	if earlier.IsStopping || s.station.mayHaveStopped {
 		t.stopSentAt = now.Add(-stopRetryDelay)
+	}
+	if t.id == "" || t.id == earlier.TransactionId {
+		t.isVetoed, t.mayBeReplaced = t.isVetoed || earlier.IsVetoed, t.mayBeReplaced || earlier.MayBeReplaced
 	}
 	switch {
 	case !wasRunning:

@@ -250,6 +250,9 @@ func (s *Session) stepBacklog(now time.Time) {
 		o.blockedAt = time.Time{}
 		s.isStatusDue = true
 	}
+	if o.isBlocked {
+		s.station.recordUnobserved(now)
+	}
 	if o.failedRequest != nil || !s.isDue(now, o.backlogEndsAt) {
 		return
 	}

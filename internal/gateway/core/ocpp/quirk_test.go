@@ -301,3 +301,13 @@ func TestNonstandardStatusKeepsTheDemandOfAPausedVehicle(t *testing.T) {
 	h.receive(`[2,"b","StopTransaction",{"transactionId":1}]`)
 	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
 }
+
+func TestPauseAfterFinishingIsNotTheCauseOfTheEnd(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.plug()
+	h.sendGrant(20, 6)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
+	h.sendGrant(0, 0)
+	h.receive(`[2,"b","StopTransaction",{"transactionId":1,"reason":"Local"}]`)
+	require.Empty(t, h.handover.Interrupted)
+}

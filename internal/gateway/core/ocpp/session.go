@@ -86,6 +86,7 @@ func NewSession(config Config, now time.Time) *Session {
 	return &Session{
 		config:     config,
 		receivedAt: now,
+		station:    station{observedSince: now},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
 		clock:      clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}

@@ -30,6 +30,8 @@ type station struct {
 	configuredOutletCount int32
 	// mayHaveStopped is that of the handover.
 	mayHaveStopped bool
+	// observedSince is the time from which the charger has been able to report each vehicle.
+	observedSince time.Time
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
@@ -44,6 +46,7 @@ type outlet struct {
 	// queuedDemand is from the latest event out of the charger's queue. It applies once that
 	// queue is empty, or the end of an earlier session would pause the present vehicle.
 	queuedDemand chargerpb.OcppDemand
+	isCharging   bool
 	// occupiedMask has a bit for each occupied connector of an EVSE.
 	occupiedMask uint32
 	// isVacant is set while the latest status shows no usable vehicle, and vacantAt is its time.
@@ -70,6 +73,14 @@ func (s *station) getOutlet(id int32) *outlet {
 		s.outlets = append(s.outlets, outlet{})
 	}
 	return &s.outlets[id]
+}
+
+// recordUnobserved follows a time in which vehicles may have come and gone unreported.
+func (s *station) recordUnobserved(now time.Time) {
+	s.observedSince = now
+	for id := range s.outlets {
+		s.outlets[id].transaction.mayBeReplaced = true
+	}
 }
 
 func (s *station) hasVehicle() bool {
@@ -223,6 +234,7 @@ func getDemand(state lenientString) chargerpb.OcppDemand {
 // recordState takes a state in which a vehicle is present.
 func (o *outlet) recordState(now time.Time, state lenientString) {
 	o.setDemand(getDemand(state))
+	o.isCharging = state == "Charging"
 	o.transaction.isFinishing, o.transaction.isUnavailable = false, false
 	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
 	o.isVacant = false
@@ -245,6 +257,7 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 func (o *outlet) setDemand(demand chargerpb.OcppDemand) {
 	o.demand, o.queuedDemand = demand, demandUnknown
 	if demand == demandNone {
+		o.isCharging = false
 		// Meter values end with the transaction, so the last one would stay for ever.
 		o.previousEnergyWh, o.meter = cmp.Or(o.meter.getEnergyWh(), o.previousEnergyWh), meter{}
 	}
@@ -311,6 +324,7 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 			reportedCount++
 		}
 		extension.Demand = max(extension.Demand, o.demand)
+		extension.IsCharging = extension.IsCharging || o.isCharging
 		if o.awaitsResume() {
 			extension.Demand = demandMaximum
 		}

@@ -50,10 +50,10 @@ type transaction struct {
 
 	endReason lenientString
 	endedAt   time.Time
-	// isVetoed is set once the CSMS has refused or ended it.
+	// isVetoed is set once the CSMS has refused or ended it, and if it had ended before a pause began.
 	isVetoed bool
-	// mayBeReplaced is set if the outlet has not been watched since its end. isFinishing disproves
-	// that in OCPP 1.6, where another vehicle would make it Preparing.
+	// mayBeReplaced is set if the outlet has been unobserved for long enough to have another vehicle.
+	// In OCPP 1.6 that vehicle is not Finishing, unless its own transaction waits in the charger's queue.
 	mayBeReplaced, isFinishing bool
 	// isUnavailable is set by that status under 0 A. It means a pause, unless the transaction ends.
 	isUnavailable bool
@@ -79,8 +79,8 @@ func copyValue(values ...jsontext.Value) string {
 }
 
 // getResumeToken returns the id token under which the transaction may be resumed, or "".
-func (t *transaction) getResumeToken() string {
-	if t.isEndUnseen || t.mayBeReplaced && !t.isFinishing {
+func (t *transaction) getResumeToken(hasBacklog bool) string {
+	if t.isEndUnseen || t.mayBeReplaced && (!t.isFinishing || hasBacklog) {
 		return ""
 	}
 	return t.idToken
@@ -128,6 +128,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	t.id, t.idToken = copyValue(event.TransactionInfo.TransactionID), cmp.Or(copyValue(event.IDToken), t.idToken)
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
+		o.isCharging = state == "Charging"
 	}
 	o.meter.recordValues(now, &event.MeterValues, &s.clock)
 }
@@ -153,12 +154,12 @@ func (s *Session) findOutletID(message *report) int32 {
 	return int32(id)
 }
 
-func (s *Session) observeEnd(now time.Time, end *report) {
+func (s *Session) observeEnd(_ time.Time, end *report) {
 	s.station.startingOutletID = -1
 	switch o := s.station.getOutlet(s.findOutletID(end)); {
 	case o != nil && !o.isOutdated(end):
 		o.transaction.isEndUnseen = false
-		s.endTransaction(now, o, end)
+		s.endTransaction(o, end)
 	case o == nil && s.grants.encoding == nil && len(s.station.earlyEnds) < topology.MaxConnectorCount:
 		// The other fields of end may be large.
 		transactionID := jsontext.Value(copyValue(end.TransactionID, end.TransactionInfo.TransactionID))
@@ -169,7 +170,7 @@ func (s *Session) observeEnd(now time.Time, end *report) {
 // recordFinishing ends a transaction of OCPP 1.6 for the most likely reason. StopTransaction
 // corrects that, but may wait in the charger for a whole outage of the CSMS.
 func (s *Session) recordFinishing(now time.Time, o *outlet) {
-	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now}
+	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now, isQueued: true}
 	o.isVacant, t.isFinishing = false, true
 	if t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
 		if now.Sub(t.stopSentAt) <= maxStopDelay {
@@ -178,19 +179,20 @@ func (s *Session) recordFinishing(now time.Time, o *outlet) {
 			// It has ended before this connection, perhaps by its driver's choice.
 			end.Reason, t.isEndUnseen = "Other", true
 		}
-		s.endTransaction(now, o, end)
+		s.endTransaction(o, end)
 	}
 	o.setDemand(demandNone)
 }
 
-func (s *Session) endTransaction(now time.Time, o *outlet, end *report) {
+func (s *Session) endTransaction(o *outlet, end *report) {
 	t := &o.transaction
 	if t.isUnavailable {
 		o.recordVacancy(end.occurredAt, "Unavailable")
 		return
 	}
 	t.endReason, t.endedAt, t.resumeCount = end.getStopReason(), end.occurredAt, 0
-	t.idToken, t.mayBeReplaced = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken)), t.mayBeReplaced || now.Sub(t.endedAt) > minReplacementTime
+	t.idToken = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken))
+	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || s.station.observedSince.Sub(t.endedAt) > minReplacementTime
 	s.judgeEnd(o)
 	if t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()
@@ -243,8 +245,11 @@ func (s *Session) vetoResume(request Frame) {
 	_ = decodeLeniently(request.Payload, &target) // A call that names nothing applies to every outlet.
 	transactionID, outletID := copyValue(target.TransactionID), cmp.Or(target.EVSEID, target.ConnectorID).parseID()
 	for id := range s.station.outlets {
-		t := &s.station.outlets[id].transaction
-		if (outletID <= 0 || int(outletID) == id) && (transactionID == "" || t.id == "" || t.id == transactionID) {
+		o := &s.station.outlets[id]
+		if t := &o.transaction; (outletID <= 0 || int(outletID) == id) && (transactionID == "" || t.id == "" || t.id == transactionID) {
+			if request.Action == "ChangeAvailability" {
+				o.isDisabled, o.isInoperative, o.stopCount = false, false, 0 // The gateway must not undo it.
+			}
 			t.isVetoed = true
 			s.isStatusDue = true
 			if t.state == transactionInterrupted {
@@ -285,7 +290,7 @@ func (s *Session) resumeTransaction(now time.Time, outletID int) {
 	t.resumeCount++
 	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
 	s.isStatusDue = true
-	idToken := t.getResumeToken()
+	idToken := t.getResumeToken(s.outage.failedRequest != nil || !s.outage.backlogEndsAt.IsZero())
 	if s.config.Proxy == nil {
 		idToken = cmp.Or(idToken, version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
 	}

@@ -184,7 +184,7 @@ func (c *connection) selectUplinkLane(status *chargerpb.Status) wire.Lane {
 	}
 }
 
-// isAwaited reports whether an increase or an allocation may wait for status.
+// isAwaited reports whether an increase, an allocation or the next OCPP connection may wait for status.
 // Any other Status only offers a newer anchor, or acknowledges a renewal or an
 // increase, which frees nothing.
 func (c *connection) isAwaited(status *chargerpb.Status) bool {
@@ -194,7 +194,8 @@ func (c *connection) isAwaited(status *chargerpb.Status) bool {
 		status.LimitAmps < previous.LimitAmps ||
 		status.DemandMinAmps != previous.DemandMinAmps || status.DemandMaxAmps != previous.DemandMaxAmps ||
 		status.SessionEnergyWh/charger.EnergyStepWh != previous.SessionEnergyWh/charger.EnergyStepWh ||
-		status.Ocpp.GetDemand() != previous.Ocpp.GetDemand()
+		status.Ocpp.GetDemand() != previous.Ocpp.GetDemand() || status.Ocpp.GetActivity() != previous.Ocpp.GetActivity() ||
+		status.Sequence == previous.Sequence && !status.Ocpp.GetHandover().EqualVT(previous.Ocpp.GetHandover())
 }
 
 func isNewer(status, other *chargerpb.Status) bool {
