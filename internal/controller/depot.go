@@ -75,6 +75,9 @@ type depotBatch struct {
 }
 
 func (b *depotBatch) add(d *depot) {
+	if count := len(b.depots); count > 0 && b.depots[count-1] == d { // A depot's acknowledgements arrive together.
+		return
+	}
 	if b.contains == nil {
 		b.contains = map[*depot]bool{}
 	}

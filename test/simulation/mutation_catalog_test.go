@@ -3,7 +3,7 @@ package simulation
 const (
 	epochFile         = "internal/controller/core/authority/authority.go"
 	sharesFile        = "internal/controller/core/authority/readings.go"
-	excessFile        = "internal/controller/core/ledger/excess.go"
+	accountFile       = "internal/controller/core/ledger/account.go"
 	nativeStepsFile   = "internal/controller/core/delivery/native_steps.go"
 	scheduledCapsFile = "internal/controller/core/schedule/caps.go"
 	chargersFile      = "internal/controller/core/reconciler/chargers.go"
@@ -236,7 +236,7 @@ var mutations = []mutation{
 		{horizonsFile, "append(buffer[:0], written.Steps...)", "buffer[:0]"},
 	}},
 	{"S14 cap is secured beside a charger that ignores its limits", []edit{
-		{excessFile, "max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))", "a.ceiling.GetAmpsAt(at, min(earliest, unit.DistantPast))"},
+		{accountFile, "max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))", "a.ceiling.GetAmpsAt(at, min(earliest, unit.DistantPast))"},
 	}},
 	{"S14 grant exceeds the step ceilings", []edit{
 		{grantFile, "append(buffer[:0], c.usable.Steps...)", "buffer[:0]"},

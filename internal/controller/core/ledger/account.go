@@ -39,6 +39,9 @@ type Account struct {
 	// standingAmps is the highest limit of the entries that are not superseded, before their steps.
 	standingAmps unit.Amps
 	hasSteps     bool
+	// isShareConstant is set if the account has steps and all are at ReadingsEnd. getLaterAmps is then shareAmps from there on.
+	isShareConstant bool
+	shareAmps       unit.Amps
 	// floorAmps is what the charger may draw whatever it is granted.
 	floorAmps  unit.Amps
 	isEstimate bool
@@ -102,6 +105,12 @@ func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelaye
 		amps = max(amps, a.ceiling.applySteps(e.GetAmpsAt(at, earliest), at, unit.DistantPast))
 	}
 	return amps
+}
+
+// getLaterAmps returns the stored ceiling at a breakpoint, or the exposure if that is higher,
+// as for a charger that is not trusted or whose steps a jump has delayed.
+func (a *Account) getLaterAmps(at Breakpoint, earliest unit.Instant) unit.Amps {
+	return max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))
 }
 
 func (a *Account) getDelay(e *entry) time.Duration {

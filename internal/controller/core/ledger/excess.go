@@ -77,9 +77,12 @@ func (v *View) ComputeExcess(c Constraint) Excess {
 	at.Nominal = max(at.Nominal, v.clock.GetSteadyTime())
 	earliest := v.clock.GetEarliest(c.From.Nominal)
 	for charger := range v.layout.IterateChargers(c.Counter) {
-		// The exposure is the higher one for a charger that is not trusted, or whose steps a jump has delayed.
 		a := &v.accounts[charger]
-		later.chargerAmps += max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))
+		if a.isShareConstant && c.From == ReadingsEnd {
+			later.chargerAmps += a.shareAmps
+		} else {
+			later.chargerAmps += a.getLaterAmps(at, earliest)
+		}
 		lacksShares = lacksShares || !a.isShareStored && a.ceiling.LimitAmps > a.ceiling.FallbackAmps
 	}
 	// Until the shares of a depot's first reading are stored, the limit ceilings stand in for them.

@@ -175,7 +175,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 		}
 	}
 	steppedAmps := exposureAmps
-	if a.hasSteps = hasSteps; hasSteps {
+	if a.hasSteps, a.isShareConstant = hasSteps, hasSteps; hasSteps {
 		steppedAmps = l.scheduleSteps(a)
 	}
 	if exposureAmps == a.exposureAmps && steppedAmps == a.steppedAmps && isEstimate == a.isEstimate {
@@ -197,11 +197,12 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 	a.exposureAmps, a.steppedAmps, a.isEstimate = exposureAmps, steppedAmps, isEstimate
 }
 
-// scheduleSteps makes Advance due at the account's next step, and returns its exposure after those that have passed.
+// scheduleSteps makes Advance due at the account's next step, updates its share, and returns its exposure after those that have passed.
 func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 	steadyTime, confirmedAt := l.clock.GetSteadyTime(), l.clock.GetConfirmedAt()
 	schedule := func(steps []Step, delay time.Duration) {
 		for _, step := range steps {
+			a.isShareConstant = a.isShareConstant && step.From == ReadingsEnd
 			// A step that also waits for a start stays in its profile after the readings have ended.
 			if step.Latest > confirmedAt || step.isTaken(Breakpoint{}, confirmedAt) {
 				l.nextRelease = min(l.nextRelease, step.Latest)
@@ -216,6 +217,7 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 		schedule(e.Steps, a.getDelay(e))
 		schedule(a.ceiling.Steps, a.getDelay(e))
 	}
+	a.shareAmps = a.getLaterAmps(ReadingsEnd, unit.DistantPast)
 	return a.GetExposureAfter(confirmedAt)
 }
 
