@@ -39,12 +39,12 @@ remains for a new controller under a new leader.
 | Option | Verdict |
 |---|---|
 | Truncate every lease above the worst-case share | Kept for firmware without steps. A gateway failure of 7 s would drop a vehicle to its fallback, which may be 0 A. |
-| A horizon with stored step ceilings | Not built. Its time moves every second, and even with a symbolic time every change of a share would wait for a write. |
-| A second sum in the ledger, and a step in the grant | Chosen. Steady readings cause no ceiling write, and one grant in 4 s for a charger above its share. |
+| A horizon with stored step ceilings | Rejected at first, because every change of a share waits for a write. [Built later](exposure-account.md), with a symbolic time. |
+| A second sum in the ledger, and a step in the grant | Chosen at first. Steady readings cause no ceiling write, and one grant in 4 s for a charger above its share. |
 
-The price of storing no share is that a successor knows none. It counts each inherited limit in full, and takes only the fallback for granted. On a
-healthy network no limit changes: the first grants have a low share, and the next renewal raises it. With a cut-off
-charger and a dead meter as well, a reachable vehicle can be paused until that charger's hold ends (`base_load.txt`, 21 s).
+The price of storing no share was that a successor knew none. It counted each inherited limit in full, and took only the fallback for granted. On a
+healthy network no limit changed: the first grants had a low share, and the next renewal raised it. With a cut-off
+charger and a dead meter as well, a reachable vehicle could be paused for 21 s, until that charger's hold ended.
 The owner, and not a wall clock, tells the store when to delete an old reading, because its presence is what tells a successor all this.
 
 With two meters, the end of one must not be outlasted by a grant that runs to the end of the other. Grants keep the

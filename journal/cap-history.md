@@ -49,9 +49,10 @@ a second would show thousands of 7 ms excesses, all too brief to keep.
 2. I took consecutive store times in confirmations for continuous observation. A stream that stalls for 6 s
    delivers exactly those, late, and the rule with them. An overdue confirmation now interrupts the observation.
 
-Known and left: an excess that ends before the owner learns of the rule, within 1 s, is not recorded. A rule
+Left at the time: an excess that ends before the owner learns of the rule, within 1 s, is not recorded. A rule
 whose circuit was removed reads `enforced`. An owner whose monotonic clock stands still dates the end of an excess up to one
 confirmation early. A meter that makes a cap exceeded for moments fills its tier's log of brief excesses.
+The [account of exposure](exposure-account.md) later replaced the dating, and keeps recent peaks for a rule that arrives late.
 
 ## Shortfalls
 

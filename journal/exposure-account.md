@@ -1,1 +1,76 @@
 # One account of exposure
+
+## The problem
+
+Schedules, meters, totals and the cap history had each brought their own accounting. At fbd6c88 the controller had 8 definitions of
+exposure, 4 types of step function and 6 tests of whether a cap holds. Ratings and enforced caps held in every check, but wherever two
+of those disagreed, something else was wrong. A secured cap of 18 A was exceeded by 6 A for 19 s, vehicles stopped for current that nobody
+could use, and the history showed 384 A on a panel that held 72 A. Each round of patches found more of the same.
+
+## The model
+
+- A grant, a reservation and a stored ceiling are one type, `ledger.Profile`: a current that never rises.
+- A charger's `Account` has its reservations and its highest stored ceiling.
+- A rating, a cap or a budget is a `Constraint` on one counter, from one breakpoint on.
+- `ComputeExcess` is the only test of a constraint. Status, summaries, budget reports and the history call it.
+
+The end of the readings is a breakpoint like a scheduled start, so a worst-case share is a stored step ceiling, and a successor knows it.
+A stored ceiling of each circuit's sum replaces the enforced revision, which one edit or one blocked cap voided for the whole depot.
+
+| First design | Built | Why |
+|---|---|---|
+| The end of a lease is an element of the steps | Two fields of the profile | A depot without schedules or meters then allocates no steps. |
+| One order of all breakpoints | A start, and a flag for "after the readings" | Nobody knows whether a meter will fail before or after a start. |
+| A clock jump shifts the steps' times | Each reservation counts the jumps since its grant | A stalled owner cannot tell its stall from a jump. |
+| The history has each counter's peaks | It has each rule's excesses, measured from those peaks | Stored histories and their readers stay as they are, and uneventful time still costs nothing. |
+
+The history's only dates are the store's times in confirmations. An excess may therefore read longer than it was, but not shorter.
+
+Three costs follow from the model:
+
+- A raised cap takes effect after one write, because S7 applies to the sum's ceiling.
+- A change of a worst-case share needs a write. See the figures for `--meters` below.
+- A base load that rises just before a start withdraws `secured` until the lower step ceilings are stored.
+
+## A vehicle that arrives while its standby current is withdrawn
+
+Take two runs. In one the charger stays idle. In the other a vehicle arrives less than one trip before the server sends the withdrawal. The
+server has received the same messages in both, so it sends the same grant, and a charger that applies every grant stops that vehicle. Waiting or
+asking first only moves that last trip. So no server can both withdraw standby current and never stop an arrival. Only the charger knows in time.
+
+`Grant.requires_idle` lets it decide: a charger with a vehicle discards the grant. For OCPP the gateway does that as far as it knows of the vehicle.
+Older firmware, and an OCPP charger that starts without asking, still stop until the next grant arrives. That stop begins no minimum pause.
+There are two other ways to treat those chargers. Neither was built or measured.
+
+| Option | Cost |
+|---|---|
+| Never give them standby current | Every arrival waits for a round trip, and none can start while the servers are unreachable. |
+| Withdraw it only to admit another vehicle's minimum | The stop becomes rarer but remains. Each idle charger withholds its fallback from running vehicles: ten of them take 60 A of a 200 A circuit. |
+
+## Wrong guesses
+
+- **When a charger counts as silent.** 150 ms is less than one retransmission by TCP, and paused vehicles for nothing. With 2 s,
+  a cap was not enforced within 1 s. Caps outside the safety tier now wait 600 ms.
+- **A vehicle went 32, 0, 32 A** after an outage. Its charger's answer time included the outage, so a step seemed imminent long before it was.
+  The shorter of the last two answers now counts.
+- **Renewing a limit is no increase.** It is one if it moves a step later. With two meters, of which one had died before a restore, the new owner renewed
+  26 A until the end of the live meter's reading, and 68 A were possible on a rating of 52 A. The simulation found that before the change was merged.
+- **Ceilings tell what holds after a restore.** They are the chargers' maximums then, so every rating looked exceeded and vehicles were paused. Status and
+  history say that they do not know, but the planner presumes that a cap which held still holds. That frees no headroom.
+- **A budget below a depot's minimums means that vehicles must pause.** Often the store had only divided by an earlier demand. `Budget.fits_minimums` tells the two apart.
+- **The store can clamp a report that counts unconfirmed ceilings.** That also hid a charger which ignores its limits.
+- **Summing over a circuit's chargers is cheap.** On metered circuits it read every charger's steps for every measurement, and took 7% of the controller's time.
+
+## Figures
+
+The rewrite was meant to remove more lines than it added, and did not. Without tests and generated code it added 4,966 and removed 3,810, and the
+controller grew from 12,034 to 12,907 lines. Ledger, authority and clock together went from 2,381 to 2,571. That includes behavior which did not
+exist before: stored shares and sums, clock jumps, gaps and base load in the history, and the cases of P8.
+
+These are single runs of real processes on a busy machine, for both controllers together:
+
+| Load | fbd6c88 | Now |
+|---|---|---|
+| 10,000 depots, 990 fleet rules, then four scheduled fleet caps: memory | from 206 MiB to 14.3 GiB | from 223 to 372 MiB |
+| The slowest of ten cuts meanwhile | 19.9 s | 18 ms |
+| One depot with 1,500 circuits and up to one reading a second for each: six cuts | 8.3 to 13.0 s | 19 to 100 ms |
