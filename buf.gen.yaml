@@ -10,4 +10,5 @@ plugins:
     out: .
     opt:
       - module=github.com/veltra-depots/ampgrant
-      - features=marshal+unmarshal+size+clone+equal
+      - features=marshal+unmarshal+size+clone+equal+pool
+      - pool=github.com/veltra-depots/ampgrant/internal/common/wire.RelayUplink

@@ -13,6 +13,7 @@ func (c *Controller) recordGrant(chargerID string, grant *chargerpb.Grant) {
 // recordReceipt must be called before a grant can use the headroom that status
 // released. The verifier then orders the cut before that grant, whatever the
 // offset between the clocks of the two hosts.
-func (c *Controller) recordReceipt(chargerID string, status *chargerpb.Status) {
-	c.history.Record(&historypb.Event{ChargerId: chargerID, StatusReceived: &historypb.StatusReceipt{BootId: status.BootId, Clock: status.Clock}})
+func (r *relay) recordReceipt(chargerID string, status *chargerpb.Status) {
+	r.receipt.BootId, r.receipt.Clock = status.BootId, status.Clock
+	r.controller.history.Record(&historypb.Event{ChargerId: chargerID, StatusReceived: &r.receipt})
 }

@@ -35,6 +35,9 @@ type outbox struct {
 	soleConnectionIDs map[uint64]struct{}
 	pingNumber        uint64
 	isPingDue         bool
+	// Each batch reuses these, since the sender has encoded one before it takes the next.
+	batch      wire.RelayDownlink
+	deliveries [maxBatchSize]wire.Delivery
 }
 
 type downlinkStream interface {
@@ -98,8 +101,8 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	if o.frames.Len() == 0 && len(o.claims) == 0 && !o.isPingDue {
 		return nil
 	}
-	deliveries := make([]wire.Delivery, min(o.frames.Len(), maxBatchSize))
-	batch := &wire.RelayDownlink{Deliveries: make([]*wire.Delivery, len(deliveries)), UnixMicros: time.Now().UnixMicro()}
+	batch, deliveries := &o.batch, o.deliveries[:min(o.frames.Len(), maxBatchSize)]
+	*batch = wire.RelayDownlink{Deliveries: batch.Deliveries[:0], UnixMicros: time.Now().UnixMicro()}
 	for _, claim := range o.claims {
 		batch.Claims = append(batch.Claims, claim)
 	}
@@ -115,7 +118,7 @@ func (o *outbox) takeBatch() *wire.RelayDownlink {
 	for index := range deliveries {
 		delivery := &deliveries[index]
 		delivery.ConnectionId, delivery.Lane, delivery.Frame, _ = o.frames.Pop()
-		batch.Deliveries[index] = delivery
+		batch.Deliveries = append(batch.Deliveries, delivery)
 		o.metrics.deliveries[delivery.Lane].Inc()
 	}
 	return batch

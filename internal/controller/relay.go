@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/paths"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history/historypb"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -39,6 +40,7 @@ type relay struct {
 	touched     depotBatch
 	sweptAt     time.Duration
 	pingNumber  uint64
+	receipt     historypb.StatusReceipt // Scratch space of recordReceipt.
 }
 
 type attachment struct {
@@ -71,8 +73,7 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 			return err
 		}
 		r.applyBatch(batch)
-		clear(batch.Statuses)
-		*batch = wire.RelayUplink{Statuses: batch.Statuses[:0]} // Decoding appends.
+		batch.ResetVT() // The next batch reuses the elements of its lists, but no Status.
 	}
 }
 
@@ -119,7 +120,7 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 			target.depot.useReconciler(func(depot *reconciler.Reconciler) {
 				target.depot.paths[target.charger].HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
 				if depot.HandleStatus(unit.Instant(now), target.charger, target.depot.getRouteLocked(target.charger), relayed.Status) {
-					r.controller.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
+					r.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
 				}
 			})
 			r.touched.add(target.depot)

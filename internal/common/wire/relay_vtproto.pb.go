@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -24,7 +25,7 @@ func (m *RelayUplink) CloneVT() *RelayUplink {
 	if m == nil {
 		return (*RelayUplink)(nil)
 	}
-	r := new(RelayUplink)
+	r := RelayUplinkFromVTPool()
 	r.PingNumber = m.PingNumber
 	if rhs := m.Attachments; rhs != nil {
 		tmpContainer := make([]*Attachment, len(rhs))
@@ -878,6 +879,38 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_RelayUplink = sync.Pool{
+	New: func() interface{} {
+		return &RelayUplink{}
+	},
+}
+
+func (m *RelayUplink) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Attachments {
+			mm.Reset()
+		}
+		f0 := m.Attachments[:0]
+		for _, mm := range m.Statuses {
+			mm.Reset()
+		}
+		f1 := m.Statuses[:0]
+		f2 := m.DetachedConnectionIds[:0]
+		m.Reset()
+		m.Attachments = f0
+		m.Statuses = f1
+		m.DetachedConnectionIds = f2
+	}
+}
+func (m *RelayUplink) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_RelayUplink.Put(m)
+	}
+}
+func RelayUplinkFromVTPool() *RelayUplink {
+	return vtprotoPool_RelayUplink.Get().(*RelayUplink)
+}
 func (m *RelayUplink) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1109,7 +1142,14 @@ func (m *RelayUplink) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Attachments = append(m.Attachments, &Attachment{})
+			if len(m.Attachments) == cap(m.Attachments) {
+				m.Attachments = append(m.Attachments, &Attachment{})
+			} else {
+				m.Attachments = m.Attachments[:len(m.Attachments)+1]
+				if m.Attachments[len(m.Attachments)-1] == nil {
+					m.Attachments[len(m.Attachments)-1] = &Attachment{}
+				}
+			}
 			if err := m.Attachments[len(m.Attachments)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1143,7 +1183,14 @@ func (m *RelayUplink) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Statuses = append(m.Statuses, &RelayedStatus{})
+			if len(m.Statuses) == cap(m.Statuses) {
+				m.Statuses = append(m.Statuses, &RelayedStatus{})
+			} else {
+				m.Statuses = m.Statuses[:len(m.Statuses)+1]
+				if m.Statuses[len(m.Statuses)-1] == nil {
+					m.Statuses[len(m.Statuses)-1] = &RelayedStatus{}
+				}
+			}
 			if err := m.Statuses[len(m.Statuses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1200,7 +1247,7 @@ func (m *RelayUplink) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.DetachedConnectionIds) == 0 {
+				if elementCount != 0 && len(m.DetachedConnectionIds) == 0 && cap(m.DetachedConnectionIds) < elementCount {
 					m.DetachedConnectionIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

@@ -147,7 +147,7 @@ func (l *Ledger) CopyPeaks(now unit.Instant, old *Ledger) {
 	for counter := range int32(len(l.counters)) {
 		if previous, exists := old.layout.FindCounter(l.layout, counter); exists {
 			old.recordPeak(now, previous)
-			l.counters[counter].peaks = slices.Clone(old.counters[previous].peaks)
+			l.counters[counter].peaks = append(l.counters[counter].peaks[:0], old.counters[previous].peaks...)
 		}
 	}
 }

@@ -32,21 +32,29 @@ type Ledger struct {
 	nextNominal unit.StoreTime
 }
 
+// usualListLength has room for the grant in force and one in flight.
+const usualListLength = 2
+
 // New returns a ledger without reservations.
 func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad layout.Counters) *Ledger {
 	l := &Ledger{View: View{
 		layout: depot, clock: clock, baseLoad: baseLoad, worstBaseLoad: worstBaseLoad,
 		accounts: make([]Account, len(depot.Chargers)), counters: make([]counter, depot.GetCounterCount()),
 	}}
+	// Neighbors change together, so their lists start out adjacent in memory.
+	entries, peaks := make([][usualListLength]entry, len(l.accounts)), make([][usualListLength]peak, len(l.counters))
 	for index := range l.accounts {
-		l.accounts[index].clock = clock
+		l.accounts[index].clock, l.accounts[index].entries = clock, entries[index][:0]
+	}
+	for index := range l.counters {
+		l.counters[index].peaks = peaks[index][:0]
 	}
 	return l
 }
 
 // CopyReservations gives a charger the reservations of its account in an earlier layout.
 func (l *Ledger) CopyReservations(now unit.Instant, charger int, source *Account) {
-	l.accounts[charger].entries = source.entries
+	l.accounts[charger].entries = append(l.accounts[charger].entries[:0], source.entries...)
 	l.updateAccount(now, charger)
 }
 
