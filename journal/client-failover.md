@@ -65,6 +65,8 @@ The first version had two faults, both seen on real processes:
   The time is now only an identifier there, and each refused call has its own record.
 - The leader's own refusals, such as that of a past `end_time`, never reached the log. The caller corrected the date, and the late copy then passed as a write
   that only ends the rule, and lifted the safety cap. The leader now proposes its refusal, which also replaced its separate lookup of the key.
+- Refusals were first recorded under the idempotency key itself. A script that reused one key then built one hash chain, which each of its calls scanned on the
+  applier: 431 µs for each of 100,000 refused calls, and rising. With the call time mixed into the key it is 2.4 µs (`BenchmarkRefuseCallsWithOneKey`).
 
 ## Answers that only one node would give
 

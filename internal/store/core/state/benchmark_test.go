@@ -101,3 +101,16 @@ func BenchmarkTakeOverFleet(b *testing.B) {
 		h.applyCommand(wire.ControllerCommand_ACTION_REGISTER, state.ControllerID{Name: "a", Incarnation: incarnation})
 	}
 }
+
+// A script that reuses one idempotency key for calls that are all refused must not slow the applier.
+func BenchmarkRefuseCallsWithOneKey(b *testing.B) {
+	h := newFleetHarness(b)
+	deletion := newRuleWrite("operator", "missing", nil)
+	deletion.IdempotencyKey = "key"
+	entry := newEntry(b, deletion)
+	for b.Loop() {
+		entry.Writes[0].Write.CallUnixMicros++
+		_, err := h.state.Apply(entry)
+		require.NoError(b, err)
+	}
+}

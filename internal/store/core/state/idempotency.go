@@ -1,9 +1,6 @@
 package state
 
-import (
-	"hash/maphash"
-	"math"
-)
+import "hash/maphash"
 
 // Retention is by count and not by age, so that memory is bounded at any write
 // rate and no leader's clock can shorten it.
@@ -18,8 +15,6 @@ const (
 	RetainedReadingKeyCount = 200_000
 
 	keyHashBytes = 16
-	// refusedVersion marks the idempotencyRecord of a refused call. Its bodyHash is the call's time.
-	refusedVersion = math.MaxUint64
 )
 
 // bucketSeed affects only the length of chains, never the result of a lookup.
@@ -69,16 +64,14 @@ func (t *idempotencyTable) getBucket(key keyHash) *bucket {
 	return &t.buckets[maphash.Comparable(bucketSeed, key)%uint64(len(t.buckets))]
 }
 
-// findRecord skips the refusals of other calls with the key. Call times are only tested for
-// equality, because the next call may come from a host whose clock is behind.
-func (t *idempotencyTable) findRecord(key keyHash, callUnixMicros int64) (*idempotencyRecord, bool) {
+func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
 	chain := t.getBucket(key)
 	if chain.filter&key.getFilterBit() == 0 {
 		return nil, false
 	}
 	for number := chain.newestNumber; number > t.droppedCount; {
 		record := t.records.getValue(int(number - t.droppedCount - 1))
-		if record.key == key && (record.version != refusedVersion || record.bodyHash == uint64(callUnixMicros)) {
+		if record.key == key {
 			return record, true
 		}
 		number = record.previousNumber

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"encoding/binary"
+
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -18,23 +20,32 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		return s.applyPreparedWrite(prepared, caller)
 	}
 	key, tables := keyHash(prepared.KeyHash), s.selectKeyTables(write, caller)
-	switch earlier, exists := tables.findRecord(key, write.CallUnixMicros); {
-	case !exists:
-	case earlier.version == refusedVersion:
-		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
-	case earlier.bodyHash != prepared.BodyHash:
-		return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
-			"was used for a different request, which has version %d", earlier.version)}
-	default:
+	if earlier, exists := tables.findRecord(key); exists {
+		if earlier.bodyHash != prepared.BodyHash {
+			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
+				"was used for a different request, which has version %d", earlier.version)}
+		}
 		return &wire.WriteResult{Version: earlier.version}
+	}
+	refusalKey := key.deriveRefusalKey(write.CallUnixMicros)
+	if _, wasRefused := tables.findRecord(refusalKey); wasRefused {
+		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	}
 	result := s.applyPreparedWrite(prepared, caller)
 	if result.Refusal == nil {
 		tables.addRecord(idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
 	} else if write.CallUnixMicros != 0 && endsCall(write, result.Refusal) {
-		tables.addRecord(idempotencyRecord{key: key, bodyHash: uint64(write.CallUnixMicros), version: refusedVersion})
+		tables.addRecord(idempotencyRecord{key: refusalKey})
 	}
 	return result
+}
+
+// deriveRefusalKey returns the key under which the refusal of one call is recorded. A script that reuses
+// one idempotency key would otherwise put all its refusals in one chain, which each of its writes would scan.
+// Call times are never ordered, because the next call may come from a host whose clock is behind.
+func (k keyHash) deriveRefusalKey(callUnixMicros int64) keyHash {
+	binary.LittleEndian.PutUint64(k[:], binary.LittleEndian.Uint64(k[:])^uint64(callUnixMicros))
+	return k
 }
 
 func (s *State) applyPreparedWrite(prepared *wire.ClientWrite, caller *wire.Token) *wire.WriteResult {
@@ -79,11 +90,11 @@ func (s *State) selectKeyTables(write *wire.Write, caller *wire.Token) keyTables
 	return keyTables{shared: &s.idempotency}
 }
 
-func (t keyTables) findRecord(key keyHash, callUnixMicros int64) (*idempotencyRecord, bool) {
-	if record, exists := t.shared.findRecord(key, callUnixMicros); exists || t.reserved == nil {
+func (t keyTables) findRecord(key keyHash) (*idempotencyRecord, bool) {
+	if record, exists := t.shared.findRecord(key); exists || t.reserved == nil {
 		return record, exists
 	}
-	return t.reserved.findRecord(key, callUnixMicros)
+	return t.reserved.findRecord(key)
 }
 
 func (t keyTables) addRecord(record idempotencyRecord) {
