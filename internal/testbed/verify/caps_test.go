@@ -72,6 +72,23 @@ func expireAfter(s *scenario, duration time.Duration) func(*chargerpb.Grant) {
 	return func(g *chargerpb.Grant) { g.ExpiresAt = (s.elapsed + duration).Microseconds() }
 }
 
+// withdrawStandbyUnderCap sends the idle charger a 0 A, while north exceeds a new cap.
+func (s *scenario) withdrawStandbyUnderCap(tier string) *chargerpb.Grant {
+	s.setDemand("a", 0)
+	s.putRule("cap", `{"tier": "`+tier+`", "scope": {"depot": "north"}, "max_amps": 30}`)
+	return s.sendGrant("a", 0, func(g *chargerpb.Grant) { g.RequiresIdle = true })
+}
+
+func repeatStandbyForBriefArrival(tier string) func(*scenario) {
+	return func(s *scenario) {
+		withdrawal := s.withdrawStandbyUnderCap(tier)
+		s.setDemand("a", 32)
+		s.sendGrant("a", 20)
+		s.setDemand("a", 0)
+		s.applyGrant("a", withdrawal)
+	}
+}
+
 func TestRaisingGrants(t *testing.T) {
 	raising := []string{"raising_grants"}
 	runPromiseCases(t, []promiseCase{
@@ -139,6 +156,23 @@ func TestRaisingGrants(t *testing.T) {
 			s.sendGrant("a", 6)
 			s.sendGrant("a", 10)
 		}},
+		{name: "standby current is repeated after its withdrawal was discarded", record: func(s *scenario) {
+			s.withdrawStandbyUnderCap("utility")
+			s.setDemand("a", 32)
+			s.setLimit("a", 20)
+		}},
+		{name: "vehicle comes and leaves under a safety cap", record: repeatStandbyForBriefArrival("safety"), expectedChecks: raising},
+		{name: "vehicle comes and leaves under a utility cap", record: repeatStandbyForBriefArrival("utility"), expectedExemption: "standby_after_brief_arrival"},
+		{name: "standby current is repeated without a vehicle", record: func(s *scenario) {
+			s.withdrawStandbyUnderCap("utility")
+			s.sendGrant("a", 20)
+		}, expectedChecks: raising},
+		{name: "cut before a discarded withdrawal is undone", record: func(s *scenario) {
+			s.sendGrant("a", 6)
+			s.withdrawStandbyUnderCap("utility")
+			s.setDemand("a", 32)
+			s.sendGrant("a", 20)
+		}, expectedChecks: raising},
 		{name: "renewal crosses an expiry", record: func(s *scenario) {
 			seenClock := s.elapsed.Microseconds()
 			s.cutOffA()

@@ -60,7 +60,8 @@
 // current boot, with a higher (epoch, sequence), and not expired on its own clock.
 //
 // A grant raises an exposure if it exceeds the true exposure, or the limit of its owner's previous grant.
-// The first is exempt for a renewal of what its owner still had to count: the Status that it echoes in
+// A grant with requires_idle that the charger has discarded for a vehicle is no previous grant.
+// The first kind is exempt for a renewal of what its owner still had to count: the Status that it echoes in
 // seen_clock, and the earlier grants which that Status does not acknowledge, for 31 s after they were sent.
 //
 // A change is outside faults if its first second does not overlap the time from a fault_start marker

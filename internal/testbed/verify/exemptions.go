@@ -7,8 +7,10 @@ const (
 	exemptAfterCutoff exemption = iota
 	exemptChargerWithoutState
 	exemptRenewal
+	exemptBriefArrival
 	exemptRaiseNearScheduledStart
 	exemptStartWithoutNotice
+	exemptDecreaseInShutdown
 	exemptUnreadWrite
 	exemptChangeInFault
 	exemptChangeUnmeasured
@@ -39,8 +41,10 @@ var exemptionNames = [exemptionCount]string{
 	exemptAfterCutoff:             "event_after_cutoff",
 	exemptChargerWithoutState:     "charger_without_state",
 	exemptRenewal:                 "renewal_after_unseen_decrease",
+	exemptBriefArrival:            "standby_after_brief_arrival",
 	exemptRaiseNearScheduledStart: "raise_near_scheduled_start",
 	exemptStartWithoutNotice:      "start_without_notice",
+	exemptDecreaseInShutdown:      "decrease_in_shutdown",
 	exemptUnreadWrite:             "write_not_read_back",
 	exemptChangeInFault:           "change_in_fault",
 	exemptChangeUnmeasured:        "change_unmeasured",

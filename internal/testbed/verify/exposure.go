@@ -21,6 +21,8 @@ type exposureChange struct {
 	// isRenewal, it only repeats a limit that has ended without its owner's knowledge.
 	raisingGrant *grant
 	isRenewal    bool
+	// followsBriefArrival is set if it repeats the standby current for a vehicle that had left again when the withdrawal arrived.
+	followsBriefArrival bool
 }
 
 // exposureTracker replays the events of one charger.
@@ -41,15 +43,15 @@ type settlingLimit struct {
 	until int64
 }
 
-// appendExposureChanges appends the charger's changes, in order of time.
-func (e *chargerEvents) appendExposureChanges(changes []exposureChange) []exposureChange {
+// appendExposureChanges appends the charger's changes, in order of time. laterStates follow the recorded ones.
+func (e *chargerEvents) appendExposureChanges(changes []exposureChange, laterStates []state) []exposureChange {
 	sendOrder := make([]int, len(e.grants))
 	for i := range sendOrder {
 		sendOrder[i] = i
 	}
 	slices.SortStableFunc(sendOrder, func(a, b int) int { return cmp.Compare(e.grants[a].time, e.grants[b].time) })
 	tracker := exposureTracker{events: e, state: &state{}, changes: changes}
-	for states := e.states; len(states) > 0 || len(sendOrder) > 0; {
+	for states := slices.Concat(e.states, laterStates); len(states) > 0 || len(sendOrder) > 0; {
 		if len(sendOrder) == 0 || len(states) > 0 && states[0].time < e.grants[sendOrder[0]].time {
 			tracker.expireGrants(states[0].time)
 			tracker.setState(&states[0])
@@ -61,6 +63,29 @@ func (e *chargerEvents) appendExposureChanges(changes []exposureChange) []exposu
 	}
 	tracker.expireGrants(never)
 	return tracker.changes
+}
+
+// extrapolateStates returns the states that the last recorded one reaches by its own steps and expiry, in the
+// time for which a cluster shuts down. A simulator that has stopped does not record them, and yet an owner that
+// is still running rightly gives that current to other chargers.
+func (e *chargerEvents) extrapolateStates(shutdown interval) (states []state) {
+	if len(e.states) == 0 {
+		return nil
+	}
+	last := &e.states[len(e.states)-1]
+	decreases := slices.Clone(e.getSteps(e.getAppliedGrant(last)))
+	if last.expiresAt != 0 {
+		decreases = append(decreases, grantStep{last.expiresAt, last.fallbackAmps})
+	}
+	slices.SortFunc(decreases, func(a, b grantStep) int { return cmp.Compare(a.clock, b.clock) })
+	next := *last
+	for _, decrease := range decreases {
+		if next.time, next.clock = last.convertClock(decrease.clock), decrease.clock; shutdown.contains(next.time) && decrease.maxAmps < next.activeAmps {
+			next.activeAmps, next.fallbackAmps = decrease.maxAmps, min(next.fallbackAmps, decrease.maxAmps)
+			states = append(states, next)
+		}
+	}
+	return states
 }
 
 func (t *exposureTracker) setState(next *state) {
@@ -76,7 +101,8 @@ func (t *exposureTracker) addGrant(index int) {
 	t.expireGrants(g.time)
 	t.inFlight = append(t.inFlight, g)
 	// The charger may yet apply a cut that is under way, and then sees its limit rise.
-	undoesCut := index > 0 && t.events.grants[index-1].key.epoch == g.key.epoch && t.events.grants[index-1].limitAmps < g.limitAmps
+	previous := t.events.findPreviousGrant(index)
+	undoesCut := previous != nil && previous.limitAmps < g.limitAmps
 	previousAmps := t.amps
 	if t.updateExposure(g.time); t.amps == previousAmps && undoesCut {
 		t.appendChange()
@@ -84,7 +110,31 @@ func (t *exposureTracker) addGrant(index int) {
 	if t.amps > previousAmps || undoesCut {
 		raise := &t.changes[len(t.changes)-1]
 		raise.raisingGrant, raise.isRenewal = g, !undoesCut && t.amps <= t.events.getReservedAmps(index)
+		raise.followsBriefArrival = undoesCut && previous.requiresIdle && t.events.keepsReportedVehicle(g)
 	}
+}
+
+// findPreviousGrant returns the same owner's grant before the one at index, or nil. It skips a withdrawal of standby
+// current that the charger never applied, unless the owner had seen no vehicle for which it would be discarded.
+func (e *chargerEvents) findPreviousGrant(index int) *grant {
+	g := &e.grants[index]
+	for index--; index >= 0 && e.grants[index].key.epoch == g.key.epoch; index-- {
+		previous := &e.grants[index]
+		if !previous.requiresIdle {
+			return previous
+		}
+		wasApplied := slices.ContainsFunc(e.listStates(interval{previous.time, previous.time + leaseDuration}), func(s state) bool { return s.key == previous.key })
+		if seen := e.findReportedState(g.getEchoedStatus()); wasApplied || seen != nil && seen.demandMaxAmps == 0 {
+			return previous
+		}
+	}
+	return nil
+}
+
+// keepsReportedVehicle reports whether g echoes a Status with a vehicle, and is within the limit of that Status.
+func (e *chargerEvents) keepsReportedVehicle(g *grant) bool {
+	seen := e.findReportedState(g.getEchoedStatus())
+	return seen != nil && seen.demandMaxAmps > 0 && g.limitAmps <= seen.activeAmps
 }
 
 // getGrantedAmps returns the most that g allows from now on, and the time of its next step or never.

@@ -100,6 +100,33 @@ func TestScheduledCaps(t *testing.T) {
 	})
 }
 
+func TestStoppedSimulatorTakesItsStepsOnlyAfterTheLastClient(t *testing.T) {
+	const stepTime = 2 * time.Second
+	for name, test := range map[string]struct {
+		clientEnd, increaseTime time.Duration
+		expectedChecks          []string
+	}{
+		"increase after the step":      {time.Second, 3 * time.Second, nil},
+		"increase before the step":     {time.Second, 1900 * time.Millisecond, []string{"ratings"}},
+		"step was missed during a run": {2100 * time.Millisecond, 3 * time.Second, []string{"ratings"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.applyGrant("a", s.sendGrant("a", 20, withStep(stepTime, 10)))
+			s.elapsed = test.clientEnd
+			s.recordMarker(history.MarkerMeasureEnd)
+			s.elapsed = test.increaseTime
+			s.sendGrant("b", 30)
+			s.advance(time.Second)
+			s.sendGrant("b", 30)
+			s.stopProcesses()
+			report, err := Check(s.directory, Options{})
+			require.NoError(t, err)
+			assertViolatedChecks(t, report, test.expectedChecks...)
+		})
+	}
+}
+
 func TestRestore(t *testing.T) {
 	raiseAfter := func(markers ...string) func(*scenario) {
 		return func(s *scenario) {

@@ -15,6 +15,8 @@ type timeline struct {
 	span      interval
 	clientEnd int64
 	measured  interval
+	// shutdown runs from clientEnd until the last event of any process.
+	shutdown interval
 	// isLoadCutOff is set if the history is checked only up to a time at which a client was still active.
 	isLoadCutOff bool
 	// unhealthy covers each fault and the recovery time after it.
@@ -31,7 +33,7 @@ func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
 	var markers []marker
 	for _, file := range files {
 		markers = append(markers, file.markers...)
-		t.span.start = min(t.span.start, file.span.start)
+		t.span.start, t.shutdown.end = min(t.span.start, file.span.start), max(t.shutdown.end, file.span.end)
 		if len(file.markers) > 0 || len(file.calls) > 0 {
 			t.clientEnd = max(t.clientEnd, file.span.end)
 			t.isLoadCutOff = t.isLoadCutOff || file.skippedCount > 0 || file.cutoff != never && file.isUnclosed
@@ -42,6 +44,7 @@ func newTimeline(files []*eventFile, recoveryTime int64) (*timeline, error) {
 	}
 	t.span.end = max(t.span.end, t.clientEnd, t.span.start)
 	t.clientEnd = cmp.Or(t.clientEnd, t.span.end)
+	t.shutdown.start = t.clientEnd
 	slices.SortStableFunc(markers, func(a, b marker) int { return cmp.Compare(a.time, b.time) })
 	t.applyMarkers(markers, recoveryTime)
 	return t, t.checkTopologyWrites(files, markers)

@@ -158,7 +158,9 @@ func (c *depotChecker) checkDepot() {
 		c.checkCharger(events)
 		c.checkExpiries(events)
 		c.activity.countEvents(events, c.run.measured)
-		exposures = events.appendExposureChanges(exposures)
+		unrecordedStates := events.extrapolateStates(c.run.shutdown)
+		c.exemptCounts[exemptDecreaseInShutdown] += len(unrecordedStates)
+		exposures = events.appendExposureChanges(exposures, unrecordedStates)
 		if c.options.MeasureRecovery && len(c.run.faults) > 0 {
 			c.recoveries[i] = c.findRecovery(events)
 		}
