@@ -24,5 +24,7 @@ Not in the archives: records that retention has displaced, a cap that lasted 15 
 - The count of brief excesses of a rule's current version also rises after the data is opened, so the test skips it for the two rules that change often.
 - A repeat of a depot's write with a key of f5d0639 gets 409 since fbd6c88, where it got its first version before. The write gained a field, and so another hash. Nothing is applied twice, and the
   test pins the 409.
-- A total's excess now names the chargers of the depot's highest excess instead of its last. That is intended, so the test skips those lists.
+- A total's excess took its chargers from the depot's last overlapping record, and a sort by amount silently made that the highest. The test noticed, and we first
+  skipped those lists as an intended change. But the highest is the brief first record, in which cut-off chargers are still `unacknowledged`. It is now the record with the longest
+  overlap. The test compares the chargers and their reasons again, and skips only their amperes: 32 A where fbd6c88 showed the 6 A after their leases.
 - `dev` could not open the directory of f5d0639, whose gateways have no P-256 certificate. It now renews them.

@@ -72,19 +72,22 @@ func readExchanges(t *testing.T, commit, fileName string) (exchanges []releases.
 			exchanges[index].Response = releases.Response{Status: http.StatusConflict, Body: object{"field": "Idempotency-Key"}}
 		}
 		if strings.Contains(exchange.Request.Route, "/history?") {
-			deleteUnstableHistoryFields(exchange.Response.Body.(object))
+			deleteChargerAmountsOfTotals(exchange.Response.Body.(object))
 		}
 	}
 	return exchanges
 }
 
-func deleteUnstableHistoryFields(history object) {
-	for _, element := range history["intervals"].([]any) {
-		interval := element.(object)
-		// An excess of a total now names the chargers from the depot's highest excess of its
-		// budget, and fbd6c88 those from the last.
-		if excess, _ := interval["excess"].(object); excess["total"] != nil {
-			delete(excess, "chargers")
+// deleteChargerAmountsOfTotals allows for one intended change. An excess of a total now takes its chargers
+// from the depot's record that covers most of it. fbd6c88 took the last, in which their leases had ended.
+func deleteChargerAmountsOfTotals(history object) {
+	for _, interval := range history["intervals"].([]any) {
+		excess, _ := interval.(object)["excess"].(object)
+		if chargers, _ := excess["chargers"].([]any); excess["total"] != nil {
+			for _, charger := range chargers {
+				delete(charger.(object), "exposure_amps")
+				delete(charger.(object), "excess_amps")
+			}
 		}
 	}
 }

@@ -187,13 +187,16 @@ func getExcessStart(excess *wire.CapExcess, window *Interval) int64 {
 	return excess.Start
 }
 
-// listExcesses gives those of the rule's total the depot's chargers that were above its budget.
+// listExcesses gives those of the rule's total the depot's chargers that were above its budget. The budget
+// changes during such an excess, so they come from the record that covers most of it.
 func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess {
 	excesses := slices.Clip(b.excesses[excessKey{depotID, ruleID}])
 	for _, total := range b.excesses[excessKey{"", ruleID}] {
+		var longestOverlap int64
 		for _, budget := range b.excesses[excessKey{depotID, wire.GetBudgetID(ruleID)}] {
-			if budget.Start < b.getEnd(total.End) && total.Start < b.getEnd(budget.End) && len(budget.Chargers) > 0 {
-				total = total.CloneVT()
+			overlap := min(b.getEnd(total.End), b.getEnd(budget.End)) - max(total.Start, budget.Start)
+			if overlap > longestOverlap && len(budget.Chargers) > 0 {
+				total, longestOverlap = total.CloneVT(), overlap
 				total.Chargers, total.OmittedChargerCount = budget.Chargers, budget.OmittedChargerCount
 			}
 		}

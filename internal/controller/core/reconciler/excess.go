@@ -264,6 +264,16 @@ func (r *Reconciler) nameChargers(e *openExcess) {
 			})
 		}
 	}
+	// A charger that was cut off for 15 s remains a cause of the record after it has reconnected.
+	for _, earlier := range e.record.Chargers {
+		switch index := slices.IndexFunc(named, func(c *wire.ExcessCharger) bool { return c.Id == earlier.Id }); {
+		case !earlier.IsUnreachable:
+		case index < 0:
+			named = append(named, earlier)
+		case !named[index].IsUnreachable:
+			named[index] = earlier
+		}
+	}
 	slices.SortStableFunc(named, func(a, b *wire.ExcessCharger) int { return cmp.Compare(b.ExcessAmps, a.ExcessAmps) })
 	e.record.Chargers, e.isNamed = slices.Clone(named[:min(len(named), maxNamedCount)]), true
 	e.record.OmittedChargerCount = uint32(len(named) - len(e.record.Chargers))

@@ -189,3 +189,21 @@ func TestExcessThatIsFoundWithoutConfirmationsStartsAtTheLatestOne(t *testing.T)
 	require.Len(t, f.capReport.GetEndedExcesses(), 1)
 	require.EqualValues(t, expectedStart, f.capReport.EndedExcesses[0].Start)
 }
+
+func TestExcessKeepsNamingAChargerThatWasUnreachable(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 96, "a", "b", "c")
+	f.devices["a"].dropsDownlink, f.devices["b"].dropsDownlink = true, true
+	// The cut of c starts a second record, which the cut of a is too early to split.
+	f.putCap("safety", 10)
+	f.run(10 * time.Second)
+	f.devices["a"].dropsDownlink = false
+	f.run(8 * time.Second)
+	intervals := f.readHistory("cap")
+	excess := intervals[len(intervals)-1].Excess
+	require.EqualValues(t, 54, excess.GetExcessAmps())
+	reasons := map[string]string{}
+	for _, charger := range excess.Chargers {
+		reasons[charger.Id] = charger.Reason
+	}
+	require.Equal(t, map[string]string{"a": "unreachable", "b": "unreachable"}, reasons)
+}
