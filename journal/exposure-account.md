@@ -74,3 +74,19 @@ These are single runs of real processes on a busy machine, for both controllers 
 | 10,000 depots, 990 fleet rules, then four scheduled fleet caps: memory | from 206 MiB to 14.3 GiB | from 223 to 372 MiB |
 | The slowest of ten cuts meanwhile | 19.9 s | 18 ms |
 | One depot with 1,500 circuits and up to one reading a second for each: six cuts | 8.3 to 13.0 s | 19 to 100 ms |
+
+These are `ampgrant bench` at full size on an idle machine with 32 cores, alternating between the builds. Every run verified. The figures are the controllers' cores:
+
+| Workload | fbd6c88 | Rewritten | Runs of each |
+|---|---|---|---|
+| `peak`, as first merged | 1.27 (1.15 to 1.31) | 1.32 (1.21 to 1.35) | 3 |
+| `peak`, with fewer cache misses in a step | 1.22 (1.17 to 1.27) | 1.29 (1.27 to 1.33) | 4 |
+| `peak`, with reused batches and adjacent accounts too | 1.29 (1.25 to 1.34) | 1.29 (1.27 to 1.31) | 3 |
+| `peak --meters`, as first merged | 1.35 | 1.90 | 1 |
+| `peak --meters`, with each share kept in its account | 1.35 | 1.73 | 1 |
+| `storm` | 1.34 | 1.36 | 1 |
+| `schedule` | 0.62 | 0.58 | 1 |
+
+The differences in `peak` are about as large as the noise, and the first attempt gained nothing that could be measured. Its median convergence rose
+from 5.7 to 6.0 ms, and the controllers' memory from 399 to 450 MiB. With `--meters`, the store also takes 2.09 cores instead of 1.79. Slack in
+the stored shares might win some of that back, but was not tried. No cut was undone in two runs of `storm`.
