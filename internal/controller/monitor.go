@@ -14,6 +14,8 @@ const (
 	// solePathDelay is the silence of a gateway after which its chargers are told to look
 	// for another. A shorter one is not worth a frame to each of them.
 	solePathDelay = time.Second
+	// unreachableDelay is the silence after which the OCPP chargers of a gateway count as fixed loads.
+	unreachableDelay = 400 * time.Millisecond
 	// firstContactTimeout is how long gateways have to connect once a session with the
 	// store has started. They know only of controllers that the store lists.
 	firstContactTimeout = 3 * time.Second
@@ -84,6 +86,23 @@ func (r *relay) checkSilence(now time.Duration, hasAnswered bool) {
 	if previousSilence < solePathDelay && r.detector.GetSilence() >= solePathDelay {
 		r.controller.forEachCharger(r, (*Controller).reportSolePath)
 	}
+	if isUnreachable := r.detector.GetSilence() >= unreachableDelay; isUnreachable != (previousSilence >= unreachableDelay) {
+		r.reportReachability(isUnreachable)
+	}
+}
+
+func (r *relay) reportReachability(isUnreachable bool) {
+	depots := r.controller.listDepots()
+	for _, d := range depots {
+		d.useReconciler(func(current *reconciler.Reconciler) {
+			for index := range d.paths {
+				if d.paths[index].UsesGateway(r) {
+					current.HandleGatewaySilence(reconciler.Handle(index), isUnreachable)
+				}
+			}
+		})
+	}
+	r.controller.stepDepotsSoon(depots, 0)
 }
 
 // forEachCharger calls action, under its depot's lock, for each charger with a path through r.

@@ -39,7 +39,9 @@ type Progress struct {
 	Index       int
 	Authority   *authority.Charger
 	IsConnected bool
-	Demand      allocator.Demand
+	// IsGatewaySilent makes the charger Silent until it is cleared, or a Status arrives.
+	IsGatewaySilent bool
+	Demand          allocator.Demand
 	// Reported and RuleVersion are from the newest Status.
 	Reported    authority.Report
 	RuleVersion unit.Revision
@@ -111,6 +113,9 @@ func (p *Progress) GetProgress() *Progress {
 
 // GetState returns how the charger keeps up.
 func (p *Progress) GetState() State {
+	if p.IsGatewaySilent {
+		return Silent
+	}
 	return p.state
 }
 
@@ -183,7 +188,7 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 
 // recordStatus records a sign of life.
 func (p *Progress) recordStatus(now unit.Instant) {
-	p.heardAt, p.repeatedAt = now, unit.DistantFuture
+	p.heardAt, p.repeatedAt, p.IsGatewaySilent = now, unit.DistantFuture, false
 }
 
 // recordAnswer records that the frame from awaitedSince is in force.

@@ -83,6 +83,15 @@ func (r *Reconciler) HandleDetach(handle Handle, route delivery.Route) {
 	}
 }
 
+// HandleGatewaySilence records whether the gateway of a charger has stopped answering. An OCPP charger
+// has no other path. Each would otherwise delay its neighbours by a timeout of its own (P7).
+func (r *Reconciler) HandleGatewaySilence(handle Handle, isSilent bool) {
+	if index := r.handles[handle]; index != authority.NewCharger && r.layout.Chargers[index].OCPP != nil {
+		r.chargers[index].progress.IsGatewaySilent = isSilent
+		r.observeProgress(index)
+	}
+}
+
 // HandleStatus records a Status from an attached connection, and reports whether it
 // lowered the charger's exposure. now must have been read after the Status was received.
 func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route delivery.Route, status *chargerpb.Status) (hasReleased bool) {
