@@ -102,7 +102,7 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 	}
 	handover.MayHaveStopped = handover.MayHaveStopped || o.admission.refusesTransactions
 	// A new owner does not know since when the limit may have been 0 A.
-	if o.status == nil && o.Demand.MaxAmps > 0 && min(config.FallbackAmps, o.GrantedAmps) == 0 {
+	if o.status == nil && min(config.FallbackAmps, o.GrantedAmps) == 0 {
 		handover.PauseStart = guardStartSeconds
 	}
 	o.handover = handover

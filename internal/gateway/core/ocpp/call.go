@@ -198,7 +198,7 @@ func (s *Session) takeNextCall(now time.Time) *call {
 	case len(q.urgent) > 0 && hasWaited(s.getUrgentDelay()):
 		return takeFirst(&q.urgent)
 	case s.isGrantDue(now) && !isReadingLate && hasWaited(s.getGrantDelay(wait)):
-		return s.takeGrantCall()
+		return s.takeGrantCall(now)
 	case latest != nil && latest.kind == readingCall:
 		if hasWaited(s.getProbeDelay(wait)) {
 			return s.newProbeCall(latest.reading)

@@ -1,7 +1,6 @@
 package ocpp
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -89,8 +88,7 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		s.sendToUpstream(refusal)
 		return
 	}
-	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset"}, request.Action) ||
-		request.Action == "ChangeAvailability" && bytes.Contains(request.Payload, []byte("Inoperative")) {
+	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset", "ChangeAvailability"}, request.Action) {
 		s.vetoResume(request)
 	}
 	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {

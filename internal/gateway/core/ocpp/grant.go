@@ -90,9 +90,12 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 	return s.getUrgentDelay()
 }
 
-func (s *Session) takeGrantCall() *call {
+func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
 	s.grants.unsent, s.grants.blockingCall = nil, nil
+	if grant.LimitAmps == 0 && s.grants.accepted != nil && !s.grants.isPaused(now) {
+		s.station.vetoEndedTransactions()
+	}
 	sent := s.newGrantCall(grant, form)
 	sent.handleReply = func(now time.Time, reply Frame) {
 		switch {
@@ -138,11 +141,8 @@ func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form p
 	g := &s.grants
 	wasPaused := g.isPaused(now)
 	g.recordPause(now, form.newProfile(grant).findPauseStart())
-	for id := range s.station.outlets {
-		// Finishing makes the owner grant 0 A, which the StopTransaction that follows must not be blamed on.
-		if t := &s.station.outlets[id].transaction; t.state == transactionEnded && !t.isEndUnseen && !wasPaused && g.isPaused(now) {
-			t.isVetoed = true
-		}
+	if !wasPaused && g.isPaused(now) {
+		s.judgeEndsAgain() // The charger may report an end before it replies.
 	}
 	g.accepted = grant
 	g.refusal = nil

@@ -85,6 +85,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 		}
 	}
 	s.station.earlyEnds = nil
+	s.judgeEndsAgain() // A transaction may have begun and ended offline at 0 A.
 	if s.config.Proxy != nil {
 		s.inheritOutage(now, handover)
 	}

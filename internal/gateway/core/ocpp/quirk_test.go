@@ -311,3 +311,14 @@ func TestPauseAfterFinishingIsNotTheCauseOfTheEnd(t *testing.T) {
 	h.receive(`[2,"b","StopTransaction",{"transactionId":1,"reason":"Local"}]`)
 	require.Empty(t, h.handover.Interrupted)
 }
+
+func TestTransactionThatBeginsOfflineAtZeroIsResumed(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
+		h.sendGrant(0, 0)
+		h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
+		h.connect()
+		h.sendGrant(0, 0)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand)
+	})
+}

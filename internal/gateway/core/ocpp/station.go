@@ -100,6 +100,9 @@ type report struct {
 	ConnectorStatus lenientString `json:"connectorStatus"`
 	Timestamp       lenientString `json:"timestamp"`
 
+	Type              lenientString `json:"type"`
+	OperationalStatus lenientString `json:"operationalStatus"`
+
 	MeterStart    lenientString  `json:"meterStart"`
 	MeterValues   meterValues    `json:"meterValue"`
 	TransactionID jsontext.Value `json:"transactionId"`

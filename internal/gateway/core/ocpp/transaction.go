@@ -212,6 +212,25 @@ func (s *Session) judgeEnd(o *outlet) {
 	}
 }
 
+// judgeEndsAgain follows news of a pause.
+func (s *Session) judgeEndsAgain() {
+	for id := range s.station.outlets {
+		if o := &s.station.outlets[id]; o.transaction.state == transactionEnded {
+			s.judgeEnd(o)
+		}
+	}
+}
+
+// vetoEndedTransactions precedes a pause. Finishing or Faulted makes the owner grant
+// 0 A, and the StopTransaction that follows must not be blamed on that.
+func (s *station) vetoEndedTransactions() {
+	for id := range s.outlets {
+		if t := &s.outlets[id].transaction; t.state == transactionEnded && !t.isEndUnseen || t.state == transactionRunning && s.outlets[id].isVacant {
+			t.isVetoed = true
+		}
+	}
+}
+
 // getStopReason names a driver's badge in OCPP 2.0.1, and fills in the default of both versions.
 func (r *report) getStopReason() lenientString {
 	switch {
@@ -243,6 +262,9 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 func (s *Session) vetoResume(request Frame) {
 	var target report
 	_ = decodeLeniently(request.Payload, &target) // A call that names nothing applies to every outlet.
+	if cmp.Or(target.Type, target.OperationalStatus) == "Operative" {
+		return
+	}
 	transactionID, outletID := copyValue(target.TransactionID), cmp.Or(target.EVSEID, target.ConnectorID).parseID()
 	for id := range s.station.outlets {
 		o := &s.station.outlets[id]
