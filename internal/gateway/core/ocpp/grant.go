@@ -105,7 +105,7 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 			// Some chargers answer with an error while they are busy with another call.
 			s.grants.unsent, s.grants.blockingCall = grant, sent.overtaken
 		case !s.tryOtherForm(grant, reply):
-			s.recordRefusal(grant, reply)
+			s.recordRefusal(now, grant, reply)
 		}
 	}
 	return sent
@@ -190,7 +190,12 @@ func (g *grantState) findPauseStart(instant time.Time) time.Time {
 	return time.Time{}
 }
 
-func (s *Session) recordRefusal(grant *chargerpb.Grant, reply Frame) {
+func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Frame) {
+	if g := &s.grants; g.refusal == nil && !grant.Ocpp.IsSetup && !g.isPaused(now) {
+		// A failed write may have left only the guard.
+		g.lastPauseStart, g.lastPauseEnd = now, now
+		s.judgeEndsAgain()
+	}
 	s.isStatusDue = true
 	s.grants.refusal = &chargerpb.OcppRefusal{
 		Epoch:         grant.Epoch,

@@ -322,3 +322,27 @@ func TestTransactionThatBeginsOfflineAtZeroIsResumed(t *testing.T) {
 		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand)
 	})
 }
+
+func TestTransactionThatAFailedWriteEndsIsResumed(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
+		h.sendGrant(20, 6)
+		h.plug()
+		h.charger.Fault = ocppcharger.FailsWrites
+		h.sendGrant(20, 6)
+		h.requireDraw(0)
+		require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand)
+	})
+}
+
+func TestEndThatPrecedesTheAcceptanceOfItsPauseIsResumed(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.plug()
+	h.sendGrant(20, 6)
+	h.isStalled = true
+	h.sendGrant(0, 0)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
+	h.isStalled = false
+	h.exchange()
+	require.Len(t, h.handover.Interrupted, 1)
+}
