@@ -17,6 +17,7 @@ then; [docs/](../docs) describes it as it is.
 - [Base load and meters](base-load.md)
 - [Pauses, paced increases and measured current](vehicles.md)
 - [OCPP behind the same grant authority](ocpp.md)
+- [OCPP chargers that break the specification, and outages of the CSMS](ocpp-quirks.md)
 - [Allocation: the whole depot, or only what a change affects](allocation.md)
 
 ## The store

@@ -35,7 +35,7 @@ stored field, but fails when an edit raises that maximum. Deriving passwords fro
 
 A diskless gateway cannot acknowledge a billing message, and a charger drops one after a few errors or timeouts. Closing the charger's connection for the
 whole outage keeps the message but ends the lease. So the gateway leaves the call unanswered, goes on sending its own, and closes after 20 s. The cost is
-one connection and one flash write every 20 s or so, for each charger with a message waiting.
+one connection and one flash write every 20 s or so, for each charger with a message waiting. That lost messages with libocpp, and [was replaced](ocpp-quirks.md#an-outage-of-the-csms).
 
 ## What OCPP cannot tell
 

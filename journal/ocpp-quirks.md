@@ -1,0 +1,78 @@
+# OCPP chargers that break the specification
+
+## Problem
+
+The [lease design](ocpp.md) held with three independent clients. But at `fbd6c88`, 6 of 17 quirks that owners of real chargers had reported were unsafe, and the proxy lost billing messages.
+Two 32 A chargers on a 40 A fuse drew 52 A or 64 A. There were three root causes:
+
+- Trust was judged by the current connection, so a charger regained it by reconnecting.
+- Counting a charger at its hardware maximum keeps the ledger honest, but lowers nothing. Once two had lost their trust, nothing kept the fuse.
+- Every step was required. A missing clock reading blocked all profiles, and one malformed reply closed the connection.
+
+## Where the quirks come from
+
+| Quirk | Reported in |
+|---|---|
+| Only stack level 0; no maximum profile | evcc-io/evcc#4957; lbbrhzn/ocpp#221, #1245 and #1737 |
+| A truncated `GetConfiguration` reply; invalid JSON | lbbrhzn/ocpp#176, #442 and #1078 |
+| Numbers for strings, empty values, phase `L1-N`, kW | lbbrhzn/ocpp#210; evcc-io/evcc#17836 and #16966 |
+| Timestamps without a zone; a `scheduleStart` of "0" | evcc-io/evcc#10399 and #17836 |
+| 0 A ends the transaction | evcc-io/evcc#33020 |
+| Profiles are lost | Issue 217 of go-e's API repository |
+
+The other quirks of the simulator are variations of these, or were found with scripted chargers.
+
+## Trust
+
+The evidence now lives with the device's binding in the store. The gateway's memory would have needed no format change, but a charger may come back through another gateway.
+Firmware is reported only until the boot is accepted, so the acceptance waits for the store. Simply withholding the reply left the clock unset and the vehicle at 0 A, so it is `Pending`, which carries the time.
+
+The first check for lost profiles withdrew the setup after every boot whose reading was inconclusive. That caused violations in 12 of 2,000 schedules,
+because a charger whose current had gone to others was suddenly counted at its maximum and set up again. Now the guard is renewed silently, and only a limit that a rewrite corrects proves a loss.
+A model that loses its profiles and has no usable composite schedule therefore keeps its trust. Only `charger qualify` or its meter finds it.
+
+## Chargers without trust
+
+The ledger was left alone. A separate pass shares a cap among chargers without a guard, and admits the sessions of those that follow no limit. No trusted charger's limit depends on it.
+The single profile first reused the guard's id, so a failed write deleted the guard; it now has its own.
+
+A remote stop needs a transaction id, which may wait in the charger through an outage, or be outdated in the store. With that id alone, a 0 A cap never stopped such a vehicle.
+`UnlockConnector` or a `Reset` of the EVSE stops it after 10.1 s.
+
+## An outage of the CSMS
+
+| Option | Result |
+|---|---|
+| Leave the call unanswered and close after 20 s | libocpp counts each as an attempt. It lost the end of a transaction on both versions, and a second vehicle got no current in the 225 s that were watched. |
+| A durable queue in the cluster | Not built. It would put every meter value through Raft, and in 1.6 need transaction ids of our own. |
+| Raise the attempts and answer with errors | Built. Between two attempts, libocpp still reports its vehicles. |
+
+libocpp 0.31.1 then went through an outage of 900 s with three vehicles, on both versions, with and without a restart of the gateway. Every billing message arrived once.
+A driver with a badge charged after 3.2 s, and a cut took 0.1 s. The backlog arrived 11 s (1.6) and 48 s (2.0.1) after the CSMS returned. Each charger had 14 to 17 profile writes.
+An outage of 24 hours has been run only in simulated time.
+
+## Resuming a transaction
+
+This was the hardest part to get right, because a wrong restart bills a driver. The first version resumed after any end under 0 A. An independent reading with scripted chargers made it
+restart a driver who had badged out, and bill one driver for the next vehicle. Each fix then had a mirror image:
+
+- `Finishing` makes the owner grant 0 A, so the `StopTransaction` 0.3 s later looked like the effect of a pause.
+- Vetoing every end that precedes the acceptance of a pause stranded vehicles in `chaos`, since a charger may report the end before it replies. The veto is now set when the pause is sent.
+- A transaction may also end offline, or under the guard after a failed write.
+
+## A cut behind a call of the CSMS
+
+The gateway did send the cut after 500 ms. A charger that handles calls concurrently applied it after 0.4 s, but libocpp on 1.6 took 4.8 s behind a 5 s unlock. So the promise was corrected.
+
+## Large messages
+
+Samples are now decoded as a stream, each peer is read at a bounded rate, and only 64 large messages are in memory at once.
+80 chargers that each sent 1 MB of empty samples a second had crashed a gateway with 6 GiB. Its peak is now under 300 MB, with the CSMS up or down.
+
+## What the checks found
+
+The first quirk schedules could not fail, because they swallowed a panic. The ten new mutations showed that by surviving; all 26 are now caught.
+The schedules then found outdated transaction ids, and a half-open connection whose boot reports detached the live one each second.
+
+Checking P7 during gateway faults showed native chargers taking up to 1.8 s to converge. The OCPP chargers of the frozen gateway were found silent one by one, each after a timeout of its own.
+They now all become fixed loads after 400 ms of its silence.
