@@ -129,9 +129,21 @@ func (c *Charger) HandleDisconnect(now int64) Actions {
 // HandleDemand is called when the vehicle's demand or session energy changes.
 func (c *Charger) HandleDemand(now int64, demand Demand) Actions {
 	c.reporter.setDemand(demand)
-	// P8: the owner takes the Status with this vehicle as proof that such a grant will not come into force.
-	c.pending = slices.DeleteFunc(c.pending, func(t transition) bool { return t.requiresIdle && demand.MaxAmps > 0 })
+	if demand.MaxAmps > 0 && len(c.pending) > 0 {
+		c.discardIdleGrants(now)
+	}
 	return c.Advance(now)
+}
+
+// discardIdleGrants drops the pending grants that require an idle charger (P8). It keeps them if one
+// allows more than would remain, because the hardware may follow that command for another apply delay.
+func (c *Charger) discardIdleGrants(now int64) {
+	accepted := c.pending
+	c.pending = slices.DeleteFunc(slices.Clone(accepted), func(t transition) bool { return t.requiresIdle })
+	remainingAmps := c.predictTerms(now + c.applyDelayMicros).ActiveAmps
+	if slices.ContainsFunc(accepted, func(t transition) bool { return t.requiresIdle && t.ActiveAmps > remainingAmps }) {
+		c.pending = accepted
+	}
 }
 
 // HandleGrant accepts or discards a grant. A Status answers an accepted grant
