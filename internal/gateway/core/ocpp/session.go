@@ -183,14 +183,21 @@ func (s *Session) sendToCharger(frame Frame) {
 func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 	s.statusClock = max(s.statusClock+1, now.UnixMicro())
 	accepted := s.grants.accepted
+	// After a restore, the owner does not know of the steps, and would take a limit that has ended for one in force (O5).
+	limitAmps, fallbackAmps := accepted.GetLimitAmps(), accepted.GetFallbackAmps()
+	for _, step := range accepted.GetSteps() {
+		if step.Clock <= s.statusClock {
+			limitAmps, fallbackAmps = min(limitAmps, step.MaxAmps), min(fallbackAmps, step.MaxAmps)
+		}
+	}
 	status := &chargerpb.Status{
 		BootId:       s.config.ConnectionID,
 		Clock:        s.statusClock,
 		Epoch:        accepted.GetEpoch(),
 		Sequence:     accepted.GetSequence(),
 		RuleVersion:  accepted.GetRuleVersion(),
-		LimitAmps:    accepted.GetLimitAmps(),
-		FallbackAmps: accepted.GetFallbackAmps(),
+		LimitAmps:    limitAmps,
+		FallbackAmps: fallbackAmps,
 		Ocpp: &chargerpb.OcppStatus{
 			Version:              string(s.config.Version),
 			ReadingCount:         s.clock.readingCount,
