@@ -160,7 +160,12 @@ func (b *timelineBuilder) addWindow(window Interval) {
 	}
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
-		parts = overwrite(parts, gap.Start, b.getEnd(gap.End), nil, gap)
+		start, rule := gap.Start, window.Period.Rule
+		// The owner's last report may be from after a scheduled start and before the rule's activation.
+		if (rule.StartUnixMicros != nil || rule.Daily != nil) && parts[0].Excess == nil && start-window.Start < MaxConfirmationInterval.Microseconds() {
+			start = min(start, window.Start)
+		}
+		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)
 	}
 	if last := len(parts) - 1; last > 0 && b.isReportPending(parts[last].Gap) {
 		parts[last-1].IsOngoing, parts = window.End > b.now, parts[:last]

@@ -187,6 +187,10 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 	if homeSlot.displacement == nil {
 		homeSlot.displacement = &wire.Displacement{}
 	}
+	// If it is wired to the other site, its current adds to a total even beside a more loaded phase at home.
+	if f.state.IsVersionAtLeast(Version3) && len(f.state.totals.list) > 0 {
+		homeSlot.displacement.PhaseMask = uint32(topology.AllPhases) &^ homeSlot.charger.PhaseMask
+	}
 	if !slices.Contains(homeSlot.displacement.DepotIds, edit.id) {
 		homeSlot.displacement.DepotIds = append(homeSlot.displacement.DepotIds, edit.id)
 	}

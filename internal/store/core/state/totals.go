@@ -215,8 +215,8 @@ func (t *totalTable) forgetReports() {
 	t.isOutdated = true
 }
 
-// applyBudgetReport takes the report of an accepted write. It may be nil.
-func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
+// applyBudgetReport takes the report of an accepted write. It may be nil. sinceMicros dates a rise that has no date.
+func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport, sinceMicros int64) {
 	if depot.summary == nil && len(s.totals.list) > 0 {
 		s.totals.scheduleDivision() // A removed depot counts at its ceilings.
 	}
@@ -227,18 +227,18 @@ func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
 		}
 		hasNewDemand := !depot.demand.EqualVT(report.Demand)
 		depot.demand = report.Demand
-		if hasNewUsage := s.applyBudgetUsage(depot, budget, usage); hasNewUsage || hasNewDemand {
+		if hasNewUsage := s.applyBudgetUsage(depot, budget, usage, sinceMicros); hasNewUsage || hasNewDemand {
 			s.totals.scheduleDivision()
 		}
 	}
 }
 
-func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage) (hasChanged bool) {
+func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage, sinceMicros int64) (hasChanged bool) {
 	if budget.IsScheduled != (usage.HeldFromUnixMicros != 0) {
 		return false
 	}
 	// The first report after a start that a jump has brought forward is about the time from that start.
-	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros, s.clock.unixMicros)
+	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros, sinceMicros)
 	hasRisen := !budget.IsScheduled && usage.HeldAmps > budget.HeldAmps && s.IsVersionAtLeast(Version3)
 	if hasRisen {
 		budget.RaisedUnixMicros, budget.PeakHeldAmps, budget.HeldAmps = cmp.Or(budget.RaisedUnixMicros, raisedMicros), max(budget.PeakHeldAmps, usage.HeldAmps), usage.HeldAmps

@@ -35,8 +35,8 @@ type budgetEntry struct {
 	claim *division.Claim
 	// goalAmps is the claim's share and a part of what no depot asks for.
 	goalAmps int32
-	// mayUseHeld is set for the first budget, or a scheduled one, of a depot whose current no other depot counts.
-	mayUseHeld bool
+	// isJoining is set for the first budget of a depot whose current no other depot counts.
+	isJoining bool
 }
 
 func (s *State) planBudgets(totals []*total) *budgetPlan {
@@ -66,8 +66,8 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
-			mayUseHeld := (budget.RaisedVersion == 0 || budget.IsScheduled && s.IsVersionAtLeast(Version3)) && !depot.loads.hasForeignSlots
-			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, mayUseHeld: mayUseHeld})
+			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
+			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining})
 		}
 	}
 	spare := append(division.Free(nil), plan.limits...)
@@ -146,7 +146,9 @@ func (s *State) divideTotals() {
 	for index, entry := range plan.entries {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
-		fitsMinimums := entry.goalAmps >= entry.claim.StageAmps[division.StageMinimum] && s.IsVersionAtLeast(Version3)
+		// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
+		isProvisional := budget.IsScheduled && budget.ReportedVersion == 0
+		fitsMinimums := (isProvisional || entry.goalAmps >= entry.claim.StageAmps[division.StageMinimum]) && s.IsVersionAtLeast(Version3)
 		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums {
 			continue
 		}
@@ -167,9 +169,9 @@ func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
 		return
 	}
 	// While the total is exceeded, what a depot holds is no current that it may use. But a
-	// first budget of 0 A would stop its vehicles, and so would a scheduled one that stays below the base load.
+	// first budget of 0 A would stop its vehicles.
 	headroomAmps := free.GetHeadroom(e.weights)
-	if headroomAmps < 0 && !e.mayUseHeld {
+	if headroomAmps < 0 && !e.isJoining {
 		return
 	}
 	addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)
