@@ -27,6 +27,7 @@ type Charger struct {
 	grantedAmps unit.Amps
 	// discardedSequence is 0 or the sequence at the latest RecordDiscard.
 	discardedSequence unit.Sequence
+	undiscardedAmps   unit.Amps
 	// isFenced is set once the charger has reported under epoch. Until then it
 	// counts at its stored ceiling (S8).
 	isFenced bool

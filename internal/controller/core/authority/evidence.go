@@ -78,8 +78,9 @@ func (c *Charger) RecordLimit(now unit.Instant, sequence unit.Sequence, limitAmp
 }
 
 // RecordDiscard records that the charger has a vehicle, and so discards the latest grant, which required it to be idle.
-func (c *Charger) RecordDiscard() {
-	c.discardedSequence = c.sequence
+// keptAmps is the lowest limit that it may have instead.
+func (c *Charger) RecordDiscard(keptAmps unit.Amps) {
+	c.discardedSequence, c.undiscardedAmps = c.sequence, keptAmps
 }
 
 // RecordOverdraw counts a charger that ignores its limits at its hardware maximum. That

@@ -40,9 +40,10 @@ func (c *Charger) ClampLimit(amps unit.Amps) unit.Amps {
 	// The latest grant may be in force although it is not acknowledged, and a higher one would undo that cut.
 	keptAmps := min(c.account.GetLatestLimit(), c.grantedAmps)
 	isExceeded := func(counter int32) bool { return a.ledger.GetReserved(counter) > a.policy.Caps[counter] }
-	isDiscarded := c.discardedSequence == c.sequence && !c.ExceedsSafetyCap()
-	if amps > keptAmps && (isDiscarded || !slices.ContainsFunc(c.config.Counters, isExceeded)) {
+	if amps > keptAmps && !slices.ContainsFunc(c.config.Counters, isExceeded) {
 		keptAmps = standingAmps
+	} else if c.discardedSequence == c.sequence && !c.ExceedsSafetyCap() {
+		keptAmps = max(keptAmps, min(standingAmps, c.undiscardedAmps))
 	}
 	return c.ClampIncrease(min(amps, c.GetCeiling()), keptAmps)
 }

@@ -52,6 +52,14 @@ func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant) {
 	}
 }
 
+// GetStaleSum returns the exposure on a counter that may outlast a stale reading, or 0 without such a reading.
+func (a *Authority) GetStaleSum(counter int32) unit.Amps {
+	if a.readings.staleSums == nil {
+		return 0
+	}
+	return a.readings.staleSums[counter]
+}
+
 // GetReadingsEnd returns when the charger must be within its worst-case share at the latest. If one of
 // two meters fails, a grant may run to the other's end only once the sums fit without the first.
 func (c *Charger) GetReadingsEnd() unit.Instant {
@@ -88,7 +96,11 @@ func (c *Charger) getKnownShare() unit.Amps {
 		_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
 		return fallbackAmps
 	}
-	return c.account.GetExposureAt(ledger.ReadingsEnd)
+	amps := c.account.GetExposureAt(ledger.ReadingsEnd)
+	if c.account.IsEstimate() { // An inherited ceiling stays reserved while the vehicle settles.
+		return min(amps, c.account.GetStandingLimit())
+	}
+	return amps
 }
 
 // canStoreShare is false while only an upper bound is known. A successor would take that for granted.

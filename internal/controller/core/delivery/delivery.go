@@ -119,8 +119,6 @@ type Depot struct {
 	NeedsAdmissionControl bool
 
 	roundTrips roundTrips
-	// StepsProvisionalUntil allows for the store's second division of a scheduled total, the first that knows the depot's base load.
-	StepsProvisionalUntil unit.Instant
 }
 
 // GetJitter returns a pseudorandom value below spread. It is the same in every replay.

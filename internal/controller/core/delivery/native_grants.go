@@ -55,13 +55,16 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.serveFence(now)
 		return
 	}
+	if n.lease.sequence == 0 { // The predecessor's limit stays reserved after a step that the charger has reported.
+		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, n.Reported.LimitAmps))
+	}
 	if !n.holdsLease(now) && !n.mayExtendLease(now, limitAmps) {
 		// The charger would discard a repetition, and so could never answer. It is offered
 		// what it holds without a lease. The fresh anchor must not carry a higher limit later.
 		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure()))
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	n.lease.isHeldBack = n.wouldStopNeedlessly(now, limitAmps, &terms, n.getImminentTime(now))
+	n.lease.isHeldBack = n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && !n.isLive(now, n.lease.anchor)
 	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {
@@ -123,6 +126,9 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	reservation.Steps = n.timeSteps(grant, &terms, from)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
+	if !grant.RequiresIdle {
+		n.unconditionalGrant = grant
+	}
 
 	if from != n.lease.anchor {
 		// After a restart, a slow charger must answer a fence and a grant before this lease ends.
@@ -152,7 +158,11 @@ func (n *native) isLive(now unit.Instant, from anchor) bool {
 }
 
 func (n *native) holdsLease(now unit.Instant) bool {
-	return n.isLive(now, n.lease.anchor) && n.lease.terms.LimitAmps > n.Authority.GetAccount().GetFallbackExposure()
+	limitAmps := n.lease.terms.LimitAmps
+	if n.state != Silent {
+		limitAmps = max(limitAmps, n.GrantedAmps) // That is higher after a discard.
+	}
+	return n.isLive(now, n.lease.anchor) && limitAmps > n.Authority.GetAccount().GetFallbackExposure()
 }
 
 // mayExtendLease is false for a charger that leaves the last extension unanswered, so that a dead downlink

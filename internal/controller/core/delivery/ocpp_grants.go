@@ -69,7 +69,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	if o.wouldStopNeedlessly(now, allowedAmps, &terms, o.getImminentTime(now)) {
+	if o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) {
 		return
 	}
 	lane := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now))
@@ -96,8 +96,11 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 func (o *ocpp) awaitsHeadroom(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, timeout := o.Authority, o.depot.Config.AcknowledgementTimeout
 	wouldStop := allowedAmps == 0 && o.GrantedAmps > 0
+	if wouldStop && a.GetGoal().TargetAmps >= a.GetAccount().GetExposure() && !a.ExceedsSafetyCap() && now.Sub(o.unacceptedSince) <= getLeaseDuration(o.getConfig()) {
+		return true
+	}
 	if a.IsUnderPendingCap() {
-		return wouldStop && a.GetGoal().TargetAmps >= a.GetAccount().GetExposure() && !a.ExceedsSafetyCap()
+		return false
 	}
 	// Until a restore is confirmed, a limit that the charger is not known to have cannot be renewed (S15). It keeps its lease instead.
 	if wouldStop && a.IsUnconfirmed() && !a.ExceedsSafetyCap() {

@@ -63,6 +63,8 @@ type Progress struct {
 	route Route
 	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
 	speaksOtherProtocol bool
+	// unconditionalGrant is the latest grant that does not require an idle charger.
+	unconditionalGrant *chargerpb.Grant
 	// answerTime is how long the charger has lately taken to put a frame in force.
 	answerTime time.Duration
 	// isAnswerTimeUncertain is set if it was measured across a resend, and so may include a loss.
@@ -272,26 +274,29 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 
 // wouldStopNeedlessly reports whether terms stop a running vehicle that may have limitAmps, although its target
 // at imminent is not 0 A. Its worst-case share or a step ceiling then only waits for a write or for headroom (P8).
-func (p *Progress) wouldStopNeedlessly(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
+func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
 	a := p.Authority
 	if terms.LimitAmps > 0 || min(limitAmps, p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
 		return false
 	}
-	return a.GetTargetAt(imminent) > 0 || now < p.depot.StepsProvisionalUntil
+	// A silent charger may be unable to accept a repetition, if that lease was cut short for lack of steps.
+	return a.GetTargetAt(imminent) > 0 && (!p.LacksSteps || p.state != Silent)
 }
 
 // requiresIdle reports whether a vehicle that arrives while a grant of limitAmps is on its way
 // should void that grant. It would otherwise be stopped for a round trip (P8).
 func (p *Progress) requiresIdle(limitAmps unit.Amps, lane wire.Lane) bool {
-	return p.Demand.MaxAmps == 0 && limitAmps < p.Authority.GetAccount().GetStandingLimit() && lane != wire.Lane_LANE_SAFETY
+	return p.Demand.MaxAmps == 0 && limitAmps <= p.GrantedAmps && limitAmps < p.Authority.GetAccount().GetStandingLimit() && lane != wire.Lane_LANE_SAFETY
 }
 
 // readDiscard follows a Status with this sequence, and reports whether it shows a vehicle that voids the latest grant.
 func (p *Progress) readDiscard(sequence uint64) (isDiscarded bool) {
 	grant := p.frame.GetGrant()
 	if isDiscarded = grant.GetRequiresIdle() && !p.LacksSteps && p.Demand.MaxAmps > 0 && sequence < grant.Sequence; isDiscarded {
-		p.GrantedAmps = p.Reported.LimitAmps
-		p.Authority.RecordDiscard()
+		if p.GrantedAmps = p.Reported.LimitAmps; sequence < p.unconditionalGrant.GetSequence() {
+			p.GrantedAmps = unit.Amps(p.unconditionalGrant.LimitAmps)
+		}
+		p.Authority.RecordDiscard(min(p.GrantedAmps, p.Reported.LimitAmps))
 	}
 	return isDiscarded
 }

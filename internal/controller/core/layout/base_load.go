@@ -10,24 +10,25 @@ import (
 // getReading returns a circuit's latest reading on L1 to L3, or nil. A circuit without a valid
 // one carries the highest of that reading, its MaxBaseLoadAmps and the base load of its children.
 func (l *Layout) SumBaseLoad(getReading func(circuit int) (amps []int32, isValid bool)) Counters {
-	baseLoad := l.NewCounters()
+	baseLoad, sums := l.NewCounters(), make([][3]unit.Amps, len(l.Circuits))
 	for _, circuit := range l.childrenFirst {
-		config, phases := &l.Circuits[circuit], l.GetPhases(baseLoad, circuit)
+		config, phases, counters := &l.Circuits[circuit], sums[circuit][:], l.GetPhases(baseLoad, circuit)
 		reading, isValid := getReading(circuit)
 		if isValid {
 			clear(phases)
 		}
 		for phase, amps := range reading {
-			// If all phases share a counter, the most loaded one counts.
-			phases[phase%len(phases)] = max(phases[phase%len(phases)], unit.Amps(amps))
+			phases[phase] = max(phases[phase], unit.Amps(amps))
 		}
-		for phase := range phases {
+		for phase, amps := range phases {
 			if !isValid {
-				phases[phase] = max(phases[phase], config.MaxBaseLoadAmps)
+				amps = max(amps, config.MaxBaseLoadAmps)
 			}
 			if config.parent != NoCircuit {
-				l.GetPhases(baseLoad, config.parent)[phase] += phases[phase]
+				sums[config.parent][phase] += amps
 			}
+			// If all phases share a counter, the most loaded one counts.
+			counters[phase%len(counters)] = max(counters[phase%len(counters)], amps)
 		}
 	}
 	return baseLoad

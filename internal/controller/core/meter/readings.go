@@ -109,6 +109,20 @@ func (s *Readings) put(reading Reading) (isNew bool) {
 	return isNew
 }
 
+// EndOutdated ends the readings of an assignment that were stale when another meter reported. The
+// predecessor's grants may have moved to that meter's reading, so no cap may pass for enforced by these.
+func (s *Readings) EndOutdated() {
+	var latest unit.StoreTime
+	for _, r := range s.byCircuit {
+		latest = max(latest, unit.StoreTime(r.GetUnixMicros()))
+	}
+	for circuit, r := range s.byCircuit {
+		if r.Reading != nil && latest.Sub(unit.StoreTime(r.UnixMicros)) > wire.ReadingDuration-renewalLead {
+			s.byCircuit[circuit].State = Ended
+		}
+	}
+}
+
 // Find returns the circuit's latest reading, or nil if it has none or an admin has reset it.
 func (s *Readings) Find(circuit int) *Reading {
 	if s.IsEmpty() || len(s.byCircuit[circuit].GetAmps()) == 0 {
@@ -120,7 +134,7 @@ func (s *Readings) Find(circuit int) *Reading {
 // IsAboveMax reports whether the circuit's latest reading is above its maximum on any phase.
 func (s *Readings) IsAboveMax(circuit int) bool {
 	r := s.Find(circuit)
-	return r != nil && circuit < len(s.layout.Circuits) && unit.Amps(slices.Max(r.Amps)) > s.layout.GetHighestPhase(s.layout.MaxBaseLoad, circuit)
+	return r != nil && circuit < len(s.layout.Circuits) && unit.Amps(slices.Max(r.Amps)) > s.layout.Circuits[circuit].MaxBaseLoadAmps
 }
 
 // IsEmpty reports whether the depot has no reading.
@@ -153,11 +167,14 @@ type Progress struct {
 	StaleEnd, StaleHoldEnd unit.Instant
 	// HasChanged is set if a reading has changed its state, and HasExpired if the store may delete one.
 	HasChanged, HasExpired bool
+	// NeedsConfirmation is set if a confirmation of the epoch would move End to a later reading.
+	NeedsConfirmation bool
 }
 
 // Advance updates the states. fitsCaps reports whether the chargers are within the caps without the stale readings.
 func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps func() bool) Progress {
 	p := Progress{End: unit.DistantFuture, StaleEnd: unit.DistantFuture, StaleHoldEnd: unit.DistantPast}
+	unconfirmedEnd := unit.DistantFuture
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
 		if r.Reading == nil {
@@ -174,7 +191,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 			staleAt = min(r.receivedAt.Add(takeoverGrace), r.getStoreEnd(clock).Add(-expiryLead))
 		}
 		switch {
-		case r.State == Valid && now >= staleAt, r.State == Stale && (clock.GetConfirmedAt() >= holdEnd || now >= end && fitsCaps()):
+		case r.State == Valid && now >= staleAt, r.State == Stale && (clock.GetConfirmedAt() >= holdEnd || fitsCaps()):
 			r.State, p.HasChanged = r.State+1, true
 		case r.State == Ended && now.Sub(r.receivedAt) > retention && !s.IsAboveMax(circuit):
 			s.expiredRevision, r.Reading, p.HasExpired = max(s.expiredRevision, r.Revision), nil, true
@@ -186,10 +203,15 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 			p.StaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(p.StaleHoldEnd, holdEnd)
 		case Ended:
 		}
+		// This owner may be deposed, and its successor expects all metered limits to end with this reading.
+		if r.State != Valid && !r.GetIsStale() && r.EndsAt > unit.DistantPast/2 && clock.GetConfirmedAt() < staleAt && now >= staleAt {
+			unconfirmedEnd = min(unconfirmedEnd, end)
+		}
 	}
 	if p.End == unit.DistantFuture {
 		p.End = unit.DistantPast
 	}
+	p.End, p.NeedsConfirmation = min(p.End, unconfirmedEnd), unconfirmedEnd < p.End
 	if p.HasExpired && !slices.ContainsFunc(s.byCircuit, func(r Reading) bool { return r.Reading != nil }) {
 		s.byCircuit = nil
 	}

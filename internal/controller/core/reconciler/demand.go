@@ -26,9 +26,13 @@ func (r *Reconciler) newDemandModel() demandModel {
 		if c := &r.chargers[index]; c.demandLimit.Remaining > 0 {
 			m.demands[index] = c.progress.Demand
 		}
+		// The store adds the fixed current to the worst-case base load, beside which a silent charger has taken its step.
+		if r.meters.horizon != nil && m.fixed[index] != allocator.NotFixed {
+			m.fixed[index] = min(m.fixed[index], r.getWorstCaseExposure(index))
+		}
 		// An inherited ceiling of 10 A for a limit of 6 A must not push a running neighbour out of the demand.
-		if r.isFrozen && m.fixed[index] != allocator.NotFixed && r.ledger.GetAccount(index).IsEstimate() {
-			m.fixed[index] = r.getKeptLimit(index)
+		if m.fixed[index] != allocator.NotFixed && r.ledger.GetAccount(index).IsEstimate() {
+			m.fixed[index] = min(m.fixed[index], r.getKeptLimit(index))
 		}
 	}
 	return m

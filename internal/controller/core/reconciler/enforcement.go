@@ -97,7 +97,7 @@ func (r *Reconciler) getExcessAmps(index int) unit.Amps {
 func (r *Reconciler) getBlockerReason(index int) string {
 	c := &r.chargers[index]
 	switch {
-	case !c.progress.IsConnected || c.progress.GetState() == delivery.Silent && c.progress.IsAwaiting() && !c.progress.IsRefusing:
+	case !c.progress.IsConnected || c.progress.GetState() == delivery.Silent && c.progress.IsAwaiting() && !c.progress.IsRefusing && !c.progress.Authority.IsOverdrawing():
 		return "unreachable"
 	case c.condition == silent:
 		return "uncontrolled"

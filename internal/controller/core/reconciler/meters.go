@@ -32,6 +32,7 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
 	if r.meters.hasNewReading && !r.clock.IsKnown() {
+		r.meters.readings.EndOutdated()
 		r.applyBaseLoad(unit.DistantPast)
 	}
 }
@@ -58,6 +59,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 		m.expiry = unsavedChange{exists: true}
 		r.authority.RequestWrite()
 	}
+	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
 	m.staleHoldEnd, m.hasNewReading = progress.StaleHoldEnd, false
 	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd)
 	if m.readings.IsEmpty() == (m.horizon == nil) {

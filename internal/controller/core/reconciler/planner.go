@@ -177,6 +177,8 @@ func (p *planner) allocateUnderSafetyCaps(limits *policy.Limits, loads []load) [
 	for index, l := range loads {
 		if fixed[index] == allocator.NotFixed && !l.isRunning {
 			fixed[index] = 0
+		} else if l.condition == lagging {
+			fixed[index] = min(fixed[index], l.exposureAmps) // Its increase can wait.
 		}
 	}
 	p.allocator.Allocate(&policy.Limits{Caps: limits.SafetyCaps, Chargers: limits.Chargers}, p.demands, fixed, targets)

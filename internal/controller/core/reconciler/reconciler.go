@@ -189,11 +189,8 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 			deletedIDs = append(deletedIDs, rule.Id)
 		}
 	}
-	if slices.ContainsFunc(update.ScheduledRules, r.isNewScheduledBudget) {
-		r.shared.StepsProvisionalUntil = now.Add(maxDivisionDelay)
-	}
 	r.updateSchedule(now, update, deletedIDs)
-	r.needsAllocation = r.totals.addBudgets(update) || r.needsAllocation
+	r.needsAllocation = r.totals.addBudgets(update) || r.totals.keepsVehicles || r.needsAllocation
 	if !r.policy.Apply(update.PutRules, deletedIDs) && !haveWideCapsChanged {
 		return
 	}
@@ -263,7 +260,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 		r.handleExposureChange(index)
 	}
 	var raisedSince unit.StoreTime
-	if r.authority.HasRaisedCounters() || r.totals.report == nil {
+	if r.authority.HasRaisedCounters() {
 		raisedSince = r.history.unchecked.storeTime
 	}
 	r.updateHistory(now)

@@ -153,7 +153,9 @@ func (r *Reconciler) updateStepTargets() {
 			loads[index] = load{condition: r.chargers[index].condition, isRunning: r.isRunning(index)}
 			if l, account := &loads[index], r.ledger.GetAccount(index); l.condition == silent {
 				l.exposureAmps, l.worstCaseAmps = account.GetExposureAt(h.From), account.GetExposureAt(h.AfterReadings.From)
-				l.fixedAmps = l.exposureAmps
+				if l.fixedAmps = l.exposureAmps; r.isFrozen && account.IsEstimate() {
+					l.fixedAmps = min(l.fixedAmps, r.getKeptLimit(index))
+				}
 			}
 		}
 		if h.IsNear {
@@ -162,6 +164,7 @@ func (r *Reconciler) updateStepTargets() {
 			}
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
 			s.planner.allocate(h.Policy.AddCaps(h.Caps), loads)
+			r.keepVehiclesUntilDivision(s.planner, h.Policy, func() []load { return loads })
 			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
 			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)
 		} else {

@@ -17,7 +17,8 @@ func (r *Reconciler) reallocate() {
 	} else {
 		r.allocateWithExceptions()
 	}
-	r.keepVehiclesUntilDivision()
+	r.totals.keepsVehicles = false
+	r.keepVehiclesUntilDivision(r.planner, r.policy, func() []load { return r.appendLoads(nil) })
 	for index, amps := range p.targets {
 		// A new safety rule may promote a cut that is still in a lower lane.
 		if amps != r.targets[index] || r.hasNewSafetyRule && amps < r.ledger.GetAccount(index).GetExposure() {

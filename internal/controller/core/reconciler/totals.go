@@ -9,14 +9,12 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // budgetReportInterval keeps a cut of many chargers from causing a write for each answer.
 const budgetReportInterval = 50 * time.Millisecond
-
-// maxDivisionDelay is the time within which the store answers a report with new budgets.
-const maxDivisionDelay = time.Second
 
 // totals is what the reconciler knows of the caps across depots. A budget is an ordinary
 // rule to everything else; this file only tells the store what the depot needs and holds.
@@ -31,6 +29,8 @@ type totals struct {
 	// report goes with every write. It is nil for a depot without budgets.
 	report *wire.BudgetReport
 	rise   unsavedChange
+	// keepsVehicles is set while the targets exceed a budget, and so depend on the rules that it hides.
+	keepsVehicles bool
 }
 
 func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
@@ -53,11 +53,10 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 // keepVehiclesUntilDivision replaces targets that stop a running vehicle for a budget that was meant to pause none.
 // That budget is still rising, or the store has divided the total by an earlier demand. The running vehicles
 // keep their minimums until the next division, which the depot's report of what it holds makes safe (P8, S16).
-func (r *Reconciler) keepVehiclesUntilDivision() {
-	p := r.planner
+func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Policy, listLoads func() []load) {
 	var ids []string
 	for _, id := range r.totals.budgetIDs {
-		if budget := r.policy.GetRule(id); budget.GetFitsMinimums() {
+		if budgeted.GetRule(id).GetFitsMinimums() && (budgeted == r.policy || r.policy.GetRule(id) == nil) {
 			ids = append(ids, id)
 		}
 	}
@@ -65,12 +64,17 @@ func (r *Reconciler) keepVehiclesUntilDivision() {
 	if len(ids) == 0 || !containsIndex(len(r.chargers), isStopped) {
 		return
 	}
-	limits, minimal := r.policy.Clone(), newPlanner(r.layout, r.demands, r.isFast)
+	limits, minimal := budgeted.Clone(), newPlanner(r.layout, r.demands, r.isFast)
 	limits.Apply(nil, ids)
-	r.loads = r.appendLoads(r.loads[:0])
-	minimal.allocate(&limits.Limits, r.loads)
+	loads := listLoads()
+	for index := range loads {
+		if l := &loads[index]; l.condition == silent && r.ledger.GetAccount(index).IsEstimate() {
+			l.fixedAmps = min(l.fixedAmps, r.getKeptLimit(index)) // As in the demand that the budget fits.
+		}
+	}
+	minimal.allocate(&limits.Limits, loads)
 	if !containsIndex(len(r.chargers), func(index int) bool {
-		return isStopped(index) && minimal.targets[index] > 0 && !r.loads[index].isUnderPendingSafetyCap
+		return isStopped(index) && minimal.targets[index] > 0 && !loads[index].isUnderPendingSafetyCap
 	}) {
 		return
 	}
@@ -81,7 +85,7 @@ func (r *Reconciler) keepVehiclesUntilDivision() {
 			}
 		}
 	}
-	p.targets, p.worstCaseTargets = minimal.targets, minimal.worstCaseTargets
+	p.targets, p.worstCaseTargets, r.totals.keepsVehicles = minimal.targets, minimal.worstCaseTargets, true
 }
 
 func containsIndex(count int, isSelected func(index int) bool) bool {
@@ -169,6 +173,9 @@ func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
 	usage.HeldAmps = max(*budget.MaxAmps, usage.MaxBaseLoadAmps)
 	for counter := range r.layout.IterateCounters(root) {
 		usage.HeldAmps = max(usage.HeldAmps, int32(r.getHighestLoad(counter, p)))
+		if p == present {
+			usage.HeldAmps = max(usage.HeldAmps, int32(min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter))+r.policy.BaseLoad.Get(counter)))
+		}
 		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
 	}
 	return usage
@@ -197,11 +204,6 @@ func (s *Snapshot) describeCapRule(id string) (ruleID, capScope string) {
 	default:
 		return id, ""
 	}
-}
-
-func (r *Reconciler) isNewScheduledBudget(rule *wire.Rule) bool {
-	previous := r.schedule.rules.GetRule(rule.Id)
-	return isBudgetRule(rule) && (previous == nil || previous.GetSchedule() != rule.GetSchedule())
 }
 
 func isBudgetRule(rule *wire.Rule) bool {

@@ -95,8 +95,10 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 	var last *Horizon
 	var started []*wire.Rule
 	var includesUntil unit.StoreTime
+	// A policy that has a budget needs every cap as a rule too, so that the budget can be taken out of it.
+	hasBudget := slices.ContainsFunc(starts, func(s start) bool { return s.rule.FitsMinimums })
 	for position, s := range starts {
-		if s.rule.Priority != nil || s.rule.FloorAmps != nil {
+		if hasBudget || s.rule.Priority != nil || s.rule.FloorAmps != nil {
 			started = append(started, s.rule)
 		}
 		if isBinding := caps.add(s.rule); isBinding && (last == nil || s.startsAt > includesUntil) {
