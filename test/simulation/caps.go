@@ -82,6 +82,9 @@ func (o *oracle) updateCaps(revision uint64) {
 			if hasSameIDs && (c.rule != nil || c.savedAmps == old.savedAmps) {
 				c.minEpoch = old.minEpoch
 			}
+			if c.depotID != old.depotID {
+				c.secured = nil // No rule applies to the chargers of the removed depot, so they lose their steps.
+			}
 			if !hasSameIDs || c.savedAmps != old.savedAmps {
 				c.revision = 0
 			}
@@ -102,6 +105,7 @@ func (p *promise) withdraw() {
 
 // withdrawReports forgets the reports on the caps above a charger, and ignores those of its depot's former owners.
 func (o *oracle) withdrawReports(s *slot) {
+	o.reportsOutdatedAt = o.now
 	for _, c := range o.caps {
 		if c.slot == s || c.slot == nil && c.depotIndex == s.placement.depotIndex && s.placement.circuitMask>>c.circuitIndex&1 != 0 {
 			c.withdraw()
@@ -220,6 +224,9 @@ func (o *oracle) observeRestore(revision uint64) {
 // node cannot know that an owner has been deposed.
 func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 	getSnapshot := sync.OnceValue(func() *reconciler.Snapshot { return depot.reconciler.Snapshot(owner.readClock()) })
+	if o.HasOverdraw && depot.confirmedAt < o.reportsOutdatedAt {
+		return // It cannot know that a charger now draws more, whatever it is granted.
+	}
 	isReviewDue := (o.keepsEnforcement || o.now >= depot.nextReviewAt) && o.isCurrent(depot)
 	if isReviewDue {
 		depot.nextReviewAt = o.now + pollPeriod
@@ -259,7 +266,7 @@ func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
 	if c.slot != nil {
 		depotID = c.slot.depotID
 	}
-	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || c.rule != nil && o.mayHaveMissedJump(depot) {
+	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || o.mayHaveMissedJump(depot) {
 		return false
 	}
 	return !c.isScheduled() || depot.confirmedAt >= c.phaseStartedAt && o.isStoreInPhase(&c.promise) && (c.isActive || c.nextChangeMicros != rules.Never)
@@ -274,9 +281,14 @@ func (o *oracle) isEnforcedIn(c *capacity, depot *ownedDepot, snapshot *reconcil
 	const noChargerID = "-"
 	report := snapshot.Report(noChargerID)
 	if o.HasMeters { // A circuit's report has only its tightest phase, and only by the present readings.
-		return report.Summary.OverCapCount == 0
+		return report.Summary.OverCapCount == 0 && !o.mayHaveRestoredBaseLoad()
 	}
 	return slices.ContainsFunc(report.Circuits, func(circuit *wire.CircuitReport) bool {
 		return circuit.Id == c.circuitID && circuit.ExposureAmps <= c.savedAmps
 	})
+}
+
+// mayHaveRestoredBaseLoad reports whether limits may still rest on a lower max_base_load_amps than the backup's.
+func (o *oracle) mayHaveRestoredBaseLoad() bool {
+	return o.HasMeters && len(o.restoreTimes) > 0 && o.now-slices.Max(o.restoreTimes) < 3*maxLease
 }

@@ -46,6 +46,7 @@ type ownedDepot struct {
 	reconciler *reconciler.Reconciler
 	// layoutRevision is that of the epoch or of its latest edit.
 	layoutRevision uint64
+	editedAt       time.Duration
 	// paths is indexed by reconciler.Handle.
 	paths     []chargerPaths
 	hasEnded  bool
@@ -176,7 +177,7 @@ func (c *controller) applyChange(change *wire.DepotUpdate, wide *policy.WideRule
 		depot.reconciler.HandleUpdate(c.readClock(), change, wide)
 		depot.reconciler.HandleReadings(c.readClock(), c.timeline.DateReadings(change.Readings))
 		if change.Assignment != nil {
-			depot.layoutRevision = change.Assignment.EditRevision
+			depot.layoutRevision, depot.editedAt = change.Assignment.EditRevision, c.now
 			_, depot.rootExposureAmps = depot.reconciler.GetRootLoad()
 		}
 		if claim := depot.reconciler.GetClaim(); claim != depot.claim {

@@ -61,8 +61,12 @@ func (o *oracle) checkHistory() {
 // checkExcessIsRecorded requires a gap, or an excess that is no smaller, for all of e. For a total, the
 // gap may be in any depot, since the cause of the excess may be there. intervals is ordered by start.
 func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interval) {
-	// One depot's report of a rise can reach the store after another's report of a later decrease.
-	if e.rule.IsTotal() && o.HasMeters && e.end-e.start < caphistory.MinLastingExcess {
+	// One depot's report of a rise can reach the store after another's report of a later decrease,
+	// and a reading can be replaced before a new owner has received its assignment.
+	isAtTakeover := func(d *device) bool {
+		return slices.ContainsFunc(d.observation.listTakeovers(e.start-time.Second), func(at time.Duration) bool { return at <= e.end })
+	}
+	if e.end-e.start < caphistory.MinLastingExcess && (e.rule.IsTotal() || o.HasMeters && slices.ContainsFunc(o.devices, isAtTakeover)) {
 		return
 	}
 	// The store's clock is rounded to microseconds.
@@ -71,9 +75,15 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && (interval.DepotID == e.depotID || e.rule.IsTotal() && interval.Gap != nil)
 		isSufficient := interval.Gap != nil || interval.Excess.GetExcessAmps() >= e.amps || interval.Excess.GetTotal() != nil
 		// For a rule that changes often, the state briefly_exceeded stands for all excesses under a second.
-		isCounted := interval.Period.GetBriefExcessCount() > 0 && e.end-e.start < caphistory.MinLastingExcess
-		if isOfRule && (isSufficient || isCounted) && o.store.getTime(interval.Start) <= coveredUntil {
-			coveredUntil = max(coveredUntil, o.store.getTime(interval.End))
+		switch intervalEnd := o.store.getTime(interval.End); {
+		case !isOfRule || o.store.getTime(interval.Start) > coveredUntil:
+		case isSufficient:
+			coveredUntil = max(coveredUntil, intervalEnd)
+		case interval.Period.GetBriefExcessCount() > 0:
+			coveredUntil = max(coveredUntil, min(intervalEnd, coveredUntil+caphistory.MinLastingExcess))
+		case o.HasMeters && (interval.Excess != nil || e.end-e.start > caphistory.MinLastingExcess):
+			// An owner counts a reading from its receipt, and drops it only at a confirmation.
+			coveredUntil = max(coveredUntil, min(intervalEnd, coveredUntil+caphistory.HeartbeatPeriod))
 		}
 	}
 	if o.statistics.RecordedExcessCount++; coveredUntil < end {
@@ -87,26 +97,43 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 	// An excess has one amount, its peak, even if the timeline shows it in several intervals.
 	start, end := o.store.getTime(interval.Excess.Start), o.store.getTime(cmp.Or(interval.Excess.End, o.store.readWallClock()))+caphistory.HeartbeatPeriod
+	if o.HasOverdraw && slices.ContainsFunc(interval.Excess.Chargers, func(c *wire.ExcessCharger) bool { return c.Reason == "uncontrolled" }) {
+		return // Its limits are no bound.
+	}
 	var boundAmps int32
 	for _, circuits := range o.computeHighestBaseLoad(0) {
 		boundAmps = max(boundAmps, slices.Max(circuits[0][:]))
 	}
 	for _, d := range o.listAllDevices() {
 		var highestAmps int32
-		oldest := d.findOldestInput(start)
+		oldest := d.findOldestInput(start) - d.slot.settle
 		isRestored := slices.ContainsFunc(o.restoreTimes, func(at time.Duration) bool { return at >= oldest && at <= end })
 		for _, entry := range d.observation.states.listSince(oldest) {
 			if state := &entry.value; entry.since <= end {
-				highestAmps = max(highestAmps, state.exposureAmps, state.uncontrolledAmps)
+				highestAmps = max(highestAmps, state.exposureAmps, state.fallbackCeilingAmps)
+				// An edit cannot lower what such a charger counts for, and a restore ends the trust in an OCPP charger.
+				if state.uncontrolledAmps > 0 || d.logic == nil && len(o.restoreTimes) > 0 {
+					highestAmps = max(highestAmps, d.getHardwareMaxAmps())
+				}
 				if !isRestored || state.limitCeilingAmps < d.slot.maxAmps || entry.since < o.restoreTimes[0] {
 					highestAmps = max(highestAmps, state.limitCeilingAmps)
 				}
 			}
 		}
-		boundAmps += highestAmps
+		// After two depots have swapped their ids, one of them may count a draining charger as its own and as the other's.
+		if boundAmps += highestAmps; d.observation.hadState(oldest, func(s *deviceState) bool { return s.isDraining }) {
+			boundAmps += highestAmps
+		}
 	}
 	if amps := interval.Excess.CapAmps + interval.Excess.ExcessAmps; amps > boundAmps {
 		o.reportViolation(PropertyHistory, "the history has %d A under rule %s in %s from %v, but all limits and base loads were at most %d A",
 			amps, interval.Period.Rule.Id, interval.DepotID, start, boundAmps)
 	}
+}
+
+func (d *device) getHardwareMaxAmps() int32 {
+	if d.logic == nil {
+		return ocppMaxAmps
+	}
+	return 32
 }

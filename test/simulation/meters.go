@@ -112,6 +112,7 @@ func (w *world) sendReading(m *circuitMeter) {
 		m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{state, revision, w.now}})
 		if w.oracle.markSitePending(m.depotIndex); slices.Max(m.amps[:]) > w.computeMaxBaseLoad()[m.depotIndex][m.circuitIndex][0] {
 			w.oracle.allowWithdrawal(w.now)
+			w.oracle.reportsOutdatedAt = w.now
 		}
 	}
 }

@@ -221,7 +221,8 @@ func (w *world) getOCPPStepLead() (lead time.Duration) {
 	return lead
 }
 
-// replugStoppedVehicles is what drivers must do after a restore, which may lose the record that a session was stopped for a cap.
+// replugStoppedVehicles is what drivers must do after a restore, or the loss of both owner and gateway,
+// which may lose the record that a session was stopped for a cap.
 func (w *world) replugStoppedVehicles() {
 	for _, s := range w.stations {
 		if w.hasLostHandovers {

@@ -90,7 +90,9 @@ func (s *station) setDemand(amps int32) {
 	s.hasReconnected = s.hasReconnected && amps > 0
 	s.logf(s, "demands %d A", s.demand.MaxAmps)
 	s.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: s.demand.MaxAmps})
-	s.step()
+	if s.step(); len(s.observation.states) > 0 {
+		s.oracle.recordStationState(s) // The next vehicle may arrive within the same event.
+	}
 }
 
 // step runs the charger after an event.

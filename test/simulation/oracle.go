@@ -76,8 +76,10 @@ type oracle struct {
 	pendingAt, safetyPendingAt circuitTimes
 	// mayWithdrawUntil is the time of the latest event for which an owner may withdraw an earlier report of secured.
 	mayWithdrawUntil time.Duration
-	excesses         []*excess
-	violation        *Violation
+	// reportsOutdatedAt is the time of the latest event that raised what a depot holds without a grant.
+	reportsOutdatedAt time.Duration
+	excesses          []*excess
+	violation         *Violation
 }
 
 // observation is the oracle's knowledge of one device.
@@ -197,6 +199,11 @@ func (o *oracle) observeConfirmation() {
 	o.lastConfirmedAt = o.now
 }
 
+func (o *oracle) recordStationState(s *station) {
+	state := s.charger.GetState()
+	o.recordState(s.device, state.LimitAmps, state.FallbackAmps, s.charger.Fault == ocppcharger.NoFault)
+}
+
 // checkSafety runs after every event.
 func (o *oracle) checkSafety() {
 	if o.HasQuirks {
@@ -214,8 +221,7 @@ func (o *oracle) checkSafety() {
 	}
 	for _, s := range o.stations {
 		o.checkStation(s)
-		state := s.charger.GetState()
-		o.recordState(s.device, state.LimitAmps, state.FallbackAmps, s.charger.Fault == ocppcharger.NoFault)
+		o.recordStationState(s)
 	}
 	var sums circuitAmps
 	for _, d := range o.listAllDevices() {

@@ -136,6 +136,9 @@ func (o *oracle) listPromises(yield func(*promise) bool) {
 func (o *oracle) followSchedules() {
 	nowMicros := o.store.readWallClock()
 	for p := range o.listPromises {
+		if p.isActive && p.secured != nil && nowMicros < p.secured.startMicros {
+			p.secured = nil // The clock was set back across the start, so the next one is another.
+		}
 		if nowMicros >= p.nextChangeMicros {
 			p.capSchedule = capSchedule{
 				isActive: isActiveAt(p.rule, nowMicros), phaseStartMicros: nowMicros, nextChangeMicros: findNextChange(p.rule, nowMicros), phaseStartedAt: o.now, secured: p.secured,
@@ -185,6 +188,7 @@ func (o *oracle) allowWithdrawal(until time.Duration) {
 
 // observeClockJump keeps what was secured. It still holds from its start by the slower of the two clocks.
 func (o *oracle) observeClockJump() {
+	o.reportsOutdatedAt = o.now
 	o.allowWithdrawal(math.MaxInt64)
 	for p := range o.listPromises {
 		if p.isScheduled() {

@@ -70,7 +70,7 @@ func runSchedules(count uint64, features Features) summary {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
 				statistics, violation := Run(Options{Seed: *firstSeed + offset, ChecksSafetyOnly: *isSafetyOnly, Features: features})
 				mutex.Lock()
-				if result.add(statistics); violation != nil && !isKnownFailure(violation) {
+				if result.add(statistics); violation != nil {
 					if result.violations = append(result.violations, violation); !*keepsGoing {
 						startedCount.Store(count)
 					}

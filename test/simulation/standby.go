@@ -73,7 +73,8 @@ func (d *device) dropStandby() {
 	}
 }
 
-// runCutBehindFrozenGateway checks P7. The controller's timers add up to two ticks.
+// runCutBehindFrozenGateway checks P7. The controller's timers add up to two ticks, and
+// it allows a slow link one and a half round trips.
 func (w *world) runCutBehindFrozenGateway() {
 	d := w.drawDevice()
 	if d.standby == nil || d.connection == nil || d.standby.gateway == d.connection.gateway || !w.isFenced(d) {
@@ -82,7 +83,7 @@ func (w *world) runCutBehindFrozenGateway() {
 	until := w.now + w.drawDuration(5*time.Second, 40*time.Second)
 	d.connection.gateway.pause(until)
 	w.saveRule(&wire.Rule{Id: "stop", Tier: "safety", Scope: &wire.Scope{Charger: d.slot.id}, MaxAmps: new(int32(0))})
-	if w.runUntil(w.now + time.Second + 2*w.tickPeriod + d.linkDelay); d.commandAmps > 0 {
+	if w.runUntil(w.now + time.Second + 2*w.tickPeriod + 4*d.linkDelay); d.commandAmps > 0 {
 		w.oracle.reportViolation(PropertyOneFailure, "%v still has %d A behind a frozen gateway, although it has a second path", d, d.commandAmps)
 	}
 	w.runUntil(until)

@@ -10,7 +10,7 @@ import (
 // checkBlockers rejects a report that would send an electrician to a charger that answers.
 func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 	for _, blocker := range report.Blockers {
-		if blocker.Reason != "unreachable" || !o.isCurrent(depot) {
+		if blocker.Reason != "unreachable" || !o.isCurrent(depot) || o.now-depot.editedAt < o.getMaxInputAge() {
 			continue
 		}
 		for _, d := range o.listAllDevices() {

@@ -40,7 +40,7 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 		return s.limitAmps > 0 && s.isPaused() || !s.isIdle() && getLowerAmps(s.demand) <= d.commandAmps
 	}
 	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), explainsLimit) ||
-		o.mayPause(d, o.now, false) || d.lacksSteps && o.observeStopOnArrival(d) {
+		o.mayPause(d, o.now, false) || (d.lacksSteps || o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, sentAt)) && o.observeStopOnArrival(d) {
 		return
 	}
 	o.reportViolation(PropertyNoStop, "%v stops its vehicle, although there is room for its minimum of %d A:%s", d, lowerAmps, o.formatExposures())
@@ -50,13 +50,16 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	state := d.observation.getState()
 	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && !slices.Contains(d.observation.grants, grant)
-	if isNewStop && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
+	// After an outage or a restore its owner may not know its limit, and above a cap only 0 A is then sure to be no increase (O5).
+	isLimitKnown := !d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable) && (len(o.restoreTimes) == 0 || grant.Sequence > 1)
+	if isNewStop && isLimitKnown && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
 }
 
 // observeStopOnArrival reports whether the vehicle may have arrived while its standby current was being
-// withdrawn. Old firmware and OCPP chargers cannot discard that grant, so checkPause requires a prompt restart instead.
+// withdrawn. Old firmware and OCPP chargers cannot discard that grant, and none may discard a safety cut,
+// so checkPause requires a prompt restart instead.
 func (o *oracle) observeStopOnArrival(d *device) bool {
 	d.observation.isStoppedOnArrival = d.observation.hadState(d.findOldestInput(o.now), (*deviceState).isIdle)
 	return d.observation.isStoppedOnArrival
@@ -95,8 +98,8 @@ func (o *oracle) checkExpiry(d *device) {
 func (o *oracle) mayLoseLease(d *device) bool {
 	seen, start := &d.observation, o.now-maxLease
 	takeoverCount, answerTime := len(seen.listTakeovers(start)), seen.longestAnswerTime
-	if d.lacksSteps && o.HasMeters && !o.isSitePrompt {
-		return true // Its lease ends with a reading, and the simulated timers are too coarse for the last second before.
+	if d.lacksSteps && o.HasMeters {
+		return true // Its lease ends with a reading, early by margins that can exceed the second which its owner allows.
 	}
 	return seen.hadState(start, (*deviceState).isUnreachable) || seen.hadState(start, (*deviceState).isUnserved) ||
 		takeoverCount > 0 && answerTime > maxTakeoverAnswerTime || takeoverCount > 1 && answerTime > maxRestartAnswerTime
@@ -120,15 +123,37 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	p := pauseInputs{oracle: o, paused: d, decidedAt: decidedAt, start: d.findOldestInput(decidedAt), isWaiting: isWaiting}
 	// A grant that was under way can restart a vehicle before its owner learns that it had stopped.
 	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, (*deviceState).isPaused)
-	// A secured total cannot give current in time to a vehicle that arrives in the seconds before its start.
-	isTooLate := o.HasTotals && !isWaiting && d.observation.hadState(p.start, (*deviceState).isIdle) && slices.ContainsFunc(o.totals, func(t *total) bool {
-		return t.isScheduled() && findNextChange(t.rule, o.store.readWallClock()-(o.now-p.start).Microseconds()) < o.store.readWallClock()+o.getStepLead().Microseconds()
-	})
-	if continuesPause || isTooLate || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
+	// Until a restore is confirmed, a charger that has not answered counts at its maximum (S15).
+	if continuesPause || o.store.isUnconfirmed || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
 		return true
 	}
 	p.isForSafetyCap = true
-	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && p.lacksRoom()
+	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && (p.mayCutBeforeWrite() || p.lacksRoom())
+}
+
+// mayTakeOutdatedStep reports whether a start may be too near to move a secured cap's current to the
+// paused device: it or its vehicle has only just arrived, or the store's clock has jumped towards the start.
+func (p *pauseInputs) mayTakeOutdatedStep() bool {
+	d, nowMicros, jumps := p.paused, p.store.readWallClock(), p.store.clockJumps
+	if p.isWaiting || !p.hasSavedSchedule {
+		return false
+	}
+	start, lead := p.start, p.getStepLead()
+	// Another depot releases current only with a lease, and a lease without steps is cut short by the last answer time.
+	if p.HasTotals || d.lacksSteps {
+		start, lead = start-maxLease, lead+maxTakeoverAnswerTime
+	}
+	hasArrived := d.observation.hadState(start, func(s *deviceState) bool { return s.demand.MaxAmps < getLowerAmps(d.demand) || !s.isReachable })
+	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || hasArrived && slices.ContainsFunc(p.site.rules, func(rule *wire.Rule) bool {
+		return hasSchedule(rule) && findNextChange(rule, nowMicros-(p.now-p.start).Microseconds()) < nowMicros+lead.Microseconds()
+	})
+}
+
+// mayCutBeforeWrite reports whether a safety cut may precede the division that knows the
+// depot's base load, or a new owner's write of the worst-case share. No such cut waits for the store.
+func (p *pauseInputs) mayCutBeforeWrite() bool {
+	isSafetyTotal := func(t *total) bool { return t.rule.IsSafety() && t.coversSite[p.paused.slot.placement.depotIndex] }
+	return p.HasMeters && !p.isWaiting && (slices.ContainsFunc(p.totals, isSafetyTotal) || len(p.paused.observation.listTakeovers(p.start)) > 0)
 }
 
 func (p *pauseInputs) lacksRoom() bool {
@@ -155,8 +180,9 @@ func (p *pauseInputs) lacksRoom() bool {
 }
 
 // isPromptSince reports whether the paused device's owner could use every reading since start.
+// After an outage, it takes two prompt answers until a charger may exceed its worst-case share again.
 func (p *pauseInputs) isPromptSince(start time.Duration) bool {
-	return p.isSitePrompt && !p.store.hasClockJumped && !p.paused.observation.hadState(start, (*deviceState).isUnreachable)
+	return p.isSitePrompt && !p.paused.lacksSteps && !p.store.hasClockJumped && !p.paused.observation.hadState(start-maxLease, (*deviceState).isUnreachable)
 }
 
 // listRuleChoices yields each recent topology with each set of its rules that may be in effect, by steps too.
@@ -186,8 +212,11 @@ func (p *pauseInputs) listRuleChoices(yield func(*wiring, []*wire.Rule) bool) {
 // listLoadChoices returns each way in which the paused device's owner may count d.
 func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 	start := d.findOldestInput(p.decidedAt)
+	if d.logic == nil && d != p.paused { // After a refusal or a new connection, its setup is retried with a backoff.
+		start -= 2 * maxLease
+	}
 	mayBeFixed := d != p.paused && (d.observation.hadState(start, (*deviceState).isUnreachable) ||
-		p.isForSafetyCap && d.observation.longestAnswerTime+d.slot.settle+p.maxRoundTrip > maxPromptResponse)
+		p.isForSafetyCap && p.mayLag(d))
 	countsCeilings := mayBeFixed && p.mayCountCeilings(d, start)
 	addChoice := func(l load) { choices = appendDistinct(choices, l) }
 	states := d.observation.states.listSince(start)
@@ -228,6 +257,11 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 	return choices
 }
 
+// mayLag reports whether an owner may see d follow a cut later than a prompt charger.
+func (o *oracle) mayLag(d *device) bool {
+	return d.observation.longestAnswerTime+d.slot.settle+o.maxRoundTrip > maxPromptResponse || o.tickPeriod > time.Second/2
+}
+
 // getLongestHold returns for how long an owner must count a limit that an unreachable device no longer has.
 func (o *oracle) getLongestHold(d *device) time.Duration {
 	if d.logic == nil { // The lease of an OCPP charger need not be trusted.
@@ -250,10 +284,19 @@ func (p *pauseInputs) mayCountCeilings(d *device, start time.Duration) bool {
 	if d.logic == nil || len(takeovers) == 0 { // An OCPP charger's refusals and reboots release nothing (O2).
 		return d.logic == nil
 	}
-	return p.isWaiting || p.wasPendingSince(&p.pendingAt, p.paused.slot.placement, p.paused.findOldestInput(takeovers[0])) ||
+	return p.isWaiting || p.hasUnsecuredCap() || p.wasPendingSince(&p.pendingAt, p.paused.slot.placement, p.paused.findOldestInput(takeovers[0])) ||
 		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool {
 			return other != d && other.observation.hadState(p.start, func(s *deviceState) bool { return s.isActive && s.isReachable && s.isPaused() })
 		})
+}
+
+func (o *oracle) hasUnsecuredCap() bool {
+	for p := range o.listPromises {
+		if !p.isActive && p.secured == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // wasPendingSince reports whether pendingAt is at least start for a fuse above wires.

@@ -87,6 +87,10 @@ func (w *world) exemptVehiclesWithoutShare() {
 			d.observation.mustKeepCharging = d.observation.mustKeepCharging && amps > 0
 		}
 	}
+	// A total without room for every vehicle moves current to the depot whose vehicle has the least energy.
+	if w.HasTotals && w.hasPausedVehicle() {
+		w.allowStops()
+	}
 }
 
 // protectVehiclesUntilRelease is protectVehicles for a story in which chargers go silent now. The
@@ -94,10 +98,14 @@ func (w *world) exemptVehiclesWithoutShare() {
 func (w *world) protectVehiclesUntilRelease() {
 	const shortestRemainingLease = 10 * time.Second
 	w.protectVehicles(maxTakeoverAnswerTime)
-	if slices.ContainsFunc(w.listAllDevices(), func(d *device) bool { return d.observation.getState().isPaused() }) ||
+	if w.hasPausedVehicle() ||
 		slices.ContainsFunc(w.site.rules, func(rule *wire.Rule) bool { return rule.FloorAmps != nil }) {
 		w.schedule(w.now+shortestRemainingLease, nil, w.allowStops)
 	}
+}
+
+func (w *world) hasPausedVehicle() bool {
+	return slices.ContainsFunc(w.listAllDevices(), func(d *device) bool { return d.observation.getState().isPaused() })
 }
 
 func (w *world) allowStops() {
@@ -248,7 +256,9 @@ func (w *world) runTakeoverWithSilentChargers() {
 		if silent.cutOff(until); w.drawBool(0.2) && silent.downlink.until == until {
 			// This cap stays blocked, and the next one holds at once.
 			w.saveRule(&wire.Rule{Id: "blocked", Tier: "operator", Scope: &wire.Scope{Charger: silent.slot.id}, MaxAmps: new(int32(0))})
-			w.saveCapsAgain()
+			if w.saveCapsAgain(); w.hasPausedVehicle() {
+				w.allowStops() // It may now be admitted ahead of one that charges.
+			}
 		}
 	}
 	for _, m := range w.meters {
@@ -325,6 +335,9 @@ func (w *world) runRepeatedEditsOrTakeovers() {
 		disturb, period = w.forceTakeover, w.drawDuration(8*time.Second, 20*time.Second)+2*w.getSlowestResponse()
 		// Each successor counts a stored hold from its own start, and needs seconds to store it again.
 		releaseTime += charger.LeaseDuration
+	}
+	if w.HasOCPP { // Its neighbour may have to wait for its min_increase_interval_seconds.
+		releaseTime += 30 * time.Second
 	}
 	silent, end := w.drawDevice(), w.now+releaseTime+slowAnswerCount*w.getSlowestResponse()
 	silent.cutOff(end)

@@ -58,6 +58,7 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 	}
 	if d.isOverdrawing {
 		state.uncontrolledAmps = d.slot.maxAmps
+		o.markSitePending(d.slot.placement.depotIndex)
 	}
 	if states := &d.observation.states; len(*states) == 0 || *d.observation.getState() != state {
 		if len(*states) > 0 && (state.limitAmps > d.observation.getState().limitAmps || !state.isReachable) {

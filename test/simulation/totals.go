@@ -130,13 +130,15 @@ func (o *oracle) pollTotal(t *total) {
 	if isReported || t.polledCommitCount == o.store.commitCount || o.mayAnyOwnerHaveMissedJump() || t.isScheduled() && !o.isStoreInPhase(&t.promise) {
 		return
 	}
-	t.polledCommitCount = o.store.commitCount
+	if t.polledCommitCount = o.store.commitCount; o.mayHaveOutdatedReports() {
+		return
+	}
 	switch status := o.store.readTotal(t.rule.Id); {
 	case t.isActive && status.GetIsEnforced():
 		o.logf(o.store, "reports %s enforced at %d A", t.name, t.savedAmps)
 		t.enforcedAmps, t.reportedRevision = t.savedAmps, t.rule.Version
 		o.statistics.EnforcedTotalCount++
-	case !t.isActive && status.GetIsSecured() && !o.mayLackReportOfJump():
+	case !t.isActive && status.GetIsSecured():
 		o.recordSecured(&t.promise, o.store, t.rule.Version, o.now)
 	}
 }
@@ -245,8 +247,16 @@ func (w *world) findTotalMismatch() string {
 			demands.add(wires, amps)
 		}
 	}
-	var demandAmps, usableAmps [maxDepotCount]int32
+	// A depot also holds what its readings let it grant, on top of its worst-case base load.
+	var granted circuitAmps
+	for _, d := range w.devices {
+		if d.isActive() && d.demand.MaxAmps > 0 && w.HasMeters {
+			granted.add(d.slot.placement, d.commandAmps)
+		}
+	}
+	var demandAmps, usableAmps, meteredAmps [maxDepotCount]int32
 	for index := range w.site.depots {
+		meteredAmps[index] = getRootLoad(index, &granted, baseLoad)
 		demandAmps[index] = getRootLoad(index, &demands, baseLoad)
 		usableAmps[index] = demandAmps[index]
 		for _, budget := range w.listBudgets() {
@@ -266,7 +276,7 @@ func (w *world) findTotalMismatch() string {
 		freeAmps := t.savedAmps
 		for index, isCovered := range t.coversSite {
 			if isCovered {
-				freeAmps -= usableAmps[index]
+				freeAmps -= max(usableAmps[index], meteredAmps[index])
 			}
 		}
 		for index, isCovered := range t.coversSite {
@@ -281,8 +291,10 @@ func (w *world) findTotalMismatch() string {
 	return ""
 }
 
-// mayLackReportOfJump reports whether the store may still go by reports from before its clock jumped.
-func (o *oracle) mayLackReportOfJump() bool {
-	jumps := o.store.clockJumps
-	return len(jumps) > 0 && o.now-jumps[len(jumps)-1].at < maxReportAge
+// mayHaveOutdatedReports reports whether the store may still go by reports from before a clock jump,
+// a reading above its maximum, or a charger's loss of control.
+func (o *oracle) mayHaveOutdatedReports() bool {
+	return o.reportsOutdatedAt > 0 && slices.ContainsFunc(o.listAllDevices(), func(d *device) bool {
+		return d.isActive() && d.findOldestInput(o.now) < o.reportsOutdatedAt
+	})
 }
