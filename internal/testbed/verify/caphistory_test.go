@@ -40,6 +40,7 @@ func TestExportedHistoryIsComparedWithTheChargersAccount(t *testing.T) {
 		"no trace":          {[]RecordedInterval{newInterval(0, 21, "enforced", 0)}, checkHistoryExcesses},
 		"ends too early":    {[]RecordedInterval{newInterval(0, 3, "exceeded", 10), newInterval(3, 21, "enforced", 0)}, checkHistoryExcesses},
 		"too small":         {[]RecordedInterval{newInterval(0, 4, "exceeded", 9), newInterval(4, 21, "enforced", 0)}, checkHistoryExcesses},
+		"counted as brief":  {[]RecordedInterval{newInterval(0, 21, "briefly_exceeded", 0)}, checkHistoryExcesses},
 		"rule is missing":   {nil, checkHistoryCoverage},
 		"invented excess":   {[]RecordedInterval{newInterval(0, 5, "exceeded", 10), newInterval(5, 21, "exceeded", 1)}, checkHistoryCauses},
 		"gap without fault": {[]RecordedInterval{newInterval(0, 21, "gap", 0)}, checkHistoryCauses},
