@@ -107,7 +107,7 @@ var mutations = []mutation{
 		removeAssertions,
 	}},
 	{"admission of a grant that undoes an unacknowledged cut above a cap", []edit{
-		{grantFile, "(isDiscarded || !slices", "(true || isDiscarded || !slices"},
+		{grantFile, "amps > keptAmps && !slices", "amps > keptAmps || !slices"},
 	}},
 	{"S6 unconfirmed anchor is used", []edit{
 		{anchorsFile, "case s.newest.receivedAt < confirmedAt:", "case true:"},
