@@ -9,7 +9,7 @@
 //
 //   - recovers_by_itself (all faults): Within 60 s of the repair, all nodes are ready, writes succeed
 //     without a backlog, and every charger has answered on time and reached its target.
-//   - history_covers_rules, history_shows_excesses, history_invents_nothing (the whole run): From 1 s
+//   - history_covers_rules, history_shows_excesses, history_invents_nothing (the whole run): From 50 ms
 //     after each activation, the exported cap history has every rule, and every excess that the
 //     verifier finds, or a gap. A lasting excess or gap on record has a cause.
 //   - no_crash (all faults): No process exits by itself.

@@ -154,14 +154,16 @@ func (w *capWindow) getHighestExcess(within interval) (amps int32) {
 	return amps
 }
 
+func (w *capWindow) listLastingExcesses() intervalSet {
+	return slices.DeleteFunc(w.joinExcesses(), func(joined interval) bool { return joined.end-joined.start < minListedExcess })
+}
+
 func (w *capWindow) appendLastingExcesses(excesses []CapExcess, depotID string) []CapExcess {
-	for _, joined := range w.joinExcesses() {
-		if joined.end-joined.start >= minListedExcess {
-			excesses = append(excesses, CapExcess{
-				Rule: w.operation.ruleID, Version: w.operation.write.version, Depot: depotID,
-				Start: time.Unix(0, joined.start).UTC(), End: time.Unix(0, joined.end).UTC(), Amps: w.getHighestExcess(joined),
-			})
-		}
+	for _, joined := range w.listLastingExcesses() {
+		excesses = append(excesses, CapExcess{
+			Rule: w.operation.ruleID, Version: w.operation.write.version, Depot: depotID,
+			Start: time.Unix(0, joined.start).UTC(), End: time.Unix(0, joined.end).UTC(), Amps: w.getHighestExcess(joined),
+		})
 	}
 	return excesses
 }

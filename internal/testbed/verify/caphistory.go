@@ -42,6 +42,9 @@ type RecordedInterval struct {
 			Excess int32 `json:"excess"`
 		} `json:"total"`
 	} `json:"excess"`
+	BriefExcesses struct {
+		HighestAmps int32 `json:"highest_amps"`
+	} `json:"brief_excesses"`
 }
 
 func (r *RecordedInterval) getInterval() interval {
@@ -92,6 +95,7 @@ func (c *depotChecker) compareCapHistory(windows []capWindow) {
 func (c *depotChecker) compareWindow(window *capWindow, checked interval, intervals []RecordedInterval) {
 	o, tolerance := window.operation, maxStampError+c.clocks.errorBound
 	var coveredTime int64
+	lasting := window.listLastingExcesses()
 	first := sort.Search(len(intervals), func(i int) bool { return intervals[i].getInterval().end > checked.start })
 	for _, recorded := range intervals[first:] {
 		span := recorded.getInterval()
@@ -99,10 +103,16 @@ func (c *depotChecker) compareWindow(window *capWindow, checked interval, interv
 			break
 		}
 		coveredTime += span.getOverlap(checked)
-		amps := window.getHighestExcess(interval{max(span.start+tolerance, checked.start), min(span.end-tolerance, checked.end)})
-		recordedAmps := recorded.Excess.Amps
-		if recorded.Excess.Total != nil {
+		compared := interval{max(span.start+tolerance, checked.start), min(span.end-tolerance, checked.end)}
+		amps, recordedAmps := window.getHighestExcess(compared), recorded.Excess.Amps
+		switch {
+		case recorded.Excess.Total != nil:
 			recordedAmps = recorded.Excess.Total.Excess
+		case recorded.State != "briefly_exceeded" || lasting.overlaps(compared):
+		case o.rule.isTotal():
+			recordedAmps = amps // The count of a total's brief excesses has no amount.
+		default:
+			recordedAmps = recorded.BriefExcesses.HighestAmps
 		}
 		// briefly_exceeded has no amount for a total or an estimate, and says only that no excess lasted a second.
 		isCounted := recorded.State == "briefly_exceeded" && !slices.ContainsFunc(window.joinExcesses(), func(excess interval) bool {

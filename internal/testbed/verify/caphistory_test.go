@@ -9,19 +9,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestExportedHistoryIsComparedWithTheChargersAccount(t *testing.T) {
-	// The chargers keep 40 A for 4 s of the 20 s for which a cap of 30 A is saved.
-	checkHistory := func(exported map[string]CapHistory) *CapAccount {
-		s := newScenario(t)
-		s.putRule("curtail", `{"tier": "utility", "scope": {"depot": "north"}, "max_amps": 30}`)
-		s.advance(4 * time.Second)
-		s.setLimit("a", 15)
-		s.setLimit("b", 15)
-		s.advance(16 * time.Second)
-		s.setLimit("b", 15)
-		return s.finish(Options{ListCapExcesses: true, CapHistory: exported}).CapAccount
+// accountForExcess lets the chargers keep 40 A for excessDuration of the 20 s for which a cap of 30 A is saved.
+func accountForExcess(t *testing.T, excessDuration time.Duration, exported map[string]CapHistory) *CapAccount {
+	s := newScenario(t)
+	s.putRule("curtail", `{"tier": "utility", "scope": {"depot": "north"}, "max_amps": 30}`)
+	s.advance(excessDuration)
+	s.setLimit("a", 15)
+	s.setLimit("b", 15)
+	s.advance(20*time.Second - excessDuration)
+	s.setLimit("b", 15)
+	return s.finish(Options{ListCapExcesses: true, CapHistory: exported}).CapAccount
+}
+
+func TestCountOfBriefExcessesCoversOnlyBriefOnesUpToItsAmount(t *testing.T) {
+	listDisagreements := func(excessDuration time.Duration, highestAmps int32) []string {
+		recorded := RecordedInterval{Start: scenarioStart, End: scenarioStart.Add(time.Minute), State: "briefly_exceeded", Rule: "curtail"}
+		recorded.BriefExcesses.HighestAmps = highestAmps
+		return accountForExcess(t, excessDuration, map[string]CapHistory{"north": {Intervals: []RecordedInterval{recorded}}}).Disagreements
 	}
-	excesses := checkHistory(nil).Excesses
+	assert.Empty(t, listDisagreements(900*time.Millisecond, 10))
+	assert.NotEmpty(t, listDisagreements(900*time.Millisecond, 9))
+	assert.NotEmpty(t, listDisagreements(1100*time.Millisecond, 10))
+}
+
+func TestExportedHistoryIsComparedWithTheChargersAccount(t *testing.T) {
+	excesses := accountForExcess(t, 4*time.Second, nil).Excesses
 	require.Len(t, excesses, 1)
 	excess := excesses[0]
 	assert.Equal(t, []any{"curtail", "north", int32(10)}, []any{excess.Rule, excess.Depot, excess.Amps})
@@ -46,7 +58,7 @@ func TestExportedHistoryIsComparedWithTheChargersAccount(t *testing.T) {
 		"gap without fault": {[]RecordedInterval{newInterval(0, 21, "gap", 0)}, checkHistoryCauses},
 	} {
 		var failedCheck string
-		if disagreements := checkHistory(map[string]CapHistory{"north": {Intervals: test.intervals}}).Disagreements; len(disagreements) > 0 {
+		if disagreements := accountForExcess(t, 4*time.Second, map[string]CapHistory{"north": {Intervals: test.intervals}}).Disagreements; len(disagreements) > 0 {
 			failedCheck, _, _ = strings.Cut(disagreements[0], ":")
 		}
 		assert.Equal(t, test.expectedCheck, failedCheck, name)
