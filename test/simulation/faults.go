@@ -111,11 +111,14 @@ func (w *world) injectFaults(end time.Duration) {
 			return
 		}
 		next := drawOne(w.scheduler, enabled...)
-		until := min(w.now+w.drawFaultDuration(), end)
-		w.logf(label("schedule"), "%s (until %.6f)", next.name, until.Seconds())
-		w.statistics.ActionCounts[next.name]++
-		next.perform(w, until)
+		w.performAction(*next, min(w.now+w.drawFaultDuration(), end))
 	}
+}
+
+func (w *world) performAction(next action, until time.Duration) {
+	w.logf(label("schedule"), "%s (until %.6f)", next.name, until.Seconds())
+	w.statistics.ActionCounts[next.name]++
+	next.perform(w, until)
 }
 
 // injectLongFault runs one fault undisturbed until all leases from before it have

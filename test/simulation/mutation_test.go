@@ -18,13 +18,12 @@ import (
 // Running the mutations compiles this package once for each, which takes minutes,
 // so it is off by default. Turn it on after a change of the protocol or of the
 // simulation. See journal/simulation.md.
-var runsMutations = flag.Bool("mutations", false, "check that each mutation causes a violation")
-
-const (
-	moduleRoot = "../.."
-	// maxMutationSchedules is the number of schedules that a mutation may survive.
-	maxMutationSchedules = 1_000_000
+var (
+	runsMutations        = flag.Bool("mutations", false, "check that each mutation causes a violation")
+	maxMutationSchedules = flag.Int("mutation-schedules", 1_000_000, "number of schedules that a mutation may survive")
 )
+
+const moduleRoot = "../.."
 
 // mutation removes one safety rule, or one clause of it, from the source. One that is
 // named after a promise instead removes something that only that promise needs.
@@ -110,8 +109,8 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			violationPattern := regexp.MustCompile(`seed \d+ violates ` + property + ` .*`)
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-timeout=0", ".",
-				"-run", m.getTestPattern(), fmt.Sprintf("-safety-only=%t", isSafetyRule), "-schedules", fmt.Sprint(maxMutationSchedules)).CombinedOutput()
-			require.Error(t, err, "the mutation survived %d schedules", maxMutationSchedules)
+				"-run", m.getTestPattern(), fmt.Sprintf("-safety-only=%t", isSafetyRule), "-schedules", fmt.Sprint(*maxMutationSchedules)).CombinedOutput()
+			require.Error(t, err, "the mutation survived %d schedules", *maxMutationSchedules)
 			require.Regexp(t, violationPattern, string(output))
 			t.Logf("%.140s", violationPattern.Find(output))
 		})

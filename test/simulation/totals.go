@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-depots/ampgrant/pkg/charger"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -81,11 +79,7 @@ func (w *world) changeFeeder() {
 func (w *world) moveDemand(time.Duration) {
 	busyIndex := w.random.IntN(maxDepotCount)
 	for _, d := range w.devices {
-		demand := charger.Demand{SessionEnergyWh: d.demand.SessionEnergyWh}
-		if d.slot.placement.depotIndex == busyIndex {
-			demand.MaxAmps = 32
-		}
-		d.setDemand(demand)
+		d.setPlugged(d.slot.placement.depotIndex == busyIndex)
 	}
 }
 
