@@ -114,12 +114,8 @@ func (c *depotChecker) compareWindow(window *capWindow, checked interval, interv
 		default:
 			recordedAmps = recorded.BriefExcesses.HighestAmps
 		}
-		// briefly_exceeded has no amount for a total or an estimate, and says only that no excess lasted a second.
-		isCounted := recorded.State == "briefly_exceeded" && !slices.ContainsFunc(window.joinExcesses(), func(excess interval) bool {
-			return excess.getOverlap(span) >= int64(time.Second)+tolerance
-		})
 		if recorded.State != "gap" {
-			c.countComparison(checkHistoryExcesses, recordedAmps >= amps || isCounted, "rule %s version %d was exceeded by %d, but the history has %s by %d from %s to %s",
+			c.countComparison(checkHistoryExcesses, recordedAmps >= amps, "rule %s version %d was exceeded by %d, but the history has %s by %d from %s to %s",
 				o.ruleID, o.write.version, amps, recorded.State, recordedAmps, formatTime(span.start), formatTime(span.end))
 		}
 	}
