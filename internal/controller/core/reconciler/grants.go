@@ -89,8 +89,9 @@ func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	}
 	// While a grant is in flight a partial increase waits, or each acknowledged 1 A cut would
 	// cause a grant. So does one that the write of a higher ceiling is about to supersede, and one
-	// that would use up the charger's increase for a whole interval.
-	currentAmps := min(progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
+	// that would use up the charger's increase for a whole interval. A vehicle whose minimum
+	// has risen above the latest grant cannot wait at that limit.
+	currentAmps := progress.Authority.RoundToMinimum(min(progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit()))
 	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
 	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > progress.Authority.GetCeiling() || isPaced) {
 		limitAmps = min(limitAmps, currentAmps)
