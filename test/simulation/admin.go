@@ -48,6 +48,8 @@ func (w *world) saveRule(rule *wire.Rule) {
 	w.oracle.hasSavedSchedule = w.oracle.hasSavedSchedule || hasSchedule(rule)
 	w.oracle.updateCaps(rule.Version)
 	w.scheduleNextBoundary()
+	// A story may replace the rule before the next event, but owners still receive both versions.
+	w.oracle.checkSafety()
 }
 
 func (w *world) drawRule() *wire.Rule {
