@@ -67,7 +67,8 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 				inherited.Steps[index].Latest = now.Add(meter.Hold)
 			}
 		}
-	} else if hasReadings && isLeased && c.config.OCPP == nil {
+	} else if hasReadings && c.config.OCPP == nil {
+		// Even ceilings of 10/10 A may cover a grant of 10/0 A that rests on a reading.
 		c.share = shareUnknown
 	}
 	c.setHighestCeiling(now, r.ceiling)

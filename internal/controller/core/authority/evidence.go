@@ -32,6 +32,9 @@ func (c *Charger) AcceptEpoch(epoch unit.Epoch, sequence unit.Sequence) bool {
 // accepts no earlier grant any more (S8). It returns the limit that now counts.
 func (c *Charger) AcceptFence(now unit.Instant, report Report) Report {
 	c.isFenced = true
+	if report.LimitAmps <= report.FallbackAmps {
+		c.recordKnownShare()
+	}
 	// The report does not list the charger's steps, so their ceilings stay.
 	return c.adoptReport(now, report, c.account.GetLatestSteps())
 }

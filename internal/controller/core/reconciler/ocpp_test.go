@@ -1,7 +1,9 @@
 package reconciler_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,43 @@ func TestSetupIsRepeatedOnlyAfterTheStoreHasWithdrawnIt(t *testing.T) {
 	f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
 	require.False(t, f.getRecord(0).IsConfigured)
 	require.True(t, hasSentSetup())
+}
+
+func TestRestoredCeilingIsNoWorstCaseShare(t *testing.T) {
+	f := newMeteredFixture(t)
+	f.addCharger("b")
+	f.depot.Chargers[1] = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
+		ID: "b", Circuit: "main", MaxAmps: 32, Protocol: topology.ProtocolOCPP,
+		OCPP: &topology.OCPPModel{Trust: topology.TrustLeased, FirmwareVersion: "1.0"},
+	}}}).Chargers[0]
+	f.depot.Circuits[0].RatingAmps, f.depot.Circuits[0].MaxBaseLoadAmps = 80, 48
+	f.putTopology()
+	f.changeStoredDepot(func(stored *wire.StoredDepot) {
+		stored.Records[1] = &wire.ChargerRecord{Index: 1, DeviceId: []byte("b"), IsConfigured: true}
+	})
+	a, b := f.devices["a"], f.devices["b"]
+	b.dropsUplink, b.dropsDownlink, b.config.PhaseMask = true, true, 0
+	f.takeOver()
+	f.run(5 * time.Second)
+	require.EqualValues(t, 32, a.GetLimit().ActiveAmps, "a has all that the worst case leaves")
+
+	a.dropsDownlink = true
+	f.restore()
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.run(stepDuration)
+	f.saveReading("main", 2, 2, 2)
+	f.run(stepDuration)
+	f.clearLogs()
+	f.owner.HandleStatus(f.now, b.handle, b.route, &chargerpb.Status{
+		BootId: 1, Clock: startTime.UnixMicro(),
+		Ocpp: &chargerpb.OcppStatus{ReadingCount: 1, Anchor: startTime.Unix(), FirmwareVersion: "1.0", Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM},
+	})
+	f.run(8 * time.Second)
+	var grantedAmps []int32
+	for _, sent := range f.deliveries {
+		if grant := sent.Frame.GetGrant(); grant.GetOcpp() != nil {
+			grantedAmps = append(grantedAmps, grant.LimitAmps)
+		}
+	}
+	require.Equal(t, []int32{0}, slices.Compact(grantedAmps))
 }

@@ -1,0 +1,21 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// fixedSeeds once had a violation. Each occurs in fewer than one of 10,000 schedules, so the default run
+// would miss its return. They lose their meaning when the simulation's random draws change.
+var fixedSeeds = []uint64{
+	11089409, 11327213, 11493256, 11916416,
+}
+
+func TestFixedCounterexamples(t *testing.T) {
+	t.Parallel()
+	for _, seed := range fixedSeeds {
+		_, violation := Run(Options{Seed: seed})
+		assert.Nil(t, violation)
+	}
+}
