@@ -166,8 +166,9 @@ func (e *openExcess) isSplitDue(m measurement, storeTime unit.StoreTime) bool {
 
 func (e *openExcess) setCurrent(now unit.Instant, m measurement) {
 	if m.Excess != e.current.Excess {
-		e.current, e.changedAt = m, now
+		e.changedAt = now
 	}
+	e.current = m // An edit may have changed the circuit's index alone.
 }
 
 func (r *Reconciler) openExcess(rule *wire.Rule, m measurement, start unit.StoreTime) *openExcess {
