@@ -92,7 +92,7 @@ func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
 		case mismatch == "":
 		case w.now-start >= timeout:
 			w.oracle.reportViolation(PropertyConvergence, "%v after the last fault, %s", w.now-start, mismatch)
-			return // With Options.ChecksSafetyOnly, the report does not end the schedule.
+			return // With Options.Properties, the report does not end the schedule.
 		default:
 			convergedAt = w.now
 		}

@@ -227,13 +227,14 @@ var mutations = []mutation{
 		removeAssertions,
 	}},
 	{"S14 pending rating replaces a secured cap", []edit{
-		{scheduledCapsFile, "\tcase coverage.Circuit != layout.NoCircuit:\n", "\tcase coverage.Circuit != layout.NoCircuit:\n\t\tb.sumCaps[coverage.Circuit] = min(b.sumCaps[coverage.Circuit], b.layout.Circuits[coverage.Circuit].RatingAmps)\n"},
+		{scheduledCapsFile, "\tcase coverage.Circuit != layout.NoCircuit:\n", "\tcase coverage.Circuit != layout.NoCircuit:\n\t\tif unit.Amps(rule.GetMaxAmps()) >= b.layout.Circuits[coverage.Circuit].RatingAmps { return false }\n"},
 	}},
 	{"S14 step ceiling falls before the charger has the step", []edit{
 		{horizonsFile, "amps = max(amps, min(h.Targets[c.index], allowedAmps))", "amps = min(h.Targets[c.index], allowedAmps)"},
 	}},
 	{"S14 earlier cap replaces the step ceilings of a secured one", []edit{
 		{horizonsFile, "append(buffer[:0], written.Steps...)", "buffer[:0]"},
+		{horizonsFile, "range horizons {", "range horizons[:min(len(horizons), 1)] {"},
 	}},
 	{"S14 cap is secured beside a charger that ignores its limits", []edit{
 		{accountFile, "max(a.ceiling.GetAmpsAt(at, unit.DistantPast), a.computeExposure(at, earliest, true))", "a.ceiling.GetAmpsAt(at, min(earliest, unit.DistantPast))"},

@@ -54,6 +54,15 @@ func (m *mutation) getTestPattern() string {
 	return "^TestSchedules$"
 }
 
+// getProperties returns those of which the mutation must violate one. For a safety rule, a panic,
+// a stall or a failed invariant would not show that the rule is needed.
+func (m *mutation) getProperties() string {
+	if strings.HasPrefix(m.name, "S") || strings.HasPrefix(m.name, "O") {
+		return "P1,P3,P5"
+	}
+	return strings.Fields(m.name)[0]
+}
+
 // writeOverlay returns the path of a file for "go test -overlay". The source tree
 // is not modified.
 func (m *mutation) writeOverlay(t *testing.T) string {
@@ -94,25 +103,27 @@ func TestMutationsApplyAndCoverEveryRule(t *testing.T) {
 	}
 }
 
-// TestMutationsAreCaught accepts only a violation of a safety promise. A panic, a
-// stall or a failed invariant would not show that the rule is needed.
+// TestMutationsAreCaught requires a violation in a schedule that the unchanged code passes.
 func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("pass -mutations to run it")
 	}
+	violationPattern := regexp.MustCompile(`seed (\d+) violates .*`)
 	for _, m := range slices.Concat(mutations, meterMutations, ocppMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel() // Most of the time is spent in the compiler and the linker.
-			property, isSafetyRule := "P[135]", strings.HasPrefix(m.name, "S") || strings.HasPrefix(m.name, "O")
-			if !isSafetyRule {
-				property = strings.Fields(m.name)[0]
+			runTest := func(flags ...string) (string, error) {
+				arguments := append([]string{"test", ".", "-vet=off", "-timeout=0"}, flags...)
+				output, err := exec.CommandContext(t.Context(), "go", append(arguments, "-run", m.getTestPattern(), "-properties", m.getProperties())...).CombinedOutput()
+				return string(output), err
 			}
-			violationPattern := regexp.MustCompile(`seed \d+ violates ` + property + ` .*`)
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "-timeout=0", ".",
-				"-run", m.getTestPattern(), fmt.Sprintf("-safety-only=%t", isSafetyRule), "-schedules", fmt.Sprint(*maxMutationSchedules)).CombinedOutput()
+			output, err := runTest("-overlay", m.writeOverlay(t), "-schedules", fmt.Sprint(*maxMutationSchedules))
 			require.Error(t, err, "the mutation survived %d schedules", *maxMutationSchedules)
-			require.Regexp(t, violationPattern, string(output))
-			t.Logf("%.140s", violationPattern.Find(output))
+			match := violationPattern.FindStringSubmatch(output)
+			require.NotNil(t, match, output)
+			output, err = runTest("-schedules", "1", "-first-seed", match[1])
+			require.NoError(t, err, "seed %s also fails without the mutation:\n%s", match[1], output)
+			t.Logf("%.140s", match[0])
 		})
 	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
@@ -123,8 +124,8 @@ func (o *oracle) reportViolation(property Property, format string, arguments ...
 }
 
 func (o *oracle) recordViolation(property Property, format string, arguments ...any) {
-	isSafety := property == PropertyCaps || property == PropertyOrder || property == PropertyLease
-	if o.violation == nil && (isSafety || !o.options.ChecksSafetyOnly) {
+	isChecked := o.options.Properties == "" || slices.Contains(strings.Split(o.options.Properties, ","), string(property))
+	if o.violation == nil && isChecked {
 		o.violation = &Violation{o.options.Seed, o.now, property, fmt.Sprintf(format, arguments...), o.Features}
 		if o.isTracing() && property != PropertyNoPanic {
 			o.logReports()

@@ -18,9 +18,9 @@ type Options struct {
 	Seed uint64
 	// Trace, if not nil, receives a line for each event. It does not affect the schedule.
 	Trace io.Writer
-	// ChecksSafetyOnly ignores all violations but those of P1, P3 and P5. The
-	// other checks fail earlier and more often than a circuit is overdrawn.
-	ChecksSafetyOnly bool
+	// Properties, unless it is empty, is a comma-separated list of the only properties to check.
+	// Without it, most faults violate an invariant before they overdraw a circuit.
+	Properties string
 	// Features, unless it is the zero value, replaces those that the seed draws.
 	Features Features
 }

@@ -20,7 +20,7 @@ var (
 	scheduleCount = flag.Uint64("schedules", defaultScheduleCount, "number of schedules, with consecutive seeds")
 	printsTrace   = flag.Bool("trace-events", false, "print the whole trace of a violation, instead of its last lines")
 	keepsGoing    = flag.Bool("keep-going", false, "run all schedules, and list every violation instead of one trace")
-	isSafetyOnly  = flag.Bool("safety-only", false, "report only violations of P1, P3 and P5")
+	properties    = flag.String("properties", "", "report only violations of these, such as P1,P3,P5")
 )
 
 const (
@@ -68,7 +68,7 @@ func runSchedules(count uint64, features Features) summary {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-				statistics, violation := Run(Options{Seed: *firstSeed + offset, ChecksSafetyOnly: *isSafetyOnly, Features: features})
+				statistics, violation := Run(Options{Seed: *firstSeed + offset, Properties: *properties, Features: features})
 				mutex.Lock()
 				if result.add(statistics); violation != nil {
 					if result.violations = append(result.violations, violation); !*keepsGoing {
@@ -86,7 +86,7 @@ func runSchedules(count uint64, features Features) summary {
 
 func recordTrace(seed uint64, features Features) (string, Statistics) {
 	var trace strings.Builder
-	statistics, _ := Run(Options{Seed: seed, Trace: &trace, ChecksSafetyOnly: *isSafetyOnly, Features: features})
+	statistics, _ := Run(Options{Seed: seed, Trace: &trace, Properties: *properties, Features: features})
 	return trace.String(), statistics
 }
 
