@@ -279,8 +279,10 @@ func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profil
 	if terms.LimitAmps > 0 || min(limitAmps, p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
 		return false
 	}
-	// A silent charger may be unable to accept a repetition, if that lease was cut short for lack of steps.
-	return a.GetTargetAt(imminent) > 0 && (!p.LacksSteps || p.state != Silent)
+	// A charger discards a grant whose lease was cut short for lack of steps, or that requires it to be idle.
+	// If only that grant were repeated, the charger could never answer and would stay silent.
+	mayDiscard := p.LacksSteps || p.frame.GetGrant().GetRequiresIdle()
+	return a.GetTargetAt(imminent) > 0 && (!mayDiscard || p.state != Silent)
 }
 
 // requiresIdle reports whether a vehicle that arrives while a grant of limitAmps is on its way
