@@ -106,7 +106,8 @@ func (c *Charger[G]) HandleStatus(path Path[G], isStandby bool, status *chargerp
 		return
 	}
 	// A second path changes nothing for the reconciler, or a new owner would send two fences.
-	isOnlyPathNew := own.path != path && !other.path.Exists()
+	// Beside a silent gateway it does: a cut that took the replaced path would wait for its next resend.
+	isOnlyPathNew := own.path != path && !other.path.isUsable()
 	// Such a Status arrives on both paths, and one Grant answers both.
 	isNewest := own.newest.isBefore(received) && other.newest.isBefore(received)
 	if isOnlyPathNew || status.AwaitsEcho && isNewest {

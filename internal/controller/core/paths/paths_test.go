@@ -68,6 +68,16 @@ func TestUnansweredFrameGoesAroundASilentGatewayOnce(t *testing.T) {
 	require.Equal(t, connection, sendGrant(c, 3, 10))
 }
 
+func TestNewSessionBesideASilentGatewayGetsAGrant(t *testing.T) {
+	c, connection, standby := newCharger()
+	generation := c.GetGeneration()
+	c.HandleStatus(testPath{standby.Gateway, 3}, true, newStatus(3, 0))
+	require.Equal(t, generation, c.GetGeneration())
+	connection.Gateway.isSilent = true
+	c.HandleStatus(testPath{standby.Gateway, 4}, true, newStatus(4, 0))
+	require.NotEqual(t, generation, c.GetGeneration())
+}
+
 func TestChargerIsConnectedUntilBothPathsEnd(t *testing.T) {
 	c, connection, standby := newCharger()
 	require.True(t, c.HasTwoPaths())
