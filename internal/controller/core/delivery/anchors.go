@@ -28,6 +28,11 @@ func (a anchor) getTimeSince(earlier anchor) time.Duration {
 	return time.Duration(a.clock-earlier.clock) * time.Microsecond
 }
 
+// getDelayOver returns how much longer a took to arrive than other, if the two clocks run alike.
+func (a anchor) getDelayOver(other anchor) time.Duration {
+	return other.getTimeSince(a) - other.receivedAt.Sub(a.receivedAt)
+}
+
 // anchors sorts a charger's anchors by whether a lease may run from them. It may once
 // a confirmation that was requested after the anchor's receipt has succeeded (S6).
 type anchors struct {
@@ -36,6 +41,9 @@ type anchors struct {
 	// flow of Status messages would leave none ever confirmed.
 	unconfirmed anchor
 	confirmed   anchor
+	// forSteps is the newest confirmed one that did not arrive late. A step that was
+	// timed from a Status which was delayed by 15 s would be taken 15 s early.
+	forSteps anchor
 }
 
 func (s *anchors) add(received anchor, confirmedAt unit.Instant) {
@@ -43,7 +51,7 @@ func (s *anchors) add(received anchor, confirmedAt unit.Instant) {
 	// A new owner may first get the last Status of a standby session, which can be of any
 	// age. A grant from it would shorten the lease that the charger has.
 	for _, earlier := range []*anchor{&s.confirmed, &s.unconfirmed} {
-		if earlier.bootID == received.bootID && received.getTimeSince(*earlier)-received.receivedAt.Sub(earlier.receivedAt) > charger.LeaseDuration/2 {
+		if earlier.bootID == received.bootID && earlier.getDelayOver(received) > charger.LeaseDuration/2 {
 			*earlier = anchor{}
 		}
 	}
@@ -58,11 +66,21 @@ func (s *anchors) confirm(confirmedAt unit.Instant) anchor {
 	switch {
 	case s.unconfirmed == anchor{}:
 	case s.newest.receivedAt < confirmedAt:
-		s.confirmed, s.unconfirmed = s.newest, anchor{}
+		s.setConfirmed(s.newest)
+		s.unconfirmed = anchor{}
 	case s.unconfirmed.receivedAt < confirmedAt:
-		s.confirmed, s.unconfirmed = s.unconfirmed, s.newest
+		s.setConfirmed(s.unconfirmed)
+		s.unconfirmed = s.newest
 	}
 	return s.confirmed
+}
+
+func (s *anchors) setConfirmed(a anchor) {
+	// The older anchor costs a step up to 3% of the time between the two, for drift and its margins.
+	maxDelay := stepLead + a.receivedAt.Sub(s.forSteps.receivedAt)/32
+	if s.confirmed = a; a.bootID != s.forSteps.bootID || a.getDelayOver(s.forSteps) <= maxDelay {
+		s.forSteps = a
+	}
 }
 
 // getAge returns how old an anchor of the present boot is at least. The charger's clock

@@ -38,8 +38,9 @@ type lease struct {
 	// readingsClock when the charger then steps, by its own clock.
 	readingsEnd   unit.Instant
 	readingsClock int64
-	// jumpSum is the clock's from when the steps were timed.
-	jumpSum time.Duration
+	// stepAnchor and the clock's jumpSum are those by which the steps were timed.
+	stepAnchor anchor
+	jumpSum    time.Duration
 	// isHeldBack is set while Serve withholds a grant that would lower the charger only for a moment.
 	isHeldBack bool
 }
@@ -106,9 +107,9 @@ func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
 
 // sendGrant reports false if no anchor can carry limitAmps yet.
 func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane) (isSent bool) {
-	a, from := n.Authority, n.chooseAnchor(now, limitAmps)
+	a, from, stepAnchor := n.Authority, n.chooseAnchor(now, limitAmps), n.getStepAnchor()
 	terms := n.offerTerms(now, limitAmps, from)
-	if !n.isLive(now, from) || !a.AllowsLease(limitAmps, n.getHoldEnd(from)) || n.needsNewerAnchor(&terms, from) {
+	if !n.isLive(now, from) || !a.AllowsLease(limitAmps, n.getHoldEnd(from)) || n.needsNewerAnchor(&terms, stepAnchor) {
 		n.depot.Unanchored.Add(n.Index)
 		n.depot.NeedsConfirmation = n.depot.NeedsConfirmation || n.anchors.unconfirmed != anchor{}
 		return false
@@ -123,7 +124,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		RequiresIdle: n.requiresIdle(terms.LimitAmps, lane),
 	}
 	reservation := terms
-	reservation.Steps = n.timeSteps(grant, &terms, from)
+	reservation.Steps = n.timeSteps(grant, &terms, stepAnchor)
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 	if !grant.RequiresIdle {
@@ -137,9 +138,9 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 		n.lease.anchor, n.lease.anchorSequence = from, sequence
 	}
 	if terms.IsMetered() {
-		n.lease.readingsEnd, n.lease.readingsClock = n.getReadingsEnd(), from.clock+n.getReadingsDelay(from).Microseconds()
+		n.lease.readingsEnd, n.lease.readingsClock = n.getReadingsEnd(), stepAnchor.clock+n.getReadingsDelay(stepAnchor).Microseconds()
 	}
-	n.lease.jumpSum = n.depot.Clock.GetJumpSum()
+	n.lease.stepAnchor, n.lease.jumpSum = stepAnchor, n.depot.Clock.GetJumpSum()
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
 	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
 	n.scheduleRenewal()
@@ -185,7 +186,7 @@ func (n *native) scheduleRenewal() {
 }
 
 func (n *native) hasEarlySteps(newer anchor) bool {
-	return len(n.lease.terms.Steps) > 0 && n.lease.anchor.arrivedLate(newer)
+	return len(n.lease.terms.Steps) > 0 && n.lease.stepAnchor.arrivedLate(newer)
 }
 
 // canRenew reports whether a grant now would make the lease usefully longer.

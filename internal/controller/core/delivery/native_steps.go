@@ -86,8 +86,14 @@ func (n *native) needsNewTerms(now unit.Instant, offered *ledger.Profile) bool {
 		return false
 	}
 	// The end of one reading varies a little with each confirmation and anchor.
-	from := n.chooseAnchor(now, offered.LimitAmps)
+	from := n.getStepAnchor()
 	return !offered.IsMetered() || from.clock+(n.getReadingsDelay(from)-stepLead).Microseconds() > n.lease.readingsClock
+}
+
+// getStepAnchor returns the anchor from which steps are timed. It need not be that of their lease.
+func (n *native) getStepAnchor() anchor {
+	n.anchors.confirm(n.depot.Clock.GetConfirmedAt())
+	return n.anchors.forSteps
 }
 
 // timeSteps puts the steps of terms on the charger's clock in grant, and returns them with their release times.
@@ -183,7 +189,7 @@ func (n *native) needsNewerAnchor(terms *ledger.Profile, from anchor) bool {
 // arrivedLate reports whether steps that are timed from a would be much earlier than
 // from newer. A gateway hands a new owner a Status that may be 5 s old.
 func (a anchor) arrivedLate(newer anchor) bool {
-	return a.bootID == newer.bootID && newer.getTimeSince(a)-newer.receivedAt.Sub(a.receivedAt) > stepLead
+	return a.bootID == newer.bootID && a.getDelayOver(newer) > stepLead
 }
 
 // getMeteredRenewalTime goes by the newest Status, because the anchor that a gateway hands
