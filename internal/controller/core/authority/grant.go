@@ -53,7 +53,8 @@ func (c *Charger) ClampLimit(amps unit.Amps) unit.Amps {
 // after a takeover or at the hardware maximum, that may be current which others really have (S5, O5).
 func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	a, exposureAmps := c.authority, c.account.GetExposure()
-	if amps <= keptAmps || a.isUnconfirmed {
+	// The caps of a draining charger are those of its new depot, which this owner does not know.
+	if amps <= keptAmps || a.isUnconfirmed || c.config.Draining {
 		return min(amps, keptAmps)
 	}
 	amps = min(amps, a.policy.Chargers[c.index].CapAmps)

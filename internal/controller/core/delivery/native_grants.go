@@ -56,13 +56,13 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.serveFence(now)
 		return
 	}
-	if n.lease.sequence == 0 { // The predecessor's limit stays reserved after a step that the charger has reported.
-		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, n.Reported.LimitAmps))
-	}
 	if !n.holdsLease(now) && !n.mayExtendLease(now, limitAmps) {
 		// The charger would discard a repetition, and so could never answer. It is offered
 		// what it holds without a lease. The fresh anchor must not carry a higher limit later.
 		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure()))
+	}
+	if knownAmps := n.getKnownAmps(now); limitAmps > knownAmps {
+		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, knownAmps))
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
 	n.lease.isHeldBack = n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
@@ -76,6 +76,28 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.awaitSequence(n.lease.sequence)
 		n.repeat(now, lane)
 	}
+}
+
+// getKnownAmps returns the limit that the charger has, or will have once the latest grant arrives. The ledger
+// counts more for a while after a step or an expiry. On a circuit that exceeds its cap, a grant of that
+// reserved current would be no increase to the ledger, and yet raise what the charger draws (S5).
+func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
+	grant := n.frame.GetGrant()
+	if grant.GetRequiresIdle() && !n.LacksSteps && n.Demand.MaxAmps > 0 {
+		grant = n.unconditionalGrant // The charger discards the latest one.
+	}
+	newest := n.anchors.newest
+	clock := newest.clock + now.Sub(newest.receivedAt).Microseconds()
+	if unit.Sequence(grant.GetSequence()) <= n.acknowledgedSequence || grant.BootId != newest.bootID || grant.ExpiresAt <= clock {
+		return n.Reported.LimitAmps
+	}
+	amps := grant.LimitAmps
+	for _, step := range grant.Steps {
+		if step.Clock <= clock {
+			amps = step.MaxAmps
+		}
+	}
+	return unit.Amps(amps)
 }
 
 // serveFence asks the charger for a report that no earlier grant can overtake.
