@@ -163,7 +163,8 @@ func (c *Charger) HandleGrant(now int64, grant *chargerpb.Grant) Actions {
 	isWellFormed := 0 <= grant.FallbackAmps && grant.FallbackAmps <= grant.LimitAmps && areStepsWellFormed(grant.Steps)
 
 	// P8: the owner withdrew this current before it knew of the vehicle, and decides again once it does.
-	isOutdated := grant.RequiresIdle && c.reporter.demand.MaxAmps > 0
+	// It takes a Status with a vehicle as proof of the discard, so that holds even if the vehicle has left again.
+	isOutdated := grant.RequiresIdle && (c.reporter.demand.MaxAmps > 0 || grant.SeenClock < c.reporter.vehicleClock)
 
 	if isLive && isNewer && isWellFormed && !isOutdated && len(c.pending) < maxPendingGrants {
 		c.pending = append(c.pending, transition{inForceAt, grant.RequiresIdle, terms{Limit{

@@ -106,6 +106,20 @@ func TestArrivalDiscardsPendingGrantThatRequiresIdle(t *testing.T) {
 	require.EqualValues(t, 6, device.GetLimit().ActiveAmps)
 }
 
+func TestReportedVehicleVoidsAWithdrawalEvenAfterItHasLeft(t *testing.T) {
+	device := bootConnected(0)
+	withdrawal := newGrant(1, 2, 0, 0)
+	withdrawal.RequiresIdle, withdrawal.SeenClock = true, device.HandleGrant(second, newGrant(1, 1, 6, 6)).Status.Clock
+	device.HandleDemand(2*second, charger.Demand{MaxAmps: 32})
+	device.HandleDemand(3*second, charger.Demand{})
+	actions := device.HandleGrant(4*second, withdrawal)
+	require.EqualValues(t, 6, actions.CommandAmps)
+	require.True(t, actions.Status.AwaitsEcho, "the owner must send another grant even if it has missed the vehicle")
+
+	withdrawal.Sequence, withdrawal.SeenClock = 3, actions.Status.Clock
+	require.Zero(t, device.HandleGrant(5*second, withdrawal).CommandAmps)
+}
+
 func TestGrantThatExpiresWithinApplyDelayIsDiscarded(t *testing.T) {
 	device := bootConnected(2 * time.Second)
 	require.Zero(t, device.HandleGrant(28*second, newGrant(1, 1, 32, 6)).CommandAmps)

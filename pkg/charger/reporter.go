@@ -30,6 +30,8 @@ type reporter struct {
 	resendInterval time.Duration
 	// unechoedClock is 0 until the Status that needs an echo has been sent.
 	unechoedClock int64
+	// vehicleClock is that of the latest Status that showed a vehicle.
+	vehicleClock int64
 	// status is the latest one sent.
 	status chargerpb.Status
 }
@@ -89,6 +91,9 @@ func (r *reporter) takeStatus(now int64, bootID uint64, limit Limit) *chargerpb.
 	}
 	if r.unechoedClock == 0 {
 		r.unechoedClock = r.status.Clock
+	}
+	if r.demand.MaxAmps > 0 {
+		r.vehicleClock = r.status.Clock
 	}
 	r.status.AwaitsEcho = r.resendInterval != 0
 	return &r.status

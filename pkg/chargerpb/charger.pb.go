@@ -518,7 +518,8 @@ type Grant struct {
 	// to a charger that supports them.
 	Steps []*Step `protobuf:"bytes,9,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The grant withdraws standby current from a charger that the owner knows as idle. A
-	// charger that has a vehicle by now discards it, and the owner decides again.
+	// charger that has a vehicle by now, or has reported one after seen_clock, discards it,
+	// and the owner decides again.
 	RequiresIdle bool `protobuf:"varint,10,opt,name=requires_idle,json=requiresIdle,proto3" json:"requires_idle,omitempty"`
 	// Set for an OCPP charger. Firmware never receives it.
 	Ocpp          *OcppGrant `protobuf:"bytes,30,opt,name=ocpp,proto3" json:"ocpp,omitempty"`

@@ -16,9 +16,8 @@ const (
 // raise is a grant that raised an exposure, with the resulting sum at each node
 // of the charger's path.
 type raise struct {
-	grant               *grant
-	sums                []int32
-	followsBriefArrival bool
+	grant *grant
+	sums  []int32
 }
 
 // enforcement is a cap that the API has reported as enforced, or a scheduled one of
@@ -173,7 +172,7 @@ func (c *capChecker) applyChange(change exposureChange) {
 	for i := range sums {
 		sums[i] -= max(change.amps-max(change.raisingGrant.limitAmps, change.raisingGrant.fallbackAmps), 0)
 	}
-	c.raises = append(c.raises, raise{change.raisingGrant, sums, change.followsBriefArrival})
+	c.raises = append(c.raises, raise{change.raisingGrant, sums})
 	if len(c.run.unconfirmed) > 0 && c.countCheck(checkRestoreIncreases, c.run.unconfirmed.overlaps(interval{change.time, change.time + 1})) {
 		c.addViolation(checkRestoreIncreases, change.time, "grant %s raised charger %s to %d A before the restore was confirmed",
 			change.raisingGrant.key, changed.id, change.amps)
@@ -206,8 +205,7 @@ func (c *capChecker) checkRaise(r raise, rules *ruleSet) {
 	raised := c.depot.chargers[r.grant.charger]
 	for i, node := range raised.path {
 		for _, o := range rules.activeByNode[node] {
-			if capAmps := o.rule.getCap(c.depot, node); r.sums[i] > capAmps && !c.mayBeLifted(o, nodeCap{node, r.sums[i]}, r.grant.time) &&
-				!c.countExemption(exemptBriefArrival, r.followsBriefArrival && !o.isSafetyRule()) {
+			if capAmps := o.rule.getCap(c.depot, node); r.sums[i] > capAmps && !c.mayBeLifted(o, nodeCap{node, r.sums[i]}, r.grant.time) {
 				c.addViolation(checkRaisingGrants, r.grant.time,
 					"grant %s of %d A for charger %s at rule_version %d raised the exposure of %s to %d A, above the cap of %d A of rule %s version %d",
 					r.grant.key, r.grant.limitAmps, raised.id, r.grant.ruleVersion, c.depot.formatNode(node), r.sums[i], capAmps, o.ruleID, o.write.version)

@@ -162,7 +162,7 @@ func TestRaisingGrants(t *testing.T) {
 			s.setLimit("a", 20)
 		}},
 		{name: "vehicle comes and leaves under a safety cap", record: repeatStandbyForBriefArrival("safety"), expectedChecks: raising},
-		{name: "vehicle comes and leaves under a utility cap", record: repeatStandbyForBriefArrival("utility"), expectedExemption: "standby_after_brief_arrival"},
+		{name: "vehicle comes and leaves under a utility cap", record: repeatStandbyForBriefArrival("utility"), expectedChecks: raising},
 		{name: "standby current is repeated without a vehicle", record: func(s *scenario) {
 			s.withdrawStandbyUnderCap("utility")
 			s.sendGrant("a", 20)

@@ -7,7 +7,6 @@ const (
 	exemptAfterCutoff exemption = iota
 	exemptChargerWithoutState
 	exemptRenewal
-	exemptBriefArrival
 	exemptRaiseNearScheduledStart
 	exemptStartWithoutNotice
 	exemptDecreaseInShutdown
@@ -41,7 +40,6 @@ var exemptionNames = [exemptionCount]string{
 	exemptAfterCutoff:             "event_after_cutoff",
 	exemptChargerWithoutState:     "charger_without_state",
 	exemptRenewal:                 "renewal_after_unseen_decrease",
-	exemptBriefArrival:            "standby_after_brief_arrival",
 	exemptRaiseNearScheduledStart: "raise_near_scheduled_start",
 	exemptStartWithoutNotice:      "start_without_notice",
 	exemptDecreaseInShutdown:      "decrease_in_shutdown",

@@ -21,8 +21,6 @@ type exposureChange struct {
 	// isRenewal, it only repeats a limit that has ended without its owner's knowledge.
 	raisingGrant *grant
 	isRenewal    bool
-	// followsBriefArrival is set if it repeats the standby current for a vehicle that had left again when the withdrawal arrived.
-	followsBriefArrival bool
 }
 
 // exposureTracker replays the events of one charger.
@@ -110,7 +108,6 @@ func (t *exposureTracker) addGrant(index int) {
 	if t.amps > previousAmps || undoesCut {
 		raise := &t.changes[len(t.changes)-1]
 		raise.raisingGrant, raise.isRenewal = g, !undoesCut && t.amps <= t.events.getReservedAmps(index)
-		raise.followsBriefArrival = undoesCut && previous.requiresIdle && t.events.keepsReportedVehicle(g)
 	}
 }
 
@@ -129,12 +126,6 @@ func (e *chargerEvents) findPreviousGrant(index int) *grant {
 		}
 	}
 	return nil
-}
-
-// keepsReportedVehicle reports whether g echoes a Status with a vehicle, and is within the limit of that Status.
-func (e *chargerEvents) keepsReportedVehicle(g *grant) bool {
-	seen := e.findReportedState(g.getEchoedStatus())
-	return seen != nil && seen.demandMaxAmps > 0 && g.limitAmps <= seen.activeAmps
 }
 
 // getGrantedAmps returns the most that g allows from now on, and the time of its next step or never.
