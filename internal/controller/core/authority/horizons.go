@@ -138,8 +138,7 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 				heldAmps := written.GetAmpsAt(step.From, unit.DistantPast)
 				amps, ceiling.LimitAmps = max(amps, heldAmps), max(ceiling.LimitAmps, heldAmps)
 			}
-		// A silent charger's step stays after it has passed, while its current is reserved, so that no successor cuts others for it.
-		case h != nil || step.From.Nominal > a.clock.GetPassedTime() || step.Amps >= c.account.GetExposure() || c.isFenced && c.goal.IsResponsive:
+		case h != nil || !c.needsPassedStep(step):
 			continue
 		}
 		steps = append(steps, ledger.NewStep(step.From, amps))
@@ -153,6 +152,14 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 	default:
 		ceiling.Steps = append(ceiling.Steps, steps...)
 	}
+}
+
+// needsPassedStep reports whether a step ceiling stays after its start, because more current is still reserved.
+// A successor would otherwise cut other chargers for current that a silent one no longer draws. And after
+// a stall of the owner's clock, a grant could renew a lease that was counted on to end before the start.
+func (c *Charger) needsPassedStep(step ledger.Step) bool {
+	return step.From.Nominal <= c.authority.clock.GetPassedTime() && step.Amps < c.account.GetExposure() &&
+		(!c.isFenced || !c.goal.IsResponsive || c.account.GetStepDelay() > 0)
 }
 
 // GetTargetAt returns the charger's target from a breakpoint on.
