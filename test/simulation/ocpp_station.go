@@ -113,6 +113,9 @@ func (s *station) step() {
 	if s.connection != nil {
 		c := s.connection.ocpp
 		for _, message := range messages {
+			if s.isTracing() {
+				s.logf(s, "sends %s", message)
+			}
 			c.sendToGateway(func() { c.session.HandleMessage(c.readClock(), message) })
 		}
 		next = min(deadline.Sub(startOfDay), c.lastFrameAt+s.silenceTimeout)

@@ -346,3 +346,29 @@ func TestEndThatPrecedesTheAcceptanceOfItsPauseIsResumed(t *testing.T) {
 	h.exchange()
 	require.Len(t, h.handover.Interrupted, 1)
 }
+
+func TestTransactionWhoseStatusFollowsItsStartIsResumed(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version)
+		h.refusesTransactions = true
+		h.sendGrant(20, 6)
+		h.plug()
+		h.sendGrant(0, 0)
+		h.advance(3 * time.Second)
+		h.refusesTransactions = false
+		h.sendGrant(20, 6)
+		h.advance(3 * time.Second)
+		h.requireDraw(20)
+	})
+}
+
+func TestRepeatedEndKeepsItsFirstTime(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.plug()
+	h.refusesTransactions = true
+	h.sendGrant(20, 6)
+	h.advance(20 * time.Second)
+	require.Len(t, h.handover.Interrupted, 1)
+	h.receive(`[2,"a","StopTransaction",{"transactionId":1,"reason":"Remote"}]`)
+	require.Len(t, h.handover.Interrupted, 1)
+}

@@ -92,6 +92,12 @@ func (t *transaction) markRunning(now time.Time) {
 	}
 }
 
+// recordStart takes a new transaction as proof of a vehicle. The StatusNotification may wait in the charger
+// for a held reply, and a pause meanwhile would otherwise veto the restart of that transaction.
+func (o *outlet) recordStart(start *report) {
+	o.isVacant = o.isVacant && start.isQueued
+}
+
 func (s *Session) observeStart(now time.Time, start *report) {
 	s.station.startingOutletID = -1
 	if o := s.station.getOutlet(start.ConnectorID.parseID()); o != nil && !o.isOutdated(start) {
@@ -100,6 +106,7 @@ func (s *Session) observeStart(now time.Time, start *report) {
 		if o.demand <= demandNone && !start.isQueued {
 			o.setDemand(demandMaximum)
 		}
+		o.recordStart(start)
 		o.transaction.state = transactionEnded
 		o.transaction.markRunning(now)
 		o.transaction.idToken, s.station.startingOutletID = copyValue(start.IDTag), start.ConnectorID.parseID()
@@ -116,6 +123,9 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	if o == nil || o.isOutdated(event) {
 		s.station.startingOutletID = -1
 		return
+	}
+	if event.EventType == "Started" {
+		o.recordStart(event)
 	}
 	t := &o.transaction
 	switch state := event.TransactionInfo.ChargingState; {
@@ -190,7 +200,11 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 		o.recordVacancy(end.occurredAt, "Unavailable")
 		return
 	}
-	t.endReason, t.endedAt, t.resumeCount = end.getStopReason(), end.occurredAt, 0
+	t.endReason, t.resumeCount = end.getStopReason(), 0
+	// The repeated report of a charger whose clock is ahead would date the end long after the stop that caused it.
+	if t.endedAt.IsZero() || end.occurredAt.Before(t.endedAt) {
+		t.endedAt = end.occurredAt
+	}
 	t.idToken = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken))
 	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || s.station.observedSince.Sub(t.endedAt) > minReplacementTime
 	s.judgeEnd(o)
