@@ -31,6 +31,8 @@ type lease struct {
 	// anchorSequence is that of the first grant from anchor.
 	anchorSequence unit.Sequence
 	issuedAt       unit.Instant
+	// keptAnchor is that of the lease which the charger keeps if it discards the latest grant.
+	keptAnchor anchor
 	// renewalAge is the age of anchor at which the lease is renewed.
 	renewalAge time.Duration
 	renewAt    unit.Instant
@@ -152,6 +154,9 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	if !grant.RequiresIdle {
 		n.unconditionalGrant = grant
 	}
+	if !grant.RequiresIdle || n.lease.sequence == 0 {
+		n.lease.keptAnchor = from
+	}
 
 	if from != n.lease.anchor {
 		// After a restart, a slow charger must answer a fence and a grant before this lease ends.
@@ -181,20 +186,21 @@ func (n *native) isLive(now unit.Instant, from anchor) bool {
 }
 
 func (n *native) holdsLease(now unit.Instant) bool {
-	limitAmps := n.lease.terms.LimitAmps
-	if n.state != Silent {
-		limitAmps = max(limitAmps, n.GrantedAmps) // That is higher after a discard.
-	}
-	return n.isLive(now, n.lease.anchor) && limitAmps > n.Authority.GetAccount().GetFallbackExposure()
+	return n.isLive(now, n.lease.anchor) && n.GrantedAmps > n.Authority.GetAccount().GetFallbackExposure()
 }
 
 // mayExtendLease is false for a charger that leaves the last extension unanswered, so that a dead downlink
 // cannot hold current for ever. A limit that the charger keeps without a lease holds nothing more.
 func (n *native) mayExtendLease(now unit.Instant, limitAmps unit.Amps) bool {
-	if n.acknowledgedSequence >= n.lease.anchorSequence || limitAmps <= n.Authority.GetAccount().GetFallbackExposure() {
+	a, isAnswered := n.Authority, n.acknowledgedSequence >= n.lease.anchorSequence
+	switch {
+	case limitAmps <= a.GetAccount().GetFallbackExposure():
 		return true
+	case n.state == Silent: // Only its answer removes the stored hold, so no grant may wait for that.
+		return isAnswered && a.AllowsLease(limitAmps, n.getHoldEnd(n.anchors.newest))
+	default:
+		return isAnswered || now.Sub(n.awaitedSince) <= maxAnswerTime
 	}
-	return n.state != Silent && now.Sub(n.awaitedSince) <= maxAnswerTime
 }
 
 // scheduleRenewal goes by the newest Status, because the lease's own anchor may have arrived late.

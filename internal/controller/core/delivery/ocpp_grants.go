@@ -120,11 +120,12 @@ func (o *ocpp) awaitsHeadroom(now unit.Instant, allowedAmps unit.Amps) bool {
 	return now.Sub(o.connectedAt) < timeout
 }
 
-// awaitsFallbackCeiling holds back a leased charger's first grant without a clock. Its limit
-// is also its fallback, so it would be a needless cut until the store has that ceiling.
+// awaitsFallbackCeiling holds back the first grant after a charger's clock is lost or no longer trusted. Its limit
+// is also its fallback, so it would be a needless cut until the store has that ceiling. A stop waits for as long as that takes (P8).
 func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 	a := o.Authority
-	isWaiting := now < o.clockMissingAt.Add(maxCeilingDelay) && a.GetCeiling() < min(a.GetGoal().TargetAmps, o.GrantedAmps)
+	isWaiting := a.GetCeiling() < min(a.GetGoal().TargetAmps, o.GrantedAmps) &&
+		(now < o.clockMissingAt.Add(maxCeilingDelay) || a.RoundToMinimum(a.GetCeiling()) == 0 && !a.ExceedsSafetyCap())
 	o.needsGrant = o.needsGrant || isWaiting
 	return isWaiting
 }

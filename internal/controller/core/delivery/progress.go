@@ -273,10 +273,14 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 }
 
 // wouldStopNeedlessly reports whether terms stop a running vehicle that may have limitAmps, although its target
-// at imminent is not 0 A. Its worst-case share or a step ceiling then only waits for a write or for headroom (P8).
+// at imminent is not 0 A. A higher grant then only waits for a write, an acknowledgement or headroom (P8).
 func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
 	a := p.Authority
-	if terms.LimitAmps > 0 || min(limitAmps, p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
+	if terms.LimitAmps > 0 || min(p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
+		return false
+	}
+	// If 0 A is the only limit allowed, it is needed to make a cut, or to get a silent charger's answer.
+	if limitAmps == 0 && (a.GetGoal().TargetAmps < a.GetAccount().GetExposure() || p.state == Silent) {
 		return false
 	}
 	// A charger discards a grant whose lease was cut short for lack of steps, or that requires it to be idle.

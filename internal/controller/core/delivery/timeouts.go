@@ -50,13 +50,17 @@ func (p *Progress) advance(now unit.Instant) (needsService bool) {
 
 // getTimeouts shortens them while a cap waits, when a wrong verdict costs less than a late one.
 func (p *Progress) getTimeouts(isUrgent bool) (lateTimeout, silenceTimeout time.Duration) {
-	if lateTimeout = p.depot.Config.AcknowledgementTimeout; !isUrgent {
-		return lateTimeout, 2 * lateTimeout
+	if lateTimeout = p.depot.Config.AcknowledgementTimeout; isUrgent {
+		lateTimeout = min(lateTimeout, p.getUrgentTimeout())
 	}
-	if lateTimeout = min(lateTimeout, p.getUrgentTimeout()); p.Authority.IsUnderPendingSafetyCap() {
+	switch {
+	case isUrgent && p.Authority.IsUnderPendingSafetyCap():
 		return lateTimeout, lateTimeout
+	case p.getConfig().IsForeign: // It gets no repetition that would show whether it is only slow to drain.
+		return lateTimeout, maxAnswerTime + p.getConfig().Settle
+	default:
+		return lateTimeout, max(2*lateTimeout, minSilenceTimeout)
 	}
-	return lateTimeout, max(2*lateTimeout, minSilenceTimeout)
 }
 
 // getSilenceStart returns since when an immediate answer has been due.

@@ -70,6 +70,8 @@ type Charger struct {
 	OCPP            *topology.OCPPModel
 	// Draining chargers get a target of 0 and count where they were (S13).
 	Draining bool
+	// IsForeign is set for a draining charger whose connection goes to another depot's owner.
+	IsForeign bool
 	// RecordIndex is the charger's index in wire.Assignment.Records.
 	RecordIndex int
 	// Path lists the circuits that the charger counts on, innermost first.
@@ -112,6 +114,7 @@ func New(depot *wire.Depot, draining []*wire.DrainingCharger) *Layout {
 	}
 	for _, charger := range draining {
 		l.addCharger(charger.Charger, l.findRemainingCircuits(charger.CircuitIds), true)
+		l.Chargers[len(l.Chargers)-1].IsForeign = charger.IsForeign
 	}
 	slices.SortFunc(l.Chargers, func(a, b Charger) int { return strings.Compare(a.ID, b.ID) })
 	for index, charger := range l.Chargers {

@@ -100,6 +100,9 @@ func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelaye
 			amps = max(amps, e.LimitAmps) // No ceiling bounds a constant profile.
 			continue
 		}
+		if e.isSuperseded() && e.settledAt <= earliest {
+			continue
+		}
 		// A lease that ends 1 ms before a start has no step. The next confirmation may move earliest
 		// back by more than that, but the step ceiling that the grant fitted still bounds it.
 		amps = max(amps, a.ceiling.applySteps(e.GetAmpsAt(at, earliest), at, unit.DistantPast))

@@ -41,6 +41,8 @@ type fixture struct {
 	loadAmps map[string]int32
 	storeFixture
 
+	// stallDuration is the time that the chargers' clocks have counted and the owner's has not.
+	stallDuration time.Duration
 	// isOwnerDead also stops the store and the meters.
 	isOwnerDead        bool
 	dropsConfirmations bool
@@ -102,7 +104,7 @@ func (f *fixture) addCharger(id string) *wire.Charger {
 
 // readClock returns the chargers' clock.
 func (f *fixture) readClock() int64 {
-	return time.Duration(f.now).Microseconds()
+	return (time.Duration(f.now) + f.stallDuration).Microseconds()
 }
 
 func (f *fixture) listIDs() []string {

@@ -9,12 +9,12 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// A failed write of the guard deletes it. A successor that found the setup in the store
-// would count the charger at its limit while it has no profile.
-func TestSetupIsRepeatedOnlyAfterTheStoreHasWithdrawnIt(t *testing.T) {
+// newOCPPFixture starts an owner that finds record for one configured charger, receives status, and cannot write.
+func newOCPPFixture(t *testing.T, record *wire.ChargerRecord, status *chargerpb.OcppStatus) *fixture {
 	f := newEmptyFixture(t, slacklessConfig, 64)
 	f.addCharger("a")
 	f.depot.Chargers = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
@@ -23,15 +23,21 @@ func TestSetupIsRepeatedOnlyAfterTheStoreHasWithdrawnIt(t *testing.T) {
 	}}}).Chargers
 	f.putTopology()
 	f.changeStoredDepot(func(stored *wire.StoredDepot) {
-		stored.Records[0] = &wire.ChargerRecord{DeviceId: []byte("a"), IsConfigured: true}
+		record.DeviceId, record.IsConfigured = []byte("a"), true
+		stored.Records[0] = record
 	})
 	d := f.devices["a"]
 	d.dropsUplink, d.dropsDownlink, f.dropsWrites = true, true, true
 	f.takeOver()
-	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
-		BootId: 1, Clock: startTime.UnixMicro(),
-		Ocpp: &chargerpb.OcppStatus{ReadingCount: 1, Anchor: startTime.Unix(), FirmwareVersion: "2.0"},
-	})
+	status.ReadingCount, status.Anchor = 1, startTime.Unix()
+	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: 1, Clock: startTime.UnixMicro(), Ocpp: status})
+	return f
+}
+
+// A failed write of the guard deletes it. A successor that found the setup in the store
+// would count the charger at its limit while it has no profile.
+func TestSetupIsRepeatedOnlyAfterTheStoreHasWithdrawnIt(t *testing.T) {
+	f := newOCPPFixture(t, &wire.ChargerRecord{}, &chargerpb.OcppStatus{FirmwareVersion: "2.0"})
 	hasSentSetup := func() bool {
 		for _, sent := range f.deliveries {
 			if sent.Frame.GetGrant().GetOcpp().GetIsSetup() {
@@ -87,4 +93,15 @@ func TestRestoredCeilingIsNoWorstCaseShare(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int32{0}, slices.Compact(grantedAmps))
+}
+
+// The limit of such a charger is also its fallback, whose stored ceiling is still 0 A.
+func TestChargerWithoutATrustedClockIsNotStoppedForItsFallbackCeiling(t *testing.T) {
+	f := newOCPPFixture(t, &wire.ChargerRecord{TargetAmps: 32, LimitCeilingAmps: 32, DemandMaxAmps: 32, Responsive: true},
+		&chargerpb.OcppStatus{FirmwareVersion: "1.0", LacksClock: true})
+	f.run(3 * time.Second)
+	f.dropsWrites = false
+	f.run(2 * time.Second)
+	index := slices.IndexFunc(f.deliveries, func(sent delivery.Delivery) bool { return sent.Frame.Grant != nil })
+	require.EqualValues(t, 32, f.deliveries[index].Frame.Grant.LimitAmps)
 }

@@ -133,8 +133,9 @@ func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load) (depe
 		switch {
 		case l.condition == prompt && p.targets[index] > 0:
 			p.fixed[index], hasCandidate = allocator.NotFixed, true
-		case l.condition == prompt, l.condition == lagging && p.layout.Chargers[index].Draining:
+		case l.condition == prompt, l.condition == lagging && p.layout.Chargers[index].Draining && !p.layout.Chargers[index].IsForeign:
 			// A draining charger also counts on circuits that it is most likely not wired to.
+			// But a foreign one may be cut off for 15 s before it counts as silent.
 			p.fixed[index] = 0
 		default:
 			p.fixed[index] = max(l.exposureAmps, allocatedAmps)

@@ -292,6 +292,26 @@ func TestADrainingChargerCountsUntilItAcknowledgesZero(t *testing.T) {
 	require.Empty(t, f.takeSnapshot().Depots[0].Draining)
 }
 
+// Its own depot's owner may take 11 s to drain it, and this owner hears nothing of it meanwhile.
+func TestAForeignChargerHasTimeToDrainBeforeAVehicleIsPaused(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.depot.Chargers = f.depot.Chargers[:1]
+	f.putTopology()
+	f.changeStoredDepot(func(stored *wire.StoredDepot) {
+		stored.Draining[0].Charger.Id, stored.Draining[0].IsForeign = "b@south", true
+		stored.Records[1].DeviceId = []byte("b@south")
+	})
+	foreign := f.devices["b"]
+	foreign.dropsUplink, foreign.dropsDownlink = true, true
+	f.devices = map[string]*device{"a": f.devices["a"], "b@south": foreign}
+	f.takeOver()
+	f.putCap("utility", 12)
+	f.run(12 * time.Second)
+	f.requireLimits(6, 32)
+	f.run(5 * time.Second)
+	f.requireLimits(0, 32)
+}
+
 func TestReportsNameTheConstraint(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 100, "a", "b", "c")
 	f.setDemand("a", 10)

@@ -56,6 +56,25 @@ func TestChargerRecoversFromGrantsWhoseAnchorArrivedLate(t *testing.T) {
 	}
 }
 
+// The stored hold outlasts the lease, and only an acknowledgement removes it.
+func TestChargerRecoversFromALeaseThatEndedBeforeItsStoredHold(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 40, "a", "b")
+	d := f.devices["a"]
+	// Both cuts have one anchor, and only the first is acknowledged.
+	f.dropsConfirmations = true
+	f.putCap("utility", 36)
+	f.run(5 * stepDuration)
+	d.dropsUplink, d.dropsDownlink = true, true
+	f.putCap("utility", 30)
+	f.run(stepDuration)
+	f.dropsConfirmations = false
+	f.run(6 * time.Second)
+	f.stallDuration = 30 * time.Second
+	d.dropsUplink, d.dropsDownlink = false, false
+	f.run(7 * time.Second)
+	f.requireLimits(15, 15)
+}
+
 func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a")
 	d := f.devices["a"]
