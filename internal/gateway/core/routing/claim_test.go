@@ -57,7 +57,7 @@ func TestDeposedOwnerIsIgnored(t *testing.T) {
 	h.sendGrant(deposed, id, wire.Lane_LANE_SAFETY, 99)
 	h.sendRelease(deposed, "north", 5)
 
-	h.requireUplink(deposed, "detach 1")
+	h.requireUplink(deposed)
 	h.requireUplink(successor, "attach 1 to north@6", "status 1 at 1/1")
 	h.requireFrames("1: grant 1")
 	require.EqualValues(t, 1, h.GetCounters().DroppedDeliveries)

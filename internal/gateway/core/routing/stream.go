@@ -142,8 +142,13 @@ func (r *Router) PopUplink(stream *Stream) *wire.RelayUplink {
 func appendChanges(message *wire.RelayUplink, stream *Stream, c *connection, relayed *wire.RelayedStatus) {
 	id := c.id
 	if c.stream != stream {
+		// A deposed owner that has not released its claim would take the charger for unreachable,
+		// and pause other vehicles for it through the gateways that its successor has not yet reached.
+		sent := stream.sentClaims[id]
+		if isDeposed := sent.stream != nil && c.stream != nil && c.owner.depotID == sent.depotID; !isDeposed {
+			message.DetachedConnectionIds = append(message.DetachedConnectionIds, id)
+		}
 		delete(stream.sentClaims, id)
-		message.DetachedConnectionIds = append(message.DetachedConnectionIds, id)
 		return
 	}
 	if owner := c.owner; stream.sentClaims[id] != owner {
