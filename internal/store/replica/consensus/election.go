@@ -32,6 +32,8 @@ type electionState struct {
 	leaderlessTermCount int
 	isTransferring      bool
 	isDraining          bool
+	// transfereeID is the target of this leader's latest transfer.
+	transfereeID uint64
 	// hasYielded is set from observePreVote until there is a leader, and isYielding until
 	// that or this node's next campaign.
 	hasYielded, isYielding bool
@@ -72,7 +74,7 @@ func (n *Node) tickElection() {
 		n.tickLeader()
 		return
 	}
-	e.isTransferring = false
+	e.isTransferring, e.transfereeID = false, raft.None
 	if n.leaderID != raft.None && n.now-e.leaderContactTime >= e.leaderTimeout {
 		n.forgetLeader()
 	}
@@ -119,15 +121,22 @@ func (n *Node) getLeaderTickInterval() time.Duration {
 	return time.Duration(float64(n.config.HeartbeatInterval) * (float64(longest) / float64(n.config.ElectionTimeout)))
 }
 
-// findSuccessor returns the peer status of the live voter with the fastest disk, or nil.
+// findSuccessor returns the peer status of the live voter with the fastest disk, or nil. Writes wait
+// during a transfer, so a voter that lags, or that has just failed to take over, is the last choice.
 func (n *Node) findSuccessor() *replicapb.PeerStatus {
+	estimateDelay := func(peerStatus *replicapb.PeerStatus) time.Duration {
+		if peerStatus.GetIsLagging() || peerStatus.GetRaftId() == n.election.transfereeID {
+			return getWriteLatency(peerStatus) + n.config.ElectionTimeout
+		}
+		return getWriteLatency(peerStatus)
+	}
 	var successor *replicapb.PeerStatus
 	for _, member := range n.applier.configuration.GetMembers() {
 		peerStatus := n.getRecentPeerStatus(member.GetName())
 		if !isLiveVoter(member, peerStatus) || peerStatus.GetIsDraining() || n.getProgress(member.GetVoterId()).State != tracker.StateReplicate {
 			continue
 		}
-		if successor == nil || getWriteLatency(peerStatus) < getWriteLatency(successor) {
+		if successor == nil || estimateDelay(peerStatus) < estimateDelay(successor) {
 			successor = peerStatus
 		}
 	}
@@ -137,7 +146,7 @@ func (n *Node) findSuccessor() *replicapb.PeerStatus {
 func (n *Node) transferLeadership(successor *replicapb.PeerStatus) {
 	n.config.Logger.Warningf("transferring leadership to %s; own write latency is %v", n.findName(successor.GetRaftId()), n.getWriteLatency())
 	n.appendHeldProposals()
-	n.election.isTransferring = true
+	n.election.isTransferring, n.election.transfereeID = true, successor.GetRaftId()
 	n.raft.TransferLeader(successor.GetRaftId())
 	n.advance()
 }

@@ -42,6 +42,17 @@ func TestSlowDiskGivesUpLeadershipUnlessAllAreSlow(t *testing.T) {
 	assert.Same(t, s.followers[1], s.findLeader())
 }
 
+func TestDrainingLeaderSkipsALaggingFollower(t *testing.T) {
+	for index := range 2 {
+		s := newScenario(t, 3)
+		s.followers[index].process.isApplierStalled = true
+		s.write()
+		s.runFor(electionTimeout)
+		s.leader.process.Drain()
+		assert.LessOrEqual(t, s.measureFailover(), heartbeatInterval)
+	}
+}
+
 func TestFalseDisconnectCausesNoElection(t *testing.T) {
 	s := newScenario(t, 3)
 	expected := s.leader.process.leadership

@@ -45,10 +45,11 @@ type process struct {
 	snapshots       map[uint64]uint64
 	pendingSnapshot *replicapb.SnapshotHeader
 
-	tasks        []Task
-	stateDigest  uint64
-	appliedIndex uint64
-	leadership   Leadership
+	tasks            []Task
+	isApplierStalled bool
+	stateDigest      uint64
+	appliedIndex     uint64
+	leadership       Leadership
 	// proposals are accepted in the current leadership and not yet applied.
 	proposals []string
 	reads     []pendingRead
@@ -159,7 +160,7 @@ func (p *process) stepStateMachine(c *cluster) {
 	if len(p.tasks) == 0 {
 		p.tasks = p.TakeTasks()
 	}
-	for len(p.tasks) > 0 && c.random.IntN(4) != 0 {
+	for len(p.tasks) > 0 && !p.isApplierStalled && c.random.IntN(4) != 0 {
 		p.runTask(c, p.tasks[0])
 		p.FinishTask(p.tasks[0])
 		p.tasks = p.tasks[1:]

@@ -113,6 +113,7 @@ func (n *Node) tickPeers() {
 		return
 	}
 	n.peers.nextPeerStatusTime = n.now + heartbeatsPerPeerStatus*n.config.HeartbeatInterval
+	isLagging := n.applier.appliedIndex < n.peers.peerStatusCommitIndex
 	n.peers.peerStatusCommitIndex = n.log.hardState.GetCommit()
 	for _, p := range n.peers.list {
 		if n.now-p.peerStatusTime > peerExpiryTimeouts*n.config.ElectionTimeout {
@@ -121,6 +122,7 @@ func (n *Node) tickPeers() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.GetAddresses())) {
 		peerStatus := n.buildPeerStatus()
+		peerStatus.IsLagging = isLagging
 		peerStatus.EchoedChallenge = n.peers.getOrAdd(name).peerStatus.GetChallenge()
 		n.outbox = append(n.outbox, Message{To: name, PeerStatus: peerStatus})
 	}

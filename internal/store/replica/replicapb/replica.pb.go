@@ -524,6 +524,9 @@ type PeerStatus struct {
 	Version uint32 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	// The latest one that the node has computed, if any.
 	StateChecksum *StateChecksum `protobuf:"bytes,13,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
+	// The node has not applied what was committed at its previous peer status,
+	// for example because it is loading a snapshot.
+	IsLagging     bool `protobuf:"varint,14,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +650,13 @@ func (x *PeerStatus) GetStateChecksum() *StateChecksum {
 		return x.StateChecksum
 	}
 	return nil
+}
+
+func (x *PeerStatus) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
 }
 
 // StateChecksum covers the state machine after one proposal.
@@ -891,7 +901,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xd3\x05\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xf2\x05\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -908,7 +918,9 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\vis_draining\x18\v \x01(\bR\n" +
 	"isDraining\x12\x18\n" +
 	"\aversion\x18\f \x01(\rR\aversion\x12I\n" +
-	"\x0estate_checksum\x18\r \x01(\v2\".ampgrant.replica.v1.StateChecksumR\rstateChecksum\"\x95\x01\n" +
+	"\x0estate_checksum\x18\r \x01(\v2\".ampgrant.replica.v1.StateChecksumR\rstateChecksum\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x0e \x01(\bR\tisLagging\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +

@@ -161,6 +161,7 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.IsDraining = m.IsDraining
 	r.Version = m.Version
 	r.StateChecksum = m.StateChecksum.CloneVT()
+	r.IsLagging = m.IsLagging
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -502,6 +503,9 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		return false
 	}
 	if !this.StateChecksum.EqualVT(that.StateChecksum) {
+		return false
+	}
+	if this.IsLagging != that.IsLagging {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -992,6 +996,16 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLagging {
+		i--
+		if m.IsLagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.StateChecksum != nil {
 		size, err := m.StateChecksum.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1465,6 +1479,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 	if m.StateChecksum != nil {
 		l = m.StateChecksum.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLagging {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2771,6 +2788,26 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLagging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
