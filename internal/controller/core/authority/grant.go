@@ -61,9 +61,9 @@ func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	for _, counter := range c.config.Counters {
 		amps = min(amps, exposureAmps+a.RequestHeadroom(counter, amps-exposureAmps))
 	}
-	// An OCPP charger's whole limit outlasts the readings. Without a stored share, as after
-	// a restore, its ceiling does not show that the worst case has room for it.
-	if c.config.OCPP != nil && c.share != shareStored {
+	// An OCPP charger's whole limit outlasts the readings. After a restore or a time at its
+	// hardware maximum, its ceiling does not show that the worst case has room for it.
+	if c.config.OCPP != nil {
 		if h := c.findHorizon(ledger.ReadingsEnd); h != nil {
 			amps = min(amps, c.getFreeAmps(h))
 		}

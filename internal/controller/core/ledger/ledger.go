@@ -194,7 +194,7 @@ func (l *Ledger) updateAccount(now unit.Instant, charger int) {
 		c.reservedAmps += exposureAmps - a.exposureAmps
 		if c.steppedAmps += steppedAmps - a.steppedAmps; c.steppedAmps < c.boundAmps {
 			l.recordPeak(now, index)
-			c.boundAmps = c.steppedAmps
+			l.SetBound(index, c.boundAmps)
 		}
 		if isEstimate && !a.isEstimate {
 			c.estimateCount++
@@ -233,7 +233,18 @@ func (l *Ledger) scheduleSteps(a *Account) unit.Amps {
 // up to more. unit.Unlimited voids an earlier bound, as every rise of a limit must.
 func (l *Ledger) SetBound(counter int32, amps unit.Amps) {
 	c := &l.counters[counter]
-	c.boundAmps = min(c.steppedAmps, amps)
+	c.boundAmps = min(c.reservedAmps, amps)
+	// A jump of the store's clock between two owners is undetectable. It must not make a lowered rating pass for enforced.
+	if c.steppedAmps < c.boundAmps && !l.exceedsRating(counter) {
+		c.boundAmps = c.steppedAmps
+	}
+}
+
+func (l *Ledger) exceedsRating(counter int32) bool {
+	if _, isCharger := l.layout.FindCounterCharger(counter); isCharger {
+		return false
+	}
+	return l.getLoad(counter).getAmps() > l.layout.Circuits[l.layout.GetCircuit(counter)].RatingAmps
 }
 
 // SetBaseLoad replaces the base load with and without the readings, and returns the counters on
