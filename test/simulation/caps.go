@@ -82,9 +82,6 @@ func (o *oracle) updateCaps(revision uint64) {
 			if hasSameIDs && (c.rule != nil || c.savedAmps == old.savedAmps) {
 				c.minEpoch = old.minEpoch
 			}
-			if c.depotID != old.depotID {
-				c.secured = nil // No rule applies to the chargers of the removed depot, so they lose their steps.
-			}
 			if !hasSameIDs || c.savedAmps != old.savedAmps {
 				c.revision = 0
 			}
@@ -266,7 +263,7 @@ func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
 	if c.slot != nil {
 		depotID = c.slot.depotID
 	}
-	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || o.mayHaveMissedJump(depot) {
+	if depot.layoutRevision < c.minEpoch || depot.claim.DepotId != depotID || o.mayHaveMissedJump(depot) && c.rule != nil {
 		return false
 	}
 	return !c.isScheduled() || depot.confirmedAt >= c.phaseStartedAt && o.isStoreInPhase(&c.promise) && (c.isActive || c.nextChangeMicros != rules.Never)
@@ -281,14 +278,9 @@ func (o *oracle) isEnforcedIn(c *capacity, depot *ownedDepot, snapshot *reconcil
 	const noChargerID = "-"
 	report := snapshot.Report(noChargerID)
 	if o.HasMeters { // A circuit's report has only its tightest phase, and only by the present readings.
-		return report.Summary.OverCapCount == 0 && !o.mayHaveRestoredBaseLoad()
+		return report.Summary.OverCapCount == 0
 	}
 	return slices.ContainsFunc(report.Circuits, func(circuit *wire.CircuitReport) bool {
 		return circuit.Id == c.circuitID && circuit.ExposureAmps <= c.savedAmps
 	})
-}
-
-// mayHaveRestoredBaseLoad reports whether limits may still rest on a lower max_base_load_amps than the backup's.
-func (o *oracle) mayHaveRestoredBaseLoad() bool {
-	return o.HasMeters && len(o.restoreTimes) > 0 && o.now-slices.Max(o.restoreTimes) < 3*maxLease
 }

@@ -118,7 +118,7 @@ func (w *world) findMismatch() string {
 	for _, c := range w.oracle.caps {
 		isInScope := c.slot == nil && !w.site.isDeleted[c.depotIndex] || c.slot != nil && c.slot.record != nil
 		switch {
-		case !isInScope, w.store.hasClockJumped, c.rule == nil && w.HasMeters && len(w.oracle.restoreTimes) > 0:
+		case !isInScope, w.store.hasClockJumped && c.rule != nil:
 		case !c.isActive:
 			if c.secured == nil && w.canSecure(c) {
 				return c.name + " is not secured"
