@@ -119,6 +119,8 @@ func (l *depotLayout) addAncestors(set map[string]bool, circuitIDs ...string) {
 
 func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 	layout := edit.layout
+	// The depot's id may now denote another site, as when two depots swap their ids.
+	hasLostAllChargers := d.isUnidentified(edit) && len(edit.oldChargers) > 0
 	for index := range layout.slots {
 		slot := &layout.slots[index]
 		chargerID := slot.getChargerID()
@@ -128,7 +130,7 @@ func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 		}
 		d.displaceSlot(edit, slot, d.findPossibleCircuits(edit, chargerID))
 		// An edit that undoes a removal ends the drain, unless the wire is in doubt.
-		slot.isDraining = slot.isRetiring || !layout.isConfiguredAt(edit.newChargers[chargerID], slot)
+		slot.isDraining = slot.isRetiring || hasLostAllChargers || !layout.isConfiguredAt(edit.newChargers[chargerID], slot)
 		if refusal := d.checkPairCount(edit); refusal != nil {
 			return refusal
 		}
