@@ -9,7 +9,7 @@ import (
 // fixedSeeds once had a violation. Each occurs in fewer than one of 10,000 schedules, so the default run
 // would miss its return. They lose their meaning when the simulation's random draws change.
 var fixedSeeds = []uint64{
-	11089409, 11327213, 11493256, 11916416, 770016060,
+	11089409, 11327213, 11493256, 11916416, 770016060, 13842585, 13899332,
 }
 
 func TestFixedCounterexamples(t *testing.T) {

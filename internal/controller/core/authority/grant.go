@@ -90,7 +90,7 @@ func (c *Charger) Offer(limitAmps unit.Amps, heldUntil unit.Instant, isMetered b
 	steps := append(append(buffer[:0], c.usable.Steps...), ledger.NewStep(ledger.ReadingsEnd, shareAmps))
 	for _, h := range c.authority.horizons {
 		if h.isCovered[c.index] {
-			steps = append(steps, ledger.NewStep(h.From, h.Targets[c.index]))
+			steps = append(steps, ledger.NewStep(h.From, min(h.Targets[c.index], c.getAllowedAmps(&h, h.From))))
 		}
 	}
 	for index, step := range steps {

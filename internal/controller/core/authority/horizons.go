@@ -90,8 +90,8 @@ func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
 // a later and higher cap stays secured while the horizon's is not.
 func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	at.Nominal = max(at.Nominal, h.at.Nominal)
-	// Once the depot's last reading is dropped, the ceilings for after the readings are the ones to keep.
-	at.IsAfterReadings = at.IsAfterReadings || c.authority.horizons[0].From != ledger.ReadingsEnd
+	// Once a reading is stale or dropped, only the ceilings for after the readings are known to fit together.
+	at.IsAfterReadings = at.IsAfterReadings || c.authority.readings.staleSums != nil || c.authority.horizons[0].From != ledger.ReadingsEnd
 	keptAmps := c.usable.GetAmpsAt(at, unit.DistantPast)
 	if h.From == ledger.ReadingsEnd && c.share != shareStored {
 		keptAmps = min(keptAmps, c.getKnownShare())

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -50,6 +51,21 @@ func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant) {
 			a.readings.staleSums[counter] += amps
 		}
 	}
+}
+
+// FitsBaseLoad reports whether the chargers are within the present and the near caps beside the policy's base load.
+func (a *Authority) FitsBaseLoad() bool {
+	for counter, capAmps := range a.policy.Caps {
+		if a.ledger.GetBound(int32(counter)) > capAmps {
+			return false
+		}
+		for _, h := range a.horizons {
+			if h.IsNear && h.sums[counter] > policy.SubtractBaseLoad(h.Caps[counter], a.policy.BaseLoad.Get(int32(counter))) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // GetStaleSum returns the exposure on a counter that may outlast a stale reading, or 0 without such a reading.

@@ -44,14 +44,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	if m.readings.IsEmpty() {
 		return false
 	}
-	progress := m.readings.Advance(now, r.clock, sync.OnceValue(func() bool {
-		for counter, capAmps := range r.policy.Caps {
-			if r.ledger.GetBound(int32(counter)) > capAmps {
-				return false
-			}
-		}
-		return true
-	}))
+	progress := m.readings.Advance(now, r.clock, sync.OnceValue(r.authority.FitsBaseLoad))
 	if m.hasNewReading || progress.HasChanged || progress.HasExpired {
 		r.applyBaseLoad(now)
 	}
