@@ -54,3 +54,17 @@ func TestOwnerDeletesStaleReading(t *testing.T) {
 	require.Empty(t, f.takeSnapshot().Depots[0].Readings)
 	require.Equal(t, "maximum", f.owner.Snapshot(f.now).Report("").Circuits[0].BaseLoad.Source)
 }
+
+func TestReadingIsAboveMaxOnlyAboveTheMaximumThatStatusShows(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 64)
+	f.depot.Circuits = append(f.depot.Circuits, &wire.Circuit{Id: "panel", Parent: "main", RatingAmps: 64, MaxBaseLoadAmps: 20})
+	f.addCharger("a")
+	f.takeOver()
+	for _, amps := range []int32{20, 21} {
+		f.saveReading("main", amps, amps, amps)
+		f.run(100 * time.Millisecond)
+		report := f.owner.Snapshot(f.now).Report("").Circuits[0].BaseLoad
+		require.EqualValues(t, 20, report.MaxAmps)
+		require.Equal(t, amps > 20, report.IsAboveMax)
+	}
+}

@@ -69,7 +69,7 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 	}
 	for circuit := range r.layout.Circuits {
 		countIf(&summary.OverCapCount, slices.ContainsFunc(slices.Collect(r.layout.IterateCounters(circuit)), isOverCap))
-		countIf(&summary.StaleHighReadingCount, r.readings.IsAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
+		countIf(&summary.StaleHighReadingCount, r.isReadingAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
 	}
 	for index := range r.chargers {
 		progress := r.chargers[index].progress
@@ -139,10 +139,16 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 	return result
 }
 
+// isReadingAboveMax goes by the maximum that status shows, which includes those of the circuit's children.
+func (v *depotView) isReadingAboveMax(circuit int) bool {
+	reading := v.readings.Find(circuit)
+	return reading != nil && unit.Amps(slices.Max(reading.Amps)) > v.layout.GetHighestPhase(v.layout.MaxBaseLoad, circuit)
+}
+
 // reportBaseLoad returns nil for a circuit with neither a base load nor a meter.
 func (s *Snapshot) reportBaseLoad(circuit int) *wire.BaseLoadReport {
 	phases, reading := s.layout.GetPhases(s.policy.BaseLoad, circuit), s.readings.Find(circuit)
-	report := &wire.BaseLoadReport{MaxAmps: int32(s.layout.GetHighestPhase(s.layout.MaxBaseLoad, circuit)), Source: "maximum", IsAboveMax: s.readings.IsAboveMax(circuit)}
+	report := &wire.BaseLoadReport{MaxAmps: int32(s.layout.GetHighestPhase(s.layout.MaxBaseLoad, circuit)), Source: "maximum", IsAboveMax: s.isReadingAboveMax(circuit)}
 	if reading == nil && report.MaxAmps == 0 && slices.Max(phases) == 0 {
 		return nil
 	}
