@@ -10,7 +10,7 @@ import (
 // checkBlockers rejects a report that would send an electrician to a charger that answers.
 func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 	for _, blocker := range report.Blockers {
-		if blocker.Reason != "unreachable" || !o.isCurrent(depot) || o.now-depot.editedAt < o.getMaxInputAge() {
+		if blocker.Reason != "unreachable" || !o.isCurrent(depot) {
 			continue
 		}
 		for _, d := range o.listAllDevices() {
@@ -18,9 +18,7 @@ func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 			if d.logic == nil { // A new connection takes many round trips to set up.
 				start -= maxLease
 			}
-			// Under a pending safety cap, one late answer is enough.
-			mayBeLate := o.maxRoundTrip > maxPromptResponse && o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, start)
-			if d.slot.id == blocker.ChargerId && !mayBeLate && !seen.hadState(start, func(s *deviceState) bool { return !s.isActive || !s.isReachable }) && len(seen.listTakeovers(start)) == 0 {
+			if d.slot.id == blocker.ChargerId && !seen.hadState(start, func(s *deviceState) bool { return !s.isActive || !s.isReachable }) && len(seen.listTakeovers(start)) == 0 {
 				o.reportViolation(PropertyStatus, "%v is reported as unreachable, although it answers", d)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -72,6 +73,8 @@ type Progress struct {
 	// usualAnswerTime is the shorter of the last two, because a single one may include an outage.
 	usualAnswerTime time.Duration
 	heardAt         unit.Instant
+	// repliedAt is the arrival of the latest Status that followed another too soon to be a periodic one.
+	repliedAt unit.Instant
 	outstanding
 }
 
@@ -98,7 +101,7 @@ type outstanding struct {
 
 func newProgress(depot *Depot, now unit.Instant, index int, charger *authority.Charger) Progress {
 	stored := charger.GetGoal()
-	p := Progress{Index: index, Authority: charger, state: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now}
+	p := Progress{Index: index, Authority: charger, state: Silent, Demand: stored.Demand, GrantedAmps: stored.TargetAmps, depot: depot, heardAt: now, repliedAt: unit.DistantPast}
 	p.stopAwaiting()
 	if stored.IsResponsive {
 		// The charger keeps its share while it has time to reach this owner, so a takeover changes no target.
@@ -139,6 +142,17 @@ func (p *Progress) IsSlow() bool {
 // IsAwaiting reports whether a frame is unanswered.
 func (p *Progress) IsAwaiting() bool {
 	return p.awaitedSince != unit.DistantFuture
+}
+
+// IsUnreachable reports whether the charger is disconnected or answers nothing. Silent does not imply that.
+// A safety cap makes a charger Silent after one late answer, and one whose grants expire before
+// it can apply them stays Silent although it answers each.
+func (p *Progress) IsUnreachable(now unit.Instant) bool {
+	if !p.IsConnected || p.GetState() != Silent || !p.IsAwaiting() {
+		return !p.IsConnected
+	}
+	since := max(p.awaitedSince, p.repliedAt.Add(maxResendDelay))
+	return now.Sub(since) >= max(p.depot.Config.AcknowledgementTimeout, 2*p.answerTime)
 }
 
 // HandleDetach records the end of a connection. It releases nothing (S4).
@@ -190,6 +204,9 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 
 // recordStatus records a sign of life.
 func (p *Progress) recordStatus(now unit.Instant) {
+	if now.Sub(p.heardAt) < charger.StatusPeriod*3/4 && p.state == Silent {
+		p.repliedAt = now
+	}
 	p.heardAt, p.repeatedAt, p.IsGatewaySilent = now, unit.DistantFuture, false
 }
 

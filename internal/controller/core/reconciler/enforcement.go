@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -94,12 +93,14 @@ func (r *Reconciler) getExcessAmps(index int) unit.Amps {
 }
 
 // getBlockerReason returns the wire.Blocker.Reason of a charger whose exposure is above its target.
-func (r *Reconciler) getBlockerReason(index int) string {
+func (r *Reconciler) getBlockerReason(now unit.Instant, index int) string {
 	c := &r.chargers[index]
 	switch {
-	case !c.progress.IsConnected || c.progress.GetState() == delivery.Silent && c.progress.IsAwaiting() && !c.progress.IsRefusing && !c.progress.Authority.IsOverdrawing():
+	case c.progress.IsConnected && (c.progress.IsRefusing || c.progress.Authority.IsOverdrawing()):
+		return "uncontrolled"
+	case c.progress.IsUnreachable(now):
 		return "unreachable"
-	case c.condition == silent:
+	case c.progress.IsUncontrolled || c.condition == silent && !c.progress.IsAwaiting():
 		return "uncontrolled"
 	case r.layout.Chargers[index].Settle > 0 && r.ledger.GetAccount(index).GetStandingLimit() <= r.targets[index]:
 		return "settling"

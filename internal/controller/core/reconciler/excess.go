@@ -259,7 +259,7 @@ func (r *Reconciler) nameChargers(e *openExcess) {
 		if e.current.circuit == layout.NoCircuit {
 			excessAmps = exposureAmps - e.current.capAmps
 		}
-		if reason := r.getBlockerReason(index); excessAmps > 0 {
+		if reason := r.getBlockerReason(r.clock.GetConfirmedAt(), index); excessAmps > 0 {
 			named = append(named, &wire.ExcessCharger{
 				Id: r.layout.Chargers[index].ID, ExposureAmps: int32(exposureAmps), ExcessAmps: int32(excessAmps), Reason: reason, IsUnreachable: reason == "unreachable",
 			})

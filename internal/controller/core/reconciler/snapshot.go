@@ -83,7 +83,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 			ruleVersion:       progress.RuleVersion,
 			holdRemaining:     max(account.GetHoldEnd(account.GetFallbackExposure()).Sub(now), 0),
 			description:       r.describeCharger(index),
-			blockerReason:     r.getBlockerReason(index),
+			blockerReason:     r.getBlockerReason(now, index),
 			isResponsive:      progress.GetState() != delivery.Silent,
 			isConnected:       progress.IsConnected,
 			isFenced:          progress.Authority.IsFenced(),
