@@ -54,6 +54,22 @@ whose circuit was removed reads `enforced`. An owner whose monotonic clock stand
 confirmation early. A meter that makes a cap exceeded for moments fills its tier's log of brief excesses.
 The [account of exposure](exposure-account.md) later replaced the dating, and keeps recent peaks for a rule that arrives late.
 
+## Loads that rise without a grant
+
+The simulation at first excused three things: a total's excess of under a second, a metered one at a takeover, and 2 s of each metered interval. It also
+compared no amounts for totals. Without those exemptions 31 of 40,000 schedules failed, and two of a million had failed even with them. The traced ones shared one cause:
+a rise was added to the loads at the time when it was *learned*, and not at the time when it happened.
+
+| What happened | What the history said | Now |
+|---|---|---|
+| A stream stalled for 3.5 s with a high reading in it, and a charger's cut was confirmed meanwhile | `enforced` | A new reading raises the ledger's peaks since the last checked confirmation. So does one that is replaced before a step. |
+| One depot's cut reached the store before the division that followed another's rise | 28 A of excess instead of 30 A | The store keeps what each depot held between its last 16 divisions. |
+| The report of a rise was lost for 6 s, and the total was edited meanwhile | `enforced` for the old version | The rise travels in the cap report, which outlasts edits and deletions. What the store cannot sum is a gap. |
+| A new total's first excess was extended back over the gap before the depots' first reports | 7 A instead of 12 A | A total's gaps take precedence over its excesses. |
+
+Two simpler designs were rejected on paper. One peak for each budget counts current twice while it moves between depots, so a total that held would read
+`exceeded`. A rise without `added_amps` does the same, because its peak may be from before the depot's cut.
+
 ## Shortfalls
 
 Deltas for each charger would cost the store thousands of lookups a second. Owners instead send the epoch's

@@ -21,7 +21,7 @@ var gapCauses = map[wire.CapGap_Cause]struct{ name, detail string }{
 	wire.CapGap_CAUSE_UNREPORTED:         {"unreported", "The depot's controller has not reported on this time yet."},
 	wire.CapGap_CAUSE_DISPLACED:          {"displaced", "More rules were exceeded at once than a controller reports."},
 	wire.CapGap_CAUSE_RESTORED:           {"restored", "The store was restored from a state before this time."},
-	wire.CapGap_CAUSE_UNCONFIRMED_LIMITS: {"unconfirmed_limits", "Only upper bounds of the chargers' limits were known, and those were above the cap."},
+	wire.CapGap_CAUSE_UNCONFIRMED_LIMITS: {"unconfirmed_limits", "The chargers' limits were not confirmed, and what was known of them did not show that the cap held."},
 	wire.CapGap_CAUSE_NOT_RECORDED:       {"not_recorded", "The cluster kept no history before its upgrade."},
 }
 

@@ -61,29 +61,19 @@ func (o *oracle) checkHistory() {
 // checkExcessIsRecorded requires a gap, or an excess that is no smaller, for all of e. For a total, the
 // gap may be in any depot, since the cause of the excess may be there. intervals is ordered by start.
 func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interval) {
-	// One depot's report of a rise can reach the store after another's report of a later decrease,
-	// and a reading can be replaced before a new owner has received its assignment.
-	isAtTakeover := func(d *device) bool {
-		return slices.ContainsFunc(d.observation.listTakeovers(e.start-time.Second), func(at time.Duration) bool { return at <= e.end })
-	}
-	if e.end-e.start < caphistory.MinLastingExcess && (e.rule.IsTotal() || o.HasMeters && slices.ContainsFunc(o.devices, isAtTakeover)) {
-		return
-	}
 	// The store's clock is rounded to microseconds.
 	coveredUntil, end := e.start+time.Microsecond, min(e.end-time.Microsecond, o.now-maxReportAge)
 	for _, interval := range intervals {
 		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && (interval.DepotID == e.depotID || e.rule.IsTotal() && interval.Gap != nil)
-		isSufficient := interval.Gap != nil || interval.Excess.GetExcessAmps() >= e.amps || interval.Excess.GetTotal() != nil
+		isSufficient := interval.Gap != nil || getRecordedAmps(interval.Excess) >= e.amps
 		// For a rule that changes often, the state briefly_exceeded stands for all excesses under a second.
+		// It has no amount for a total.
 		switch intervalEnd := o.store.getTime(interval.End); {
 		case !isOfRule || o.store.getTime(interval.Start) > coveredUntil:
 		case isSufficient:
 			coveredUntil = max(coveredUntil, intervalEnd)
-		case interval.Period.GetBriefExcessCount() > 0:
+		case interval.Period.GetBriefExcessCount() > 0 && (e.rule.IsTotal() || interval.Period.BriefExcessAmps >= e.amps):
 			coveredUntil = max(coveredUntil, min(intervalEnd, coveredUntil+caphistory.MinLastingExcess))
-		case o.HasMeters && (interval.Excess != nil || e.end-e.start > caphistory.MinLastingExcess):
-			// An owner counts a reading from its receipt, and drops it only at a confirmation.
-			coveredUntil = max(coveredUntil, min(intervalEnd, coveredUntil+caphistory.HeartbeatPeriod))
 		}
 	}
 	if o.statistics.RecordedExcessCount++; coveredUntil < end {
@@ -92,14 +82,23 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 	}
 }
 
+// getRecordedAmps accepts a nil record. It rounds watts up, because getTotalAmps rounds the cap down.
+func getRecordedAmps(record *wire.CapExcess) int32 {
+	switch total := record.GetTotal(); {
+	case total == nil:
+		return record.GetExcessAmps()
+	case total.IsInWatts:
+		return int32((total.Excess + wattsPerAmp - 1) / wattsPerAmp)
+	default:
+		return int32(total.Excess)
+	}
+}
+
 // checkExcessHasEvidence rejects a recorded excess that no limits of that time add up to. The
 // ceilings that an owner has stored count as limits, and those that a restore assumes do not.
 func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 	// An excess has one amount, its peak, even if the timeline shows it in several intervals.
 	start, end := o.store.getTime(interval.Excess.Start), o.store.getTime(cmp.Or(interval.Excess.End, o.store.readWallClock()))+caphistory.HeartbeatPeriod
-	if o.HasOverdraw && slices.ContainsFunc(interval.Excess.Chargers, func(c *wire.ExcessCharger) bool { return c.Reason == "uncontrolled" }) {
-		return // Its limits are no bound.
-	}
 	var boundAmps int32
 	for _, circuits := range o.computeHighestBaseLoad(0) {
 		boundAmps = max(boundAmps, slices.Max(circuits[0][:]))
@@ -112,7 +111,7 @@ func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 			if state := &entry.value; entry.since <= end {
 				highestAmps = max(highestAmps, state.exposureAmps, state.fallbackCeilingAmps)
 				// An edit cannot lower what such a charger counts for, and a restore ends the trust in an OCPP charger.
-				if state.uncontrolledAmps > 0 || d.logic == nil && len(o.restoreTimes) > 0 {
+				if state.uncontrolledAmps > 0 || d.slot.hasOverdrawn || d.logic == nil && len(o.restoreTimes) > 0 {
 					highestAmps = max(highestAmps, d.getHardwareMaxAmps())
 				}
 				if !isRestored || state.limitCeilingAmps < d.slot.maxAmps || entry.since < o.restoreTimes[0] {

@@ -159,7 +159,7 @@ func (x CapGap_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CapGap_Cause.Descriptor instead.
 func (CapGap_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7, 0}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // CapReport is an owner's account of a depot. It repeats what no committed write has carried.
@@ -178,6 +178,7 @@ type CapReport struct {
 	Nights []*NightTotals `protobuf:"bytes,6,rep,name=nights,proto3" json:"nights,omitempty"`
 	// Why the owner's observation was interrupted before observed_from.
 	GapCause      CapGap_Cause `protobuf:"varint,7,opt,name=gap_cause,json=gapCause,proto3,enum=ampgrant.wire.v1.CapGap_Cause" json:"gap_cause,omitempty"`
+	LoadRise      *LoadRise    `protobuf:"bytes,8,opt,name=load_rise,json=loadRise,proto3" json:"load_rise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +262,96 @@ func (x *CapReport) GetGapCause() CapGap_Cause {
 	return CapGap_CAUSE_UNSPECIFIED
 }
 
+func (x *CapReport) GetLoadRise() *LoadRise {
+	if x != nil {
+		return x.LoadRise
+	}
+	return nil
+}
+
+// LoadRise says that a depot may have held more than its budget reports stated, because
+// its base load rose or a charger was no longer trusted.
+type LoadRise struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rules of the depot's budgets at that time.
+	TotalIds []string `protobuf:"bytes,1,rep,name=total_ids,json=totalIds,proto3" json:"total_ids,omitempty"`
+	// A time before the rise.
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// The highest load since start.
+	PeakAmps int32 `protobuf:"varint,3,opt,name=peak_amps,json=peakAmps,proto3" json:"peak_amps,omitempty"`
+	// The most by which the load was above the budget report of its time.
+	AddedAmps int32 `protobuf:"varint,4,opt,name=added_amps,json=addedAmps,proto3" json:"added_amps,omitempty"`
+	// As in a CapExcess.
+	IsEstimate    bool `protobuf:"varint,5,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRise) Reset() {
+	*x = LoadRise{}
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRise) ProtoMessage() {}
+
+func (x *LoadRise) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRise.ProtoReflect.Descriptor instead.
+func (*LoadRise) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LoadRise) GetTotalIds() []string {
+	if x != nil {
+		return x.TotalIds
+	}
+	return nil
+}
+
+func (x *LoadRise) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *LoadRise) GetPeakAmps() int32 {
+	if x != nil {
+		return x.PeakAmps
+	}
+	return 0
+}
+
+func (x *LoadRise) GetAddedAmps() int32 {
+	if x != nil {
+		return x.AddedAmps
+	}
+	return 0
+}
+
+func (x *LoadRise) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
 // CapExcess is an interval in which a depot's exposure was above a rule's cap.
 type CapExcess struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -299,7 +390,7 @@ type CapExcess struct {
 
 func (x *CapExcess) Reset() {
 	*x = CapExcess{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +402,7 @@ func (x *CapExcess) String() string {
 func (*CapExcess) ProtoMessage() {}
 
 func (x *CapExcess) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[1]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +415,7 @@ func (x *CapExcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapExcess.ProtoReflect.Descriptor instead.
 func (*CapExcess) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{1}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CapExcess) GetRuleId() string {
@@ -466,7 +557,7 @@ type TotalExcess struct {
 
 func (x *TotalExcess) Reset() {
 	*x = TotalExcess{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +569,7 @@ func (x *TotalExcess) String() string {
 func (*TotalExcess) ProtoMessage() {}
 
 func (x *TotalExcess) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +582,7 @@ func (x *TotalExcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalExcess.ProtoReflect.Descriptor instead.
 func (*TotalExcess) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TotalExcess) GetIsInWatts() bool {
@@ -533,7 +624,7 @@ type ExcessDepot struct {
 
 func (x *ExcessDepot) Reset() {
 	*x = ExcessDepot{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +636,7 @@ func (x *ExcessDepot) String() string {
 func (*ExcessDepot) ProtoMessage() {}
 
 func (x *ExcessDepot) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +649,7 @@ func (x *ExcessDepot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcessDepot.ProtoReflect.Descriptor instead.
 func (*ExcessDepot) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExcessDepot) GetId() string {
@@ -596,7 +687,7 @@ type ExcessCharger struct {
 
 func (x *ExcessCharger) Reset() {
 	*x = ExcessCharger{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +699,7 @@ func (x *ExcessCharger) String() string {
 func (*ExcessCharger) ProtoMessage() {}
 
 func (x *ExcessCharger) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +712,7 @@ func (x *ExcessCharger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcessCharger.ProtoReflect.Descriptor instead.
 func (*ExcessCharger) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExcessCharger) GetId() string {
@@ -685,7 +776,7 @@ type CapPeriod struct {
 
 func (x *CapPeriod) Reset() {
 	*x = CapPeriod{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +788,7 @@ func (x *CapPeriod) String() string {
 func (*CapPeriod) ProtoMessage() {}
 
 func (x *CapPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +801,7 @@ func (x *CapPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPeriod.ProtoReflect.Descriptor instead.
 func (*CapPeriod) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CapPeriod) GetRule() *Rule {
@@ -814,7 +905,7 @@ type OpenCapPeriod struct {
 
 func (x *OpenCapPeriod) Reset() {
 	*x = OpenCapPeriod{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +917,7 @@ func (x *OpenCapPeriod) String() string {
 func (*OpenCapPeriod) ProtoMessage() {}
 
 func (x *OpenCapPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +930,7 @@ func (x *OpenCapPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCapPeriod.ProtoReflect.Descriptor instead.
 func (*OpenCapPeriod) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenCapPeriod) GetRuleId() string {
@@ -893,7 +984,7 @@ type CapGap struct {
 
 func (x *CapGap) Reset() {
 	*x = CapGap{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +996,7 @@ func (x *CapGap) String() string {
 func (*CapGap) ProtoMessage() {}
 
 func (x *CapGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1009,7 @@ func (x *CapGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapGap.ProtoReflect.Descriptor instead.
 func (*CapGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CapGap) GetCause() CapGap_Cause {
@@ -970,7 +1061,7 @@ type DepotSpan struct {
 
 func (x *DepotSpan) Reset() {
 	*x = DepotSpan{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1073,7 @@ func (x *DepotSpan) String() string {
 func (*DepotSpan) ProtoMessage() {}
 
 func (x *DepotSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1086,7 @@ func (x *DepotSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotSpan.ProtoReflect.Descriptor instead.
 func (*DepotSpan) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DepotSpan) GetStart() int64 {
@@ -1045,7 +1136,7 @@ type CapRecord struct {
 
 func (x *CapRecord) Reset() {
 	*x = CapRecord{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1148,7 @@ func (x *CapRecord) String() string {
 func (*CapRecord) ProtoMessage() {}
 
 func (x *CapRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1161,7 @@ func (x *CapRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapRecord.ProtoReflect.Descriptor instead.
 func (*CapRecord) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CapRecord) GetDepotId() string {
@@ -1145,7 +1236,7 @@ type NightTotals struct {
 
 func (x *NightTotals) Reset() {
 	*x = NightTotals{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1248,7 @@ func (x *NightTotals) String() string {
 func (*NightTotals) ProtoMessage() {}
 
 func (x *NightTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1261,7 @@ func (x *NightTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NightTotals.ProtoReflect.Descriptor instead.
 func (*NightTotals) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NightTotals) GetDate() string {
@@ -1212,7 +1303,7 @@ type ShortfallList struct {
 
 func (x *ShortfallList) Reset() {
 	*x = ShortfallList{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1315,7 @@ func (x *ShortfallList) String() string {
 func (*ShortfallList) ProtoMessage() {}
 
 func (x *ShortfallList) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1328,7 @@ func (x *ShortfallList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallList.ProtoReflect.Descriptor instead.
 func (*ShortfallList) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShortfallList) GetChargers() []*Shortfall {
@@ -1266,7 +1357,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1369,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1382,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shortfall) GetChargerId() string {
@@ -1329,7 +1420,7 @@ type StoredCapHistory struct {
 
 func (x *StoredCapHistory) Reset() {
 	*x = StoredCapHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1432,7 @@ func (x *StoredCapHistory) String() string {
 func (*StoredCapHistory) ProtoMessage() {}
 
 func (x *StoredCapHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1445,7 @@ func (x *StoredCapHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCapHistory.ProtoReflect.Descriptor instead.
 func (*StoredCapHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredCapHistory) GetStartedAt() int64 {
@@ -1391,7 +1482,7 @@ type StoredDepotHistory struct {
 
 func (x *StoredDepotHistory) Reset() {
 	*x = StoredDepotHistory{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1494,7 @@ func (x *StoredDepotHistory) String() string {
 func (*StoredDepotHistory) ProtoMessage() {}
 
 func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1507,7 @@ func (x *StoredDepotHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDepotHistory.ProtoReflect.Descriptor instead.
 func (*StoredDepotHistory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredDepotHistory) GetDepotId() string {
@@ -1460,7 +1551,7 @@ type CapHistoryFilter struct {
 
 func (x *CapHistoryFilter) Reset() {
 	*x = CapHistoryFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1563,7 @@ func (x *CapHistoryFilter) String() string {
 func (*CapHistoryFilter) ProtoMessage() {}
 
 func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1576,7 @@ func (x *CapHistoryFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryFilter.ProtoReflect.Descriptor instead.
 func (*CapHistoryFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CapHistoryFilter) GetRuleId() string {
@@ -1527,7 +1618,7 @@ type CapHistoryResult struct {
 
 func (x *CapHistoryResult) Reset() {
 	*x = CapHistoryResult{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1630,7 @@ func (x *CapHistoryResult) String() string {
 func (*CapHistoryResult) ProtoMessage() {}
 
 func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1643,7 @@ func (x *CapHistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapHistoryResult.ProtoReflect.Descriptor instead.
 func (*CapHistoryResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CapHistoryResult) GetRecords() [][]byte {
@@ -1572,7 +1663,7 @@ type ShortfallFilter struct {
 
 func (x *ShortfallFilter) Reset() {
 	*x = ShortfallFilter{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1675,7 @@ func (x *ShortfallFilter) String() string {
 func (*ShortfallFilter) ProtoMessage() {}
 
 func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1688,7 @@ func (x *ShortfallFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortfallFilter.ProtoReflect.Descriptor instead.
 func (*ShortfallFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShortfallFilter) GetDepotId() string {
@@ -1618,7 +1709,7 @@ type DepotShortfalls struct {
 
 func (x *DepotShortfalls) Reset() {
 	*x = DepotShortfalls{}
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1721,7 @@ func (x *DepotShortfalls) String() string {
 func (*DepotShortfalls) ProtoMessage() {}
 
 func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_cap_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1734,7 @@ func (x *DepotShortfalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotShortfalls.ProtoReflect.Descriptor instead.
 func (*DepotShortfalls) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DepotShortfalls) GetDepotId() string {
@@ -1671,7 +1762,7 @@ var File_ampgrant_wire_v1_cap_history_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\n" +
-	"\"ampgrant/wire/v1/cap_history.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xf2\x02\n" +
+	"\"ampgrant/wire/v1/cap_history.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/model.proto\"\xab\x03\n" +
 	"\tCapReport\x12#\n" +
 	"\robserved_from\x18\x01 \x01(\x03R\fobservedFrom\x12%\n" +
 	"\x0eobserved_until\x18\x02 \x01(\x03R\robservedUntil\x12@\n" +
@@ -1680,7 +1771,16 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vended_count\x18\x05 \x01(\x04R\n" +
 	"endedCount\x125\n" +
 	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\x12;\n" +
-	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\"\xaa\x05\n" +
+	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\x127\n" +
+	"\tload_rise\x18\b \x01(\v2\x1a.ampgrant.wire.v1.LoadRiseR\bloadRise\"\x9a\x01\n" +
+	"\bLoadRise\x12\x1b\n" +
+	"\ttotal_ids\x18\x01 \x03(\tR\btotalIds\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1b\n" +
+	"\tpeak_amps\x18\x03 \x01(\x05R\bpeakAmps\x12\x1d\n" +
+	"\n" +
+	"added_amps\x18\x04 \x01(\x05R\taddedAmps\x12\x1f\n" +
+	"\vis_estimate\x18\x05 \x01(\bR\n" +
+	"isEstimate\"\xaa\x05\n" +
 	"\tCapExcess\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -1841,63 +1941,65 @@ func file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_cap_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ampgrant_wire_v1_cap_history_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ampgrant_wire_v1_cap_history_proto_goTypes = []any{
 	(CapRecordClass)(0),        // 0: ampgrant.wire.v1.CapRecordClass
 	(CapGap_Cause)(0),          // 1: ampgrant.wire.v1.CapGap.Cause
 	(*CapReport)(nil),          // 2: ampgrant.wire.v1.CapReport
-	(*CapExcess)(nil),          // 3: ampgrant.wire.v1.CapExcess
-	(*TotalExcess)(nil),        // 4: ampgrant.wire.v1.TotalExcess
-	(*ExcessDepot)(nil),        // 5: ampgrant.wire.v1.ExcessDepot
-	(*ExcessCharger)(nil),      // 6: ampgrant.wire.v1.ExcessCharger
-	(*CapPeriod)(nil),          // 7: ampgrant.wire.v1.CapPeriod
-	(*OpenCapPeriod)(nil),      // 8: ampgrant.wire.v1.OpenCapPeriod
-	(*CapGap)(nil),             // 9: ampgrant.wire.v1.CapGap
-	(*DepotSpan)(nil),          // 10: ampgrant.wire.v1.DepotSpan
-	(*CapRecord)(nil),          // 11: ampgrant.wire.v1.CapRecord
-	(*NightTotals)(nil),        // 12: ampgrant.wire.v1.NightTotals
-	(*ShortfallList)(nil),      // 13: ampgrant.wire.v1.ShortfallList
-	(*Shortfall)(nil),          // 14: ampgrant.wire.v1.Shortfall
-	(*StoredCapHistory)(nil),   // 15: ampgrant.wire.v1.StoredCapHistory
-	(*StoredDepotHistory)(nil), // 16: ampgrant.wire.v1.StoredDepotHistory
-	(*CapHistoryFilter)(nil),   // 17: ampgrant.wire.v1.CapHistoryFilter
-	(*CapHistoryResult)(nil),   // 18: ampgrant.wire.v1.CapHistoryResult
-	(*ShortfallFilter)(nil),    // 19: ampgrant.wire.v1.ShortfallFilter
-	(*DepotShortfalls)(nil),    // 20: ampgrant.wire.v1.DepotShortfalls
-	nil,                        // 21: ampgrant.wire.v1.DepotSpan.LabelsEntry
-	(*Rule)(nil),               // 22: ampgrant.wire.v1.Rule
+	(*LoadRise)(nil),           // 3: ampgrant.wire.v1.LoadRise
+	(*CapExcess)(nil),          // 4: ampgrant.wire.v1.CapExcess
+	(*TotalExcess)(nil),        // 5: ampgrant.wire.v1.TotalExcess
+	(*ExcessDepot)(nil),        // 6: ampgrant.wire.v1.ExcessDepot
+	(*ExcessCharger)(nil),      // 7: ampgrant.wire.v1.ExcessCharger
+	(*CapPeriod)(nil),          // 8: ampgrant.wire.v1.CapPeriod
+	(*OpenCapPeriod)(nil),      // 9: ampgrant.wire.v1.OpenCapPeriod
+	(*CapGap)(nil),             // 10: ampgrant.wire.v1.CapGap
+	(*DepotSpan)(nil),          // 11: ampgrant.wire.v1.DepotSpan
+	(*CapRecord)(nil),          // 12: ampgrant.wire.v1.CapRecord
+	(*NightTotals)(nil),        // 13: ampgrant.wire.v1.NightTotals
+	(*ShortfallList)(nil),      // 14: ampgrant.wire.v1.ShortfallList
+	(*Shortfall)(nil),          // 15: ampgrant.wire.v1.Shortfall
+	(*StoredCapHistory)(nil),   // 16: ampgrant.wire.v1.StoredCapHistory
+	(*StoredDepotHistory)(nil), // 17: ampgrant.wire.v1.StoredDepotHistory
+	(*CapHistoryFilter)(nil),   // 18: ampgrant.wire.v1.CapHistoryFilter
+	(*CapHistoryResult)(nil),   // 19: ampgrant.wire.v1.CapHistoryResult
+	(*ShortfallFilter)(nil),    // 20: ampgrant.wire.v1.ShortfallFilter
+	(*DepotShortfalls)(nil),    // 21: ampgrant.wire.v1.DepotShortfalls
+	nil,                        // 22: ampgrant.wire.v1.DepotSpan.LabelsEntry
+	(*Rule)(nil),               // 23: ampgrant.wire.v1.Rule
 }
 var file_ampgrant_wire_v1_cap_history_proto_depIdxs = []int32{
-	3,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
-	3,  // 1: ampgrant.wire.v1.CapReport.ended_excesses:type_name -> ampgrant.wire.v1.CapExcess
-	12, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
+	4,  // 0: ampgrant.wire.v1.CapReport.open_excesses:type_name -> ampgrant.wire.v1.CapExcess
+	4,  // 1: ampgrant.wire.v1.CapReport.ended_excesses:type_name -> ampgrant.wire.v1.CapExcess
+	13, // 2: ampgrant.wire.v1.CapReport.nights:type_name -> ampgrant.wire.v1.NightTotals
 	1,  // 3: ampgrant.wire.v1.CapReport.gap_cause:type_name -> ampgrant.wire.v1.CapGap.Cause
-	6,  // 4: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
-	4,  // 5: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
-	5,  // 6: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
-	22, // 7: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
-	7,  // 8: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
-	7,  // 9: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
-	3,  // 10: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
-	1,  // 11: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
-	0,  // 12: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
-	21, // 13: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
-	7,  // 14: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
-	3,  // 15: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
-	9,  // 16: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
-	10, // 17: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
-	0,  // 18: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
-	14, // 19: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
-	9,  // 20: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
-	16, // 21: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
-	10, // 22: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
-	2,  // 23: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
-	12, // 24: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 4: ampgrant.wire.v1.CapReport.load_rise:type_name -> ampgrant.wire.v1.LoadRise
+	7,  // 5: ampgrant.wire.v1.CapExcess.chargers:type_name -> ampgrant.wire.v1.ExcessCharger
+	5,  // 6: ampgrant.wire.v1.CapExcess.total:type_name -> ampgrant.wire.v1.TotalExcess
+	6,  // 7: ampgrant.wire.v1.TotalExcess.depots:type_name -> ampgrant.wire.v1.ExcessDepot
+	23, // 8: ampgrant.wire.v1.CapPeriod.rule:type_name -> ampgrant.wire.v1.Rule
+	8,  // 9: ampgrant.wire.v1.OpenCapPeriod.current:type_name -> ampgrant.wire.v1.CapPeriod
+	8,  // 10: ampgrant.wire.v1.OpenCapPeriod.run:type_name -> ampgrant.wire.v1.CapPeriod
+	4,  // 11: ampgrant.wire.v1.OpenCapPeriod.total_excess:type_name -> ampgrant.wire.v1.CapExcess
+	1,  // 12: ampgrant.wire.v1.CapGap.cause:type_name -> ampgrant.wire.v1.CapGap.Cause
+	0,  // 13: ampgrant.wire.v1.CapGap.displaced_class:type_name -> ampgrant.wire.v1.CapRecordClass
+	22, // 14: ampgrant.wire.v1.DepotSpan.labels:type_name -> ampgrant.wire.v1.DepotSpan.LabelsEntry
+	8,  // 15: ampgrant.wire.v1.CapRecord.period:type_name -> ampgrant.wire.v1.CapPeriod
+	4,  // 16: ampgrant.wire.v1.CapRecord.excess:type_name -> ampgrant.wire.v1.CapExcess
+	10, // 17: ampgrant.wire.v1.CapRecord.gap:type_name -> ampgrant.wire.v1.CapGap
+	11, // 18: ampgrant.wire.v1.CapRecord.span:type_name -> ampgrant.wire.v1.DepotSpan
+	0,  // 19: ampgrant.wire.v1.CapRecord.class:type_name -> ampgrant.wire.v1.CapRecordClass
+	15, // 20: ampgrant.wire.v1.ShortfallList.chargers:type_name -> ampgrant.wire.v1.Shortfall
+	10, // 21: ampgrant.wire.v1.StoredCapHistory.displaced:type_name -> ampgrant.wire.v1.CapGap
+	17, // 22: ampgrant.wire.v1.StoredCapHistory.depots:type_name -> ampgrant.wire.v1.StoredDepotHistory
+	11, // 23: ampgrant.wire.v1.StoredDepotHistory.span:type_name -> ampgrant.wire.v1.DepotSpan
+	2,  // 24: ampgrant.wire.v1.StoredDepotHistory.report:type_name -> ampgrant.wire.v1.CapReport
+	13, // 25: ampgrant.wire.v1.DepotShortfalls.nights:type_name -> ampgrant.wire.v1.NightTotals
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_cap_history_proto_init() }
@@ -1906,15 +2008,15 @@ func file_ampgrant_wire_v1_cap_history_proto_init() {
 		return
 	}
 	file_ampgrant_wire_v1_model_proto_init()
-	file_ampgrant_wire_v1_cap_history_proto_msgTypes[1].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_cap_history_proto_msgTypes[5].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_cap_history_proto_msgTypes[2].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_cap_history_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_cap_history_proto_rawDesc), len(file_ampgrant_wire_v1_cap_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,11 +194,9 @@ type BudgetUsage struct {
 	// The base load without readings.
 	MaxBaseLoadAmps int32 `protobuf:"varint,7,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
 	// As in a Budget.
-	IsEstimate bool `protobuf:"varint,8,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
-	// If not 0, held_amps rose after this time, by a base load or a charger that is no longer trusted.
-	RaisedUnixMicros int64 `protobuf:"varint,9,opt,name=raised_unix_micros,json=raisedUnixMicros,proto3" json:"raised_unix_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	IsEstimate    bool `protobuf:"varint,8,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BudgetUsage) Reset() {
@@ -287,13 +285,6 @@ func (x *BudgetUsage) GetIsEstimate() bool {
 	return false
 }
 
-func (x *BudgetUsage) GetRaisedUnixMicros() int64 {
-	if x != nil {
-		return x.RaisedUnixMicros
-	}
-	return 0
-}
-
 // Budget is a depot's part of one total.
 type Budget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -318,12 +309,9 @@ type Budget struct {
 	// held_amps is above amps, and counts chargers at ceilings that they have not confirmed.
 	IsEstimate bool `protobuf:"varint,13,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
 	// The total has room for all of the depot's minimums, as last reported.
-	FitsMinimums bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
-	// The earliest rise that was reported since the latest division, and the highest held_amps after it.
-	RaisedUnixMicros int64 `protobuf:"varint,15,opt,name=raised_unix_micros,json=raisedUnixMicros,proto3" json:"raised_unix_micros,omitempty"`
-	PeakHeldAmps     int32 `protobuf:"varint,16,opt,name=peak_held_amps,json=peakHeldAmps,proto3" json:"peak_held_amps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	FitsMinimums  bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
@@ -454,20 +442,6 @@ func (x *Budget) GetFitsMinimums() bool {
 	return false
 }
 
-func (x *Budget) GetRaisedUnixMicros() int64 {
-	if x != nil {
-		return x.RaisedUnixMicros
-	}
-	return 0
-}
-
-func (x *Budget) GetPeakHeldAmps() int32 {
-	if x != nil {
-		return x.PeakHeldAmps
-	}
-	return 0
-}
-
 type StoredTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In rule id order.
@@ -533,7 +507,9 @@ type StoredTotal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RuleId string                 `protobuf:"bytes,1,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
 	// In depot id order.
-	Budgets       []*Budget `protobuf:"bytes,2,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	Budgets []*Budget `protobuf:"bytes,2,rep,name=budgets,proto3" json:"budgets,omitempty"`
+	// The latest ones since the rule or its depots changed, oldest first.
+	Intervals     []*DivisionInterval `protobuf:"bytes,3,rep,name=intervals,proto3" json:"intervals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +558,86 @@ func (x *StoredTotal) GetBudgets() []*Budget {
 	return nil
 }
 
+func (x *StoredTotal) GetIntervals() []*DivisionInterval {
+	if x != nil {
+		return x.Intervals
+	}
+	return nil
+}
+
+// DivisionInterval is the time from one division to the next. The cap history needs it
+// to add a rise that is reported late to what the other depots held when it happened.
+type DivisionInterval struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixMicros int64                  `protobuf:"varint,1,opt,name=start_unix_micros,json=startUnixMicros,proto3" json:"start_unix_micros,omitempty"`
+	// The most that each depot held, indexed like StoredTotal.budgets.
+	HeldAmps []int32 `protobuf:"varint,2,rep,packed,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
+	// Whether any of them rests on ceilings that chargers have not confirmed.
+	IsEstimate bool `protobuf:"varint,3,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
+	// The earliest rise of held_amps that the cap history does not have yet, or 0.
+	RaisedUnixMicros int64 `protobuf:"varint,4,opt,name=raised_unix_micros,json=raisedUnixMicros,proto3" json:"raised_unix_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DivisionInterval) Reset() {
+	*x = DivisionInterval{}
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DivisionInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DivisionInterval) ProtoMessage() {}
+
+func (x *DivisionInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DivisionInterval.ProtoReflect.Descriptor instead.
+func (*DivisionInterval) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DivisionInterval) GetStartUnixMicros() int64 {
+	if x != nil {
+		return x.StartUnixMicros
+	}
+	return 0
+}
+
+func (x *DivisionInterval) GetHeldAmps() []int32 {
+	if x != nil {
+		return x.HeldAmps
+	}
+	return nil
+}
+
+func (x *DivisionInterval) GetIsEstimate() bool {
+	if x != nil {
+		return x.IsEstimate
+	}
+	return false
+}
+
+func (x *DivisionInterval) GetRaisedUnixMicros() int64 {
+	if x != nil {
+		return x.RaisedUnixMicros
+	}
+	return 0
+}
+
 // TotalStatus is the store's account of one total.
 type TotalStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -597,7 +653,7 @@ type TotalStatus struct {
 
 func (x *TotalStatus) Reset() {
 	*x = TotalStatus{}
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +665,7 @@ func (x *TotalStatus) String() string {
 func (*TotalStatus) ProtoMessage() {}
 
 func (x *TotalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_total_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +678,7 @@ func (x *TotalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TotalStatus.ProtoReflect.Descriptor instead.
 func (*TotalStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_total_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TotalStatus) GetBudgets() []*Budget {
@@ -661,7 +717,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfallback_amps\x18\x04 \x01(\x05R\ffallbackAmps\x12*\n" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
-	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xd1\x02\n" +
+	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -672,8 +728,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
 	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12\x1f\n" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
-	"isEstimate\x12,\n" +
-	"\x12raised_unix_micros\x18\t \x01(\x03R\x10raisedUnixMicros\"\xc5\x04\n" +
+	"isEstimate\"\xf1\x03\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -691,16 +746,21 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	" \x01(\bR\visEnforcing\x12\x1f\n" +
 	"\vis_estimate\x18\r \x01(\bR\n" +
 	"isEstimate\x12#\n" +
-	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12,\n" +
-	"\x12raised_unix_micros\x18\x0f \x01(\x03R\x10raisedUnixMicros\x12$\n" +
-	"\x0epeak_held_amps\x18\x10 \x01(\x05R\fpeakHeldAmps\"\x9d\x01\n" +
+	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +
-	"\x0fdue_unix_micros\x18\x03 \x01(\x03R\rdueUnixMicros\"Z\n" +
+	"\x0fdue_unix_micros\x18\x03 \x01(\x03R\rdueUnixMicros\"\x9c\x01\n" +
 	"\vStoredTotal\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x122\n" +
-	"\abudgets\x18\x02 \x03(\v2\x18.ampgrant.wire.v1.BudgetR\abudgets\"\x81\x01\n" +
+	"\abudgets\x18\x02 \x03(\v2\x18.ampgrant.wire.v1.BudgetR\abudgets\x12@\n" +
+	"\tintervals\x18\x03 \x03(\v2\".ampgrant.wire.v1.DivisionIntervalR\tintervals\"\xaa\x01\n" +
+	"\x10DivisionInterval\x12*\n" +
+	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x1b\n" +
+	"\theld_amps\x18\x02 \x03(\x05R\bheldAmps\x12\x1f\n" +
+	"\vis_estimate\x18\x03 \x01(\bR\n" +
+	"isEstimate\x12,\n" +
+	"\x12raised_unix_micros\x18\x04 \x01(\x03R\x10raisedUnixMicros\"\x81\x01\n" +
 	"\vTotalStatus\x122\n" +
 	"\abudgets\x18\x01 \x03(\v2\x18.ampgrant.wire.v1.BudgetR\abudgets\x12\x1f\n" +
 	"\vis_enforced\x18\x02 \x01(\bR\n" +
@@ -720,27 +780,29 @@ func file_ampgrant_wire_v1_total_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_total_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ampgrant_wire_v1_total_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ampgrant_wire_v1_total_proto_goTypes = []any{
-	(*BudgetReport)(nil), // 0: ampgrant.wire.v1.BudgetReport
-	(*DepotDemand)(nil),  // 1: ampgrant.wire.v1.DepotDemand
-	(*BudgetUsage)(nil),  // 2: ampgrant.wire.v1.BudgetUsage
-	(*Budget)(nil),       // 3: ampgrant.wire.v1.Budget
-	(*StoredTotals)(nil), // 4: ampgrant.wire.v1.StoredTotals
-	(*StoredTotal)(nil),  // 5: ampgrant.wire.v1.StoredTotal
-	(*TotalStatus)(nil),  // 6: ampgrant.wire.v1.TotalStatus
+	(*BudgetReport)(nil),     // 0: ampgrant.wire.v1.BudgetReport
+	(*DepotDemand)(nil),      // 1: ampgrant.wire.v1.DepotDemand
+	(*BudgetUsage)(nil),      // 2: ampgrant.wire.v1.BudgetUsage
+	(*Budget)(nil),           // 3: ampgrant.wire.v1.Budget
+	(*StoredTotals)(nil),     // 4: ampgrant.wire.v1.StoredTotals
+	(*StoredTotal)(nil),      // 5: ampgrant.wire.v1.StoredTotal
+	(*DivisionInterval)(nil), // 6: ampgrant.wire.v1.DivisionInterval
+	(*TotalStatus)(nil),      // 7: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_total_proto_depIdxs = []int32{
 	1, // 0: ampgrant.wire.v1.BudgetReport.demand:type_name -> ampgrant.wire.v1.DepotDemand
 	2, // 1: ampgrant.wire.v1.BudgetReport.usages:type_name -> ampgrant.wire.v1.BudgetUsage
 	5, // 2: ampgrant.wire.v1.StoredTotals.totals:type_name -> ampgrant.wire.v1.StoredTotal
 	3, // 3: ampgrant.wire.v1.StoredTotal.budgets:type_name -> ampgrant.wire.v1.Budget
-	3, // 4: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 4: ampgrant.wire.v1.StoredTotal.intervals:type_name -> ampgrant.wire.v1.DivisionInterval
+	3, // 5: ampgrant.wire.v1.TotalStatus.budgets:type_name -> ampgrant.wire.v1.Budget
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_total_proto_init() }
@@ -754,7 +816,7 @@ func file_ampgrant_wire_v1_total_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_total_proto_rawDesc), len(file_ampgrant_wire_v1_total_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,7 +79,6 @@ func (m *BudgetUsage) CloneVT() *BudgetUsage {
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
 	r.IsEstimate = m.IsEstimate
-	r.RaisedUnixMicros = m.RaisedUnixMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -110,8 +109,6 @@ func (m *Budget) CloneVT() *Budget {
 	r.IsEnforcing = m.IsEnforcing
 	r.IsEstimate = m.IsEstimate
 	r.FitsMinimums = m.FitsMinimums
-	r.RaisedUnixMicros = m.RaisedUnixMicros
-	r.PeakHeldAmps = m.PeakHeldAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -161,6 +158,13 @@ func (m *StoredTotal) CloneVT() *StoredTotal {
 		}
 		r.Budgets = tmpContainer
 	}
+	if rhs := m.Intervals; rhs != nil {
+		tmpContainer := make([]*DivisionInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Intervals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -169,6 +173,30 @@ func (m *StoredTotal) CloneVT() *StoredTotal {
 }
 
 func (m *StoredTotal) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DivisionInterval) CloneVT() *DivisionInterval {
+	if m == nil {
+		return (*DivisionInterval)(nil)
+	}
+	r := new(DivisionInterval)
+	r.StartUnixMicros = m.StartUnixMicros
+	r.IsEstimate = m.IsEstimate
+	r.RaisedUnixMicros = m.RaisedUnixMicros
+	if rhs := m.HeldAmps; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeldAmps = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DivisionInterval) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -300,9 +328,6 @@ func (this *BudgetUsage) EqualVT(that *BudgetUsage) bool {
 	if this.IsEstimate != that.IsEstimate {
 		return false
 	}
-	if this.RaisedUnixMicros != that.RaisedUnixMicros {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -359,12 +384,6 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.FitsMinimums != that.FitsMinimums {
-		return false
-	}
-	if this.RaisedUnixMicros != that.RaisedUnixMicros {
-		return false
-	}
-	if this.PeakHeldAmps != that.PeakHeldAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -442,11 +461,62 @@ func (this *StoredTotal) EqualVT(that *StoredTotal) bool {
 			}
 		}
 	}
+	if len(this.Intervals) != len(that.Intervals) {
+		return false
+	}
+	for i, vx := range this.Intervals {
+		vy := that.Intervals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DivisionInterval{}
+			}
+			if q == nil {
+				q = &DivisionInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StoredTotal) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredTotal)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DivisionInterval) EqualVT(that *DivisionInterval) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartUnixMicros != that.StartUnixMicros {
+		return false
+	}
+	if len(this.HeldAmps) != len(that.HeldAmps) {
+		return false
+	}
+	for i, vx := range this.HeldAmps {
+		vy := that.HeldAmps[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsEstimate != that.IsEstimate {
+		return false
+	}
+	if this.RaisedUnixMicros != that.RaisedUnixMicros {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DivisionInterval) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DivisionInterval)
 	if !ok {
 		return false
 	}
@@ -644,11 +714,6 @@ func (m *BudgetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RaisedUnixMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedUnixMicros))
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.IsEstimate {
 		i--
 		if m.IsEstimate {
@@ -728,18 +793,6 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PeakHeldAmps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakHeldAmps))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.RaisedUnixMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedUnixMicros))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.FitsMinimums {
 		i--
@@ -921,6 +974,18 @@ func (m *StoredTotal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Intervals) > 0 {
+		for iNdEx := len(m.Intervals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Intervals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Budgets) > 0 {
 		for iNdEx := len(m.Budgets) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Budgets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -939,6 +1004,80 @@ func (m *StoredTotal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuleId)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DivisionInterval) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DivisionInterval) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DivisionInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaisedUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedUnixMicros))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsEstimate {
+		i--
+		if m.IsEstimate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.HeldAmps) > 0 {
+		var pksize2 int
+		for _, num := range m.HeldAmps {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.HeldAmps {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.StartUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartUnixMicros))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1090,9 +1229,6 @@ func (m *BudgetUsage) SizeVT() (n int) {
 	if m.IsEstimate {
 		n += 2
 	}
-	if m.RaisedUnixMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaisedUnixMicros))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1146,12 +1282,6 @@ func (m *Budget) SizeVT() (n int) {
 	if m.FitsMinimums {
 		n += 2
 	}
-	if m.RaisedUnixMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaisedUnixMicros))
-	}
-	if m.PeakHeldAmps != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakHeldAmps))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1193,6 +1323,38 @@ func (m *StoredTotal) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Intervals) > 0 {
+		for _, e := range m.Intervals {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DivisionInterval) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartUnixMicros))
+	}
+	if len(m.HeldAmps) > 0 {
+		l = 0
+		for _, e := range m.HeldAmps {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsEstimate {
+		n += 2
+	}
+	if m.RaisedUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaisedUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1720,25 +1882,6 @@ func (m *BudgetUsage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEstimate = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RaisedUnixMicros", wireType)
-			}
-			m.RaisedUnixMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RaisedUnixMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2073,44 +2216,6 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FitsMinimums = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RaisedUnixMicros", wireType)
-			}
-			m.RaisedUnixMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RaisedUnixMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PeakHeldAmps", wireType)
-			}
-			m.PeakHeldAmps = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PeakHeldAmps |= int32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2351,6 +2456,225 @@ func (m *StoredTotal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intervals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Intervals = append(m.Intervals, &DivisionInterval{})
+			if err := m.Intervals[len(m.Intervals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DivisionInterval) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DivisionInterval: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DivisionInterval: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUnixMicros", wireType)
+			}
+			m.StartUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.HeldAmps = append(m.HeldAmps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.HeldAmps) == 0 {
+					m.HeldAmps = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.HeldAmps = append(m.HeldAmps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldAmps", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEstimate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEstimate = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisedUnixMicros", wireType)
+			}
+			m.RaisedUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaisedUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

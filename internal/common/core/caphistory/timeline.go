@@ -195,8 +195,16 @@ func getExcessStart(excess *wire.CapExcess, window *Interval) int64 {
 // listExcesses gives those of the rule's total the depot's chargers that were above its budget. The budget
 // changes during such an excess, so they come from the record that covers most of it.
 func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess {
-	excesses := slices.Clip(b.excesses[excessKey{depotID, ruleID}])
-	for _, total := range b.excesses[excessKey{"", ruleID}] {
+	own, totals := b.excesses[excessKey{depotID, ruleID}], b.excesses[excessKey{"", ruleID}]
+	if len(totals) == 0 {
+		return own
+	}
+	var excesses, estimates []*wire.CapExcess
+	for _, total := range totals {
+		if total.IsEstimate {
+			estimates = append(estimates, total)
+			continue
+		}
 		var longestOverlap int64
 		for _, budget := range b.excesses[excessKey{depotID, wire.GetBudgetID(ruleID)}] {
 			overlap := min(b.getEnd(total.End), b.getEnd(budget.End)) - max(total.Start, budget.Start)
@@ -207,7 +215,8 @@ func (b *timelineBuilder) listExcesses(depotID, ruleID string) []*wire.CapExcess
 		}
 		excesses = append(excesses, total)
 	}
-	return excesses
+	// The gaps of a total come last and so take precedence, because their amounts are unknown.
+	return slices.Concat(excesses, estimates, own)
 }
 
 // isReportPending reports whether gap is only the time since a healthy depot's last report.

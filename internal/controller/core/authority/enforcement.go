@@ -107,6 +107,11 @@ func (a *Authority) SetBaseLoad(now unit.Instant, baseLoad layout.Counters) {
 	a.caps.raised = append(a.caps.raised, a.ledger.SetBaseLoad(now, baseLoad, a.policy.WorstBaseLoad)...)
 }
 
+// RaisePeaks is ledger.Ledger.RaisePeaks.
+func (a *Authority) RaisePeaks(now, since unit.Instant, baseLoad layout.Counters) {
+	a.caps.raised = append(a.caps.raised, a.ledger.RaisePeaks(now, since, baseLoad)...)
+}
+
 // RecordRise records that the load on a counter is about to rise other than by a grant.
 func (a *Authority) RecordRise(counter int32) {
 	a.caps.raised = append(a.caps.raised, counter)

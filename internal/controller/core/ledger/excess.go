@@ -142,6 +142,23 @@ func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
 	l.counters[counter].peaks = peaks
 }
 
+// RaisePeaks records that baseLoad may have applied at any time from since on, and returns the counters on which
+// it is above the present one. Otherwise a cut while a high reading was on its way would hide the excess.
+func (l *Ledger) RaisePeaks(now, since unit.Instant, baseLoad layout.Counters) (raised []int32) {
+	for counter := range int32(len(baseLoad)) {
+		if baseLoad[counter] <= l.baseLoad.Get(counter) {
+			continue
+		}
+		l.recordPeak(now, counter)
+		peaks := l.counters[counter].peaks
+		for index := len(peaks) - 1; index >= 0 && peaks[index].until >= since; index-- {
+			peaks[index].baseLoadAmps = max(peaks[index].baseLoadAmps, baseLoad[counter])
+		}
+		raised = append(raised, counter)
+	}
+	return raised
+}
+
 // CopyPeaks takes over the recent and present loads of the circuits and chargers of an earlier layout.
 func (l *Ledger) CopyPeaks(now unit.Instant, old *Ledger) {
 	for counter := range int32(len(l.counters)) {

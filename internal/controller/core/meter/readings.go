@@ -48,6 +48,8 @@ type Reading struct {
 	State  State
 
 	receivedAt unit.Instant
+	// replacedAmps has the highest values of the readings that this one has replaced since the latest Advance.
+	replacedAmps [3]int32
 }
 
 func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
@@ -74,6 +76,8 @@ type Readings struct {
 	expiredRevision uint64
 	// latestEnd is the EndsAt of the newest reading.
 	latestEnd unit.Instant
+	// hasRisen is set if a reading since the latest Advance is above its predecessor on any phase.
+	hasRisen bool
 }
 
 // SetLayout follows the start of an epoch or an edit.
@@ -103,10 +107,24 @@ func (s *Readings) put(reading Reading) (isNew bool) {
 	if s.byCircuit == nil {
 		s.byCircuit = make([]Reading, len(s.layout.Circuits)+1)
 	}
-	if isNew = reading.Revision > s.byCircuit[circuit].GetRevision(); isNew {
-		s.byCircuit[circuit], s.latestEnd = reading, max(s.latestEnd, reading.EndsAt)
+	replaced := &s.byCircuit[circuit]
+	if reading.Revision <= replaced.GetRevision() {
+		return false
 	}
-	return isNew
+	if replaced.Reading != nil {
+		reading.replacedAmps = replaced.getPeakAmps()
+	}
+	s.hasRisen = s.hasRisen || reading.getPeakAmps() != reading.replacedAmps
+	*replaced, s.latestEnd = reading, max(s.latestEnd, reading.EndsAt)
+	return true
+}
+
+func (r *Reading) getPeakAmps() [3]int32 {
+	peakAmps := r.replacedAmps
+	for phase, amps := range r.GetAmps() {
+		peakAmps[phase] = max(peakAmps[phase], amps)
+	}
+	return peakAmps
 }
 
 // EndOutdated ends the readings of an assignment that were stale when another meter reported. The
@@ -144,7 +162,7 @@ func (s *Readings) IsEmpty() bool {
 
 // Clone returns an independent set.
 func (s *Readings) Clone() *Readings {
-	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latestEnd}
+	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latestEnd, s.hasRisen}
 }
 
 // SumBaseLoad returns the base load if only the readings that have not reached a state may lower it.
@@ -155,6 +173,19 @@ func (s *Readings) SumBaseLoad(excluded State) layout.Counters {
 	return s.layout.SumBaseLoad(func(circuit int) ([]int32, bool) {
 		r := &s.byCircuit[circuit]
 		return r.GetAmps(), r.Reading != nil && r.State < excluded
+	})
+}
+
+// SumPeakBaseLoad returns the highest base load that the readings since the latest Advance have shown, or nil if none was a rise.
+func (s *Readings) SumPeakBaseLoad() layout.Counters {
+	if !s.hasRisen {
+		return nil
+	}
+	var peakAmps [3]int32
+	return s.layout.SumBaseLoad(func(circuit int) ([]int32, bool) {
+		r := &s.byCircuit[circuit]
+		peakAmps = r.getPeakAmps()
+		return peakAmps[:], r.Reading != nil && r.State < Ended
 	})
 }
 
@@ -175,11 +206,13 @@ type Progress struct {
 func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps func() bool) Progress {
 	p := Progress{End: unit.DistantFuture, StaleEnd: unit.DistantFuture, StaleHoldEnd: unit.DistantPast}
 	unconfirmedEnd := unit.DistantFuture
+	s.hasRisen = false
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
 		if r.Reading == nil {
 			continue
 		}
+		clear(r.replacedAmps[:])
 		// The store's wall clock shortens a reading and never extends it. That covers a
 		// suspend of the owner, in which its own clock stops.
 		end := min(r.EndsAt, r.getStoreEnd(clock))

@@ -30,6 +30,8 @@ type uncheckedChanges struct {
 	since       unit.Instant
 	puts        []rulePuts
 	includesAll bool
+	// addedBaseLoadAmps is the most by which new readings have raised the base load of any counter.
+	addedBaseLoadAmps unit.Amps
 }
 
 // rulePuts has the rules that one update saved or started. Those with a version up to revision have started.

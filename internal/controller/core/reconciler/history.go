@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -39,6 +40,7 @@ type capHistory struct {
 	ended      []*wire.CapExcess
 	endedCount uint64
 	shortfalls shortfallCounter
+	rise       loadRise
 
 	// These describe the latest report. A write that supersedes its write does not repeat it.
 	reportedUntil       unit.StoreTime
@@ -54,12 +56,14 @@ func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bo
 	if r.failure != nil {
 		return false
 	}
-	if storeTime.Sub(h.observedUntil).Abs() > caphistory.MaxConfirmationInterval {
+	// This includes a backlog of confirmations without a Step, for which the ledger has no peaks.
+	if storeTime.Sub(h.unchecked.storeTime).Abs() > caphistory.MaxConfirmationInterval {
 		h.interrupt(wire.CapGap_CAUSE_NO_STORE)
 	}
 	if h.interruption != wire.CapGap_CAUSE_UNSPECIFIED {
 		h.observedFrom, h.observedUntil, h.gapCause, h.interruption = storeTime, storeTime, h.interruption, wire.CapGap_CAUSE_UNSPECIFIED
 		h.unchecked = uncheckedChanges{storeTime: storeTime, since: r.clock.GetConfirmedAt(), includesAll: true}
+		h.rise.reportedAmps = 0
 	}
 	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
 	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/heartbeatPeriod > h.observedUntil/heartbeatPeriod
@@ -75,6 +79,15 @@ func (h *capHistory) interrupt(cause wire.CapGap_Cause) {
 	h.interruption = cmp.Or(h.interruption, cause)
 }
 
+// observePeakBaseLoad precedes the application of new readings. The store saved them after the latest checked confirmation.
+func (r *Reconciler) observePeakBaseLoad(now unit.Instant, peak layout.Counters) {
+	u := &r.history.unchecked
+	for counter, amps := range peak {
+		u.addedBaseLoadAmps = max(u.addedBaseLoadAmps, amps-r.ledger.GetBaseLoad(int32(counter)))
+	}
+	r.authority.RaisePeaks(now, u.since, peak)
+}
+
 // updateHistory precedes the grants and the plan of a Step.
 func (r *Reconciler) updateHistory(now unit.Instant) {
 	h, raised := &r.history, r.authority.TakeRaisedCounters()
@@ -84,6 +97,9 @@ func (r *Reconciler) updateHistory(now unit.Instant) {
 	if !r.checkChanges(now, raised) {
 		h.observedFrom, h.gapCause = h.observedUntil, wire.CapGap_CAUSE_DISPLACED
 		h.interrupt(h.gapCause)
+	}
+	if len(raised) > 0 || h.unchecked.includesAll {
+		r.checkLoadRise()
 	}
 	r.measureOpenExcesses(now)
 	r.dateExcesses()
@@ -99,13 +115,16 @@ func (r *Reconciler) updateHistory(now unit.Instant) {
 }
 
 func (h *capHistory) attachReport(write *wire.DepotWrite) {
-	if !h.isReportDue && h.observedUntil.Sub(h.reportedUntil).Abs() < minReportInterval {
+	if !h.isReportDue && !h.rise.exists && h.observedUntil.Sub(h.reportedUntil).Abs() < minReportInterval {
 		return
 	}
 	write.CapReport = &wire.CapReport{
 		ObservedFrom: int64(h.observedFrom), ObservedUntil: int64(h.observedUntil), GapCause: h.gapCause,
 		EndedExcesses: slices.Clone(h.ended), EndedCount: h.endedCount,
 		Nights: h.shortfalls.buildTotals(h.observedUntil, write.Number),
+	}
+	if h.rise.exists {
+		write.CapReport.LoadRise = h.rise.record
 	}
 	for _, e := range h.open {
 		write.CapReport.OpenExcesses = append(write.CapReport.OpenExcesses, e.record.CloneVT())

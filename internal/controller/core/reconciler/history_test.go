@@ -31,3 +31,78 @@ func TestExcessFollowsItsCircuitToAnotherIndex(t *testing.T) {
 	require.EqualValues(t, 22, latest.GetExcessAmps())
 	require.Equal(t, "panel", latest.CircuitId)
 }
+
+// getHighestExcess lets the owner report first. It returns amperes for a total too.
+func (f *fixture) getHighestExcess(ruleID string) (highestAmps int) {
+	f.run(2 * caphistory.HeartbeatPeriod)
+	for _, interval := range f.readHistory(ruleID) {
+		highestAmps = max(highestAmps, int(interval.Excess.GetExcessAmps()), int(interval.Excess.GetTotal().GetExcess()))
+	}
+	return highestAmps
+}
+
+// newCappedMeteredFixture has a vehicle at 32 A beside a reading of 2 A, under a rule "cap" of 50 A.
+func newCappedMeteredFixture(t *testing.T, isTotal bool) *fixture {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 100)
+	f.depot.Circuits[0].MaxBaseLoadAmps = 10
+	f.addCharger("a")
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.saveReading("main", 2, 2, 2)
+	f.run(time.Second)
+	if isTotal {
+		f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(50))})
+	} else {
+		f.putCap("utility", 50)
+	}
+	require.Zero(t, f.getHighestExcess("cap"))
+	f.requireLimits(32)
+	return f
+}
+
+func TestHistoryCountsAReadingThatIsReplacedBeforeAStep(t *testing.T) {
+	for _, isTotal := range []bool{false, true} {
+		f := newCappedMeteredFixture(t, isTotal)
+		f.saveReading("main", 2, 25, 2)
+		f.saveReading("main", 2, 2, 2)
+		require.Equal(t, 7, f.getHighestExcess("cap"), "isTotal: %v", isTotal)
+	}
+}
+
+func TestHistoryAddsALateReadingToTheLoadBeforeACut(t *testing.T) {
+	f := newCappedMeteredFixture(t, false)
+	// The owner cannot tell that the store saved the reading only after the cut.
+	f.dropsConfirmations = true
+	f.setDemand("a", 6)
+	f.run(200 * time.Millisecond)
+	f.requireLimits(6)
+	f.saveReading("main", 25, 25, 25)
+	f.dropsConfirmations = false
+	require.Equal(t, 7, f.getHighestExcess("cap"))
+}
+
+func TestRiseThatIsReportedAfterItsTotalWasDeletedIsAGap(t *testing.T) {
+	f := newCappedMeteredFixture(t, true)
+	f.dropsWrites = true
+	raisedAt := f.readStoreClock()
+	f.saveReading("main", 25, 25, 25)
+	f.run(500 * time.Millisecond)
+	f.deleteRule("cap")
+	f.putTopology()
+	f.dropsWrites = false
+	f.run(2 * caphistory.HeartbeatPeriod)
+	intervals := f.readHistory("cap")
+	latest := intervals[len(intervals)-1]
+	require.NotNil(t, latest.Gap)
+	require.EqualValues(t, raisedAt, latest.Start)
+}
+
+func TestChargerThatAnswersASafetyCutLateIsNotUnreachable(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.devices["a"].linkDelay = 450 * time.Millisecond
+	rule := f.putCap("safety", 10)
+	f.run(800 * time.Millisecond)
+	blockers := f.owner.Snapshot(f.now).GetEnforcement(rule).Blockers
+	require.Len(t, blockers, 1)
+	require.Equal(t, "unacknowledged", blockers[0].Reason)
+}

@@ -44,6 +44,9 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	if m.readings.IsEmpty() {
 		return false
 	}
+	if peak := m.readings.SumPeakBaseLoad(); peak != nil {
+		r.observePeakBaseLoad(now, peak)
+	}
 	progress := m.readings.Advance(now, r.clock, sync.OnceValue(r.authority.FitsBaseLoad))
 	if m.hasNewReading || progress.HasChanged || progress.HasExpired {
 		r.applyBaseLoad(now)

@@ -259,10 +259,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 		r.observeProgress(index)
 		r.handleExposureChange(index)
 	}
-	var raisedSince unit.StoreTime
-	if r.authority.HasRaisedCounters() {
-		raisedSince = r.history.unchecked.storeTime
-	}
+	hasRisen := r.authority.HasRaisedCounters()
 	r.updateHistory(now)
 	if now >= r.scanAt {
 		r.scanTimers(now)
@@ -281,7 +278,7 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 		r.nextPassAt = now.Add(r.passInterval)
 	}
 	r.scheduleStep(now, isPassDue)
-	r.reportBudgets(now, raisedSince)
+	r.reportBudgets(now, hasRisen)
 
 	output = Output{Deliveries: r.shared.Deliveries, NeedsConfirmation: r.shared.NeedsConfirmation, ExpiryCount: expiryCount}
 	r.shared.NeedsConfirmation = false

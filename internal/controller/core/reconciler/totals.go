@@ -1,7 +1,6 @@
 package reconciler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +27,6 @@ type totals struct {
 	nextReportAt   unit.Instant
 	// report goes with every write. It is nil for a depot without budgets.
 	report *wire.BudgetReport
-	rise   unsavedChange
 	// keepsVehicles is set while the targets exceed a budget, and so depend on the rules that it hides.
 	keepsVehicles bool
 }
@@ -97,14 +95,14 @@ func containsIndex(count int, isSelected func(index int) bool) bool {
 	return false
 }
 
-// reportBudgets updates the report, or schedules a Step that will. raisedSince is 0 unless a load
-// has risen since then other than by a grant, which a total's status must show at once.
-func (r *Reconciler) reportBudgets(now unit.Instant, raisedSince unit.StoreTime) {
+// reportBudgets updates the report, or schedules a Step that will. hasRisen is set if a load
+// has risen other than by a grant, which a total's status must show at once.
+func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	t := &r.totals
 	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit {
 		return
 	}
-	if now < t.nextReportAt && raisedSince == 0 {
+	if now < t.nextReportAt && !hasRisen {
 		r.scanAt = min(r.scanAt, t.nextReportAt)
 		return
 	}
@@ -121,31 +119,13 @@ func (r *Reconciler) reportBudgets(now unit.Instant, raisedSince unit.StoreTime)
 	for _, id := range t.budgetIDs {
 		if usage := r.measureUsage(id); usage != nil {
 			usage.RuleId, _ = wire.ParseBudgetID(id)
-			t.keepPeak(usage, raisedSince)
 			report.Usages = append(report.Usages, usage)
 		}
 	}
 	if !t.report.EqualVT(report) {
 		t.report = report
+		r.history.rise.setReported(report)
 		r.authority.RequestWrite()
-	}
-}
-
-// keepPeak dates a rise of what the depot holds, and repeats it until the store has it. since is a time before the rise.
-func (t *totals) keepPeak(usage *wire.BudgetUsage, since unit.StoreTime) {
-	index := slices.IndexFunc(t.report.GetUsages(), func(previous *wire.BudgetUsage) bool { return previous.RuleId == usage.RuleId })
-	if usage.HeldFromUnixMicros != 0 {
-		return
-	}
-	previous := &wire.BudgetUsage{}
-	if index >= 0 {
-		previous = t.report.Usages[index]
-	}
-	if t.rise.exists && previous.RaisedUnixMicros != 0 {
-		usage.RaisedUnixMicros, usage.HeldAmps = previous.RaisedUnixMicros, max(usage.HeldAmps, previous.HeldAmps)
-	}
-	if since != 0 && usage.HeldAmps > previous.HeldAmps {
-		usage.RaisedUnixMicros, t.rise = cmp.Or(usage.RaisedUnixMicros, int64(since)), unsavedChange{exists: true}
 	}
 }
 

@@ -35,5 +35,5 @@ func (r *Reconciler) resolveWrite(now unit.Instant, number uint64) {
 }
 
 func (r *Reconciler) listUnsavedChanges() [2]*unsavedChange {
-	return [...]*unsavedChange{&r.meters.expiry, &r.totals.rise}
+	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange}
 }

@@ -71,9 +71,6 @@ func (s *State) endCapPeriod(open *wire.OpenCapPeriod, edit *ruleEdit) {
 	// The bucket holds two bursts, so that a pause in a stream does not end its run.
 	open.DrainedAt = min(max(open.DrainedAt, now)+interval, now+2*maxChangeBurst*interval)
 	open.Current.End = now
-	if total := s.totals.findTotal(open.RuleId); total != nil {
-		s.recordTotalPeak(open, total)
-	}
 	s.endTotalExcess(open)
 	isFrequent := open.DrainedAt > now+maxChangeBurst*interval
 	if isFrequent && edit.isUpdate && !isLasting(open.Current) {

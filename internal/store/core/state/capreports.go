@@ -29,7 +29,12 @@ func (s *State) applyCapReport(depot *depot, report *wire.CapReport) {
 	for _, excess := range report.EndedExcesses[len(report.EndedExcesses)-int(min(newCount, uint64(len(report.EndedExcesses)))):] {
 		s.recordExcess(depot.id, excess)
 	}
-	next := &wire.CapReport{ObservedUntil: report.ObservedUntil, OpenExcesses: report.OpenExcesses, EndedCount: report.EndedCount, Nights: previous.Nights}
+	if report.LoadRise != nil && !report.LoadRise.EqualVT(previous.LoadRise) {
+		s.recordLoadRise(depot.id, report.LoadRise)
+	}
+	next := &wire.CapReport{
+		ObservedUntil: report.ObservedUntil, OpenExcesses: report.OpenExcesses, EndedCount: report.EndedCount, Nights: previous.Nights, LoadRise: report.LoadRise,
+	}
 	for _, night := range report.Nights {
 		next.Nights = replaceNight(next.Nights, night, depot.epoch)
 	}

@@ -8,7 +8,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-const maxNamedDepotCount = 16
+const (
+	maxNamedDepotCount = 16
+	// maxIntervalCount divisions last at least 3 s, unless rules or the topology change.
+	maxIntervalCount = 16
+)
 
 // recordTotalExcesses follows each division. No owner can tell whether a total holds,
 // because budgets move while it does.
@@ -18,11 +22,18 @@ func (s *State) recordTotalExcesses() {
 		if open == nil {
 			continue
 		}
-		s.recordTotalPeak(open, total)
-		previous, measured := open.TotalExcess, s.measureTotalExcess(total)
+		heldAmps := make([]int32, len(total.budgets))
+		for index, budget := range total.budgets {
+			heldAmps[index] = budget.HeldAmps
+		}
+		previous, measured := open.TotalExcess, s.measureTotalExcess(total, heldAmps)
 		isEstimate := s.IsVersionAtLeast(Version3) && slices.ContainsFunc(total.budgets, func(budget *wire.Budget) bool {
 			return !budget.IsScheduled && budget.IsEstimate || isUnreported(budget)
 		})
+		if s.IsVersionAtLeast(Version3) {
+			kept := total.intervals[max(len(total.intervals)+1-maxIntervalCount, 0):]
+			total.intervals = append(slices.Clip(kept), &wire.DivisionInterval{StartUnixMicros: s.clock.unixMicros, HeldAmps: heldAmps, IsEstimate: isEstimate})
+		}
 		// Until a depot has reported, the store knows neither its base load nor its uncontrolled chargers.
 		if measured == nil && isEstimate && slices.ContainsFunc(total.budgets, isUnreported) {
 			measured = &wire.TotalExcess{}
@@ -37,6 +48,9 @@ func (s *State) recordTotalExcesses() {
 			s.endTotalExcess(open)
 			open.TotalExcess = newTotalExcess(total, s.clock.unixMicros, measured)
 			open.TotalExcess.IsContinuation, open.TotalExcess.IsEstimate = previous != nil && !previous.IsEstimate, isEstimate
+			if len(total.intervals) > 1 {
+				open.TotalExcess.StartsWithVersion = new(false)
+			}
 		case measured.IsInWatts == previous.Total.IsInWatts && measured.Excess < previous.Total.Excess:
 			// Without further divisions the record would keep its first size for as long as it lasts.
 			previous.Total.Depots = measured.Depots
@@ -52,16 +66,78 @@ func isUnreported(budget *wire.Budget) bool {
 	return !budget.IsScheduled && budget.ReportedVersion == 0
 }
 
-// recordTotalPeak records the time from a depot's rise until this division, by which its cuts may have ended the excess.
-func (s *State) recordTotalPeak(open *wire.OpenCapPeriod, total *total) {
-	excess := newTotalExcess(total, s.clock.unixMicros, s.measureTotalExcess(total))
-	for _, budget := range total.budgets {
-		excess.Start = min(excess.Start, cmp.Or(budget.RaisedUnixMicros, excess.Start))
-		budget.RaisedUnixMicros, budget.PeakHeldAmps = 0, 0
+// recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.
+func (s *State) recordUsageRise(depotID string, budget *wire.Budget, usage *wire.BudgetUsage) {
+	if budget.IsScheduled || usage.HeldFromUnixMicros != 0 || usage.HeldAmps <= budget.HeldAmps {
+		return
 	}
-	if excess.End, excess.StartsWithVersion = s.clock.unixMicros, new(false); excess.Total != nil && excess.Start < excess.End && s.addExcess(open, "", excess) {
-		s.capHistory.saveOpenPeriod(open)
+	// The first report after a scheduled start is about the time from that start.
+	s.recordLoadRise(depotID, &wire.LoadRise{
+		TotalIds: []string{usage.RuleId}, Start: cmp.Or(budget.HeldFromUnixMicros, s.clock.unixMicros),
+		PeakAmps: usage.HeldAmps, AddedAmps: usage.HeldAmps, IsEstimate: usage.IsEstimate,
+	})
+}
+
+// recordLoadRise raises what the depot held in the intervals since the rise, for the next division to record.
+// Before a total's first interval the other depots' loads are no longer known, so that time becomes a gap.
+func (s *State) recordLoadRise(depotID string, rise *wire.LoadRise) {
+	if !s.IsVersionAtLeast(Version3) {
+		return
 	}
+	for _, ruleID := range rise.TotalIds {
+		total, end := s.totals.findTotal(ruleID), s.clock.unixMicros
+		if index, exists := total.findBudgetIndex(depotID); exists {
+			for _, interval := range slices.Backward(total.intervals) {
+				heldAmps, raisedMicros := &interval.HeldAmps[index], max(rise.Start, interval.StartUnixMicros)
+				*heldAmps = max(*heldAmps, min(*heldAmps+rise.AddedAmps, rise.PeakAmps))
+				interval.RaisedUnixMicros = min(cmp.Or(interval.RaisedUnixMicros, raisedMicros), raisedMicros)
+				interval.IsEstimate = interval.IsEstimate || rise.IsEstimate
+				if end = interval.StartUnixMicros; end <= rise.Start {
+					break
+				}
+			}
+			s.totals.scheduleDivision()
+		}
+		if rise.Start >= end {
+			continue
+		}
+		if rule := s.rules.getRule(ruleID); rule == nil || rule.HasCapHistory() {
+			s.recordExcess(depotID, &wire.CapExcess{
+				RuleId: ruleID, Version: s.revision, IsSafety: rule.IsSafety(), Start: rise.Start, End: end, IsEstimate: true, StartsWithVersion: new(false),
+			})
+		}
+	}
+}
+
+// recordTotalPeaks precedes each division, and each change of the totals' depots or phases.
+func (s *State) recordTotalPeaks() {
+	for _, total := range s.totals.list {
+		if peak := s.takeTotalPeak(total); peak != nil {
+			s.recordExcess("", peak)
+		}
+	}
+}
+
+// takeTotalPeak returns the highest excess that the unrecorded rises have caused, or nil.
+// It ends now, because the depots' cuts may have ended it before the next division.
+func (s *State) takeTotalPeak(total *total) (peak *wire.CapExcess) {
+	for _, interval := range total.intervals {
+		start := interval.RaisedUnixMicros
+		if interval.RaisedUnixMicros = 0; start == 0 || start >= s.clock.unixMicros {
+			continue
+		}
+		switch measured := s.measureTotalExcess(total, interval.HeldAmps); {
+		case measured == nil:
+			continue
+		case peak == nil:
+			peak = newTotalExcess(total, start, measured)
+			peak.End, peak.StartsWithVersion = s.clock.unixMicros, new(false)
+		case measured.IsInWatts == peak.Total.IsInWatts && measured.Excess > peak.Total.Excess:
+			peak.Total = measured
+		}
+		peak.IsEstimate = peak.IsEstimate || interval.IsEstimate
+	}
+	return peak
 }
 
 func newTotalExcess(total *total, start int64, measured *wire.TotalExcess) *wire.CapExcess {
@@ -76,28 +152,27 @@ func (s *State) endTotalExcess(open *wire.OpenCapPeriod) {
 	}
 }
 
-// measureTotalExcess returns nil if what the depots may hold fits the total.
-func (s *State) measureTotalExcess(total *total) *wire.TotalExcess {
+// measureTotalExcess returns nil if heldAmps, which is indexed like the budgets, fits the total.
+func (s *State) measureTotalExcess(total *total, heldAmps []int32) *wire.TotalExcess {
 	limits := appendLimits(nil, total.rule)
 	free := slices.Clone(limits)
-	var exceeding []*wire.Budget
-	for _, budget := range total.budgets {
-		if budget.IsScheduled {
+	var exceeding []*wire.ExcessDepot
+	for index, budget := range total.budgets {
+		depot := s.depots[budget.DepotId]
+		if budget.IsScheduled || depot == nil { // A depot that has drained keeps its budget until the end of the entry.
 			continue
 		}
-		free.Take(s.depots[budget.DepotId].listWeights(total.rule, 0), max(budget.HeldAmps, budget.PeakHeldAmps))
-		if budget.HeldAmps > budget.Amps {
-			exceeding = append(exceeding, budget)
+		free.Take(depot.listWeights(total.rule, 0), heldAmps[index])
+		if heldAmps[index] > budget.Amps {
+			exceeding = append(exceeding, &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps})
 		}
 	}
 	index := slices.IndexFunc(free, func(units int64) bool { return units < 0 })
 	if index < 0 {
 		return nil
 	}
-	excess := &wire.TotalExcess{IsInWatts: index > 0 || total.rule.TotalMaxAmps == nil, Cap: limits[index], Excess: -free[index]}
-	slices.SortStableFunc(exceeding, func(a, b *wire.Budget) int { return cmp.Compare(b.HeldAmps-b.Amps, a.HeldAmps-a.Amps) })
-	for _, budget := range exceeding[:min(len(exceeding), maxNamedDepotCount)] {
-		excess.Depots = append(excess.Depots, &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: budget.HeldAmps, BudgetAmps: budget.Amps})
+	slices.SortStableFunc(exceeding, func(a, b *wire.ExcessDepot) int { return cmp.Compare(b.HeldAmps-b.BudgetAmps, a.HeldAmps-a.BudgetAmps) })
+	return &wire.TotalExcess{
+		IsInWatts: index > 0 || total.rule.TotalMaxAmps == nil, Cap: limits[index], Excess: -free[index], Depots: exceeding[:min(len(exceeding), maxNamedDepotCount)],
 	}
-	return excess
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -157,15 +156,10 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	if target == nil || !target.acceptsWrite(write) {
 		return
 	}
-	// What a new owner reports first was true from the end of the history's gap on.
-	sinceMicros := s.clock.unixMicros
-	if observedFrom := write.CapReport.GetObservedFrom(); target.writeNumber == 0 && observedFrom != 0 {
-		sinceMicros = max(observedFrom, sinceMicros-caphistory.MaxConfirmationInterval.Microseconds())
-	}
 	if target.writeNumber = write.Number; len(write.SumCeilings) > 0 {
 		target.sumCeilings, target.areSumCeilingsOutdated = write.SumCeilings, false
 	}
-	s.applyBudgetReport(target, write.BudgetReport, sinceMicros)
+	s.applyBudgetReport(target, write.BudgetReport)
 	target.expireReadings(write)
 	s.applyCapReport(target, write.CapReport)
 	records := target.getWritableRecords()

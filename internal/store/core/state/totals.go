@@ -32,6 +32,8 @@ type total struct {
 	rule *wire.Rule
 	// budgets is in depot id order.
 	budgets []*wire.Budget
+	// intervals is as in a wire.StoredTotal.
+	intervals []*wire.DivisionInterval
 }
 
 func (t *totalTable) findTotal(ruleID string) *total {
@@ -42,16 +44,20 @@ func (t *totalTable) findTotal(ruleID string) *total {
 	return t.list[index]
 }
 
+// findBudgetIndex accepts a nil total.
+func (t *total) findBudgetIndex(depotID string) (index int, exists bool) {
+	if t == nil {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(t.budgets, depotID, func(budget *wire.Budget, id string) int { return cmp.Compare(budget.DepotId, id) })
+}
+
 // findBudget accepts a nil total.
 func (t *total) findBudget(depotID string) *wire.Budget {
-	if t == nil {
-		return nil
+	if index, exists := t.findBudgetIndex(depotID); exists {
+		return t.budgets[index]
 	}
-	index, exists := slices.BinarySearchFunc(t.budgets, depotID, func(budget *wire.Budget, id string) int { return cmp.Compare(budget.DepotId, id) })
-	if !exists {
-		return nil
-	}
-	return t.budgets[index]
+	return nil
 }
 
 func (t *total) clone() *total {
@@ -85,6 +91,7 @@ func (s *State) updateTotals(entryMicros int64) {
 	if !s.totals.isOutdated && !s.totals.isDivisionDue(entryMicros) {
 		return
 	}
+	s.recordTotalPeaks()
 	if s.totals.isOutdated {
 		s.rebuildTotals()
 	}
@@ -143,6 +150,11 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total) *total {
 			budget.Version = 0
 		}
 		built.budgets = append(built.budgets, budget)
+	}
+	if previous != nil && rule.Version == previous.rule.Version && slices.EqualFunc(built.budgets, previous.budgets, func(a, b *wire.Budget) bool {
+		return a.DepotId == b.DepotId && a.IsScheduled == b.IsScheduled
+	}) {
+		built.intervals = previous.intervals
 	}
 	return built
 }
@@ -215,8 +227,8 @@ func (t *totalTable) forgetReports() {
 	t.isOutdated = true
 }
 
-// applyBudgetReport takes the report of an accepted write. It may be nil. sinceMicros dates a rise that has no date.
-func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport, sinceMicros int64) {
+// applyBudgetReport takes the report of an accepted write. It may be nil.
+func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
 	if depot.summary == nil && len(s.totals.list) > 0 {
 		s.totals.scheduleDivision() // A removed depot counts at its ceilings.
 	}
@@ -225,23 +237,22 @@ func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport, since
 		if budget == nil {
 			continue
 		}
+		s.recordUsageRise(depot.id, budget, usage)
 		hasNewDemand := !depot.demand.EqualVT(report.Demand)
 		depot.demand = report.Demand
-		if hasNewUsage := s.applyBudgetUsage(depot, budget, usage, sinceMicros); hasNewUsage || hasNewDemand {
+		if hasNewUsage := s.applyBudgetUsage(depot, budget, usage); hasNewUsage || hasNewDemand {
 			s.totals.scheduleDivision()
 		}
 	}
 }
 
-func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage, sinceMicros int64) (hasChanged bool) {
+func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage) (hasChanged bool) {
 	if budget.IsScheduled != (usage.HeldFromUnixMicros != 0) {
 		return false
 	}
-	// The first report after a start that a jump has brought forward is about the time from that start.
-	raisedMicros := cmp.Or(usage.RaisedUnixMicros, budget.HeldFromUnixMicros, sinceMicros)
 	hasRisen := !budget.IsScheduled && usage.HeldAmps > budget.HeldAmps && s.IsVersionAtLeast(Version3)
 	if hasRisen {
-		budget.RaisedUnixMicros, budget.PeakHeldAmps, budget.HeldAmps = cmp.Or(budget.RaisedUnixMicros, raisedMicros), max(budget.PeakHeldAmps, usage.HeldAmps), usage.HeldAmps
+		budget.HeldAmps = usage.HeldAmps
 	}
 	// The value of a late report may be that of the present budget, and yet the owner
 	// has been allowed more in between.
@@ -275,15 +286,15 @@ func (t *totalTable) encode() *wire.StoredTotals {
 	}
 	stored := &wire.StoredTotals{DividedUnixMicros: t.dividedMicros, DueUnixMicros: t.dueMicros}
 	for _, total := range t.list {
-		stored.Totals = append(stored.Totals, &wire.StoredTotal{RuleId: total.rule.Id, Budgets: total.clone().budgets})
+		stored.Totals = append(stored.Totals, &wire.StoredTotal{RuleId: total.rule.Id, Budgets: total.budgets, Intervals: total.intervals})
 	}
-	return stored
+	return stored.CloneVT()
 }
 
 // restoreTotals needs the rules to be restored.
 func (s *State) restoreTotals(stored *wire.StoredTotals) {
 	s.totals = totalTable{dividedMicros: stored.GetDividedUnixMicros(), dueMicros: stored.GetDueUnixMicros()}
 	for _, entry := range stored.GetTotals() {
-		s.totals.list = append(s.totals.list, &total{s.rules.getRule(entry.RuleId), entry.Budgets})
+		s.totals.list = append(s.totals.list, &total{s.rules.getRule(entry.RuleId), entry.Budgets, entry.Intervals})
 	}
 }

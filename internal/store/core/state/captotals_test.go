@@ -1,0 +1,46 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// reportLoadRise writes as north's owner, and returns the highest excess in the history of "feeder".
+func (h *harness) reportLoadRise(rise *wire.LoadRise) (highestAmps int64) {
+	depot := h.getDepot("north")
+	rise.TotalIds = []string{"feeder"}
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+		DepotId: "north", Epoch: depot.epoch, Number: depot.writeNumber + 1, LayoutRevision: depot.assignment.EditRevision,
+		CapReport: &wire.CapReport{ObservedUntil: h.now.UnixMicro(), LoadRise: rise},
+	}}})
+	h.now = h.now.Add(time.Second)
+	h.applyEntry(&wire.Entry{})
+	filter := &wire.CapHistoryFilter{RuleId: "feeder", Until: h.now.UnixMicro()}
+	result := h.state.Read(&wire.Read{TokenId: "admin", Query: &wire.Read_CapHistory{CapHistory: filter}}).Decode()
+	intervals, err := caphistory.BuildTimeline(filter, result.CapHistory.Records, filter.Until)
+	require.NoError(h.t, err)
+	for _, interval := range intervals {
+		highestAmps = max(highestAmps, interval.Excess.GetTotal().GetExcess())
+	}
+	return highestAmps
+}
+
+func TestLateRiseAddsToWhatTheDepotsHeldAtItsTime(t *testing.T) {
+	for name, test := range map[string]struct{ southBeforeAmps, southAfterAmps, peakAmps int32 }{
+		"south's budget has since fallen": {30, 0, 24},
+		"south's budget has since risen":  {0, 30, 34},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTotalHarness(t)
+			h.settleBudgets(60, test.southBeforeAmps)
+			raisedAt := h.now
+			h.settleBudgets(60, test.southAfterAmps)
+			require.EqualValues(t, 4, h.reportLoadRise(&wire.LoadRise{Start: raisedAt.UnixMicro(), PeakAmps: test.peakAmps, AddedAmps: 4}))
+		})
+	}
+}
