@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -51,8 +52,9 @@ func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	state := d.observation.getState()
 	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && !slices.Contains(d.observation.grants, grant)
 	// After an outage or a restore its owner may not know its limit, and above a cap only 0 A is then sure to be no increase (O5).
-	isLimitKnown := !d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable) && (len(o.restoreTimes) == 0 || grant.Sequence > 1)
-	if isNewStop && isLimitKnown && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
+	isLimitUnknown := d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable) || len(o.restoreTimes) > 0 && grant.Sequence == 1
+	isOnlySafeLimit := isLimitUnknown && o.wasPendingSince(&o.pendingAt, d.slot.placement, d.findOldestInput(o.now))
+	if isNewStop && !isOnlySafeLimit && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
 }
@@ -123,8 +125,7 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	p := pauseInputs{oracle: o, paused: d, decidedAt: decidedAt, start: d.findOldestInput(decidedAt), isWaiting: isWaiting}
 	// A grant that was under way can restart a vehicle before its owner learns that it had stopped.
 	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, (*deviceState).isPaused)
-	// Until a restore is confirmed, a charger that has not answered counts at its maximum (S15).
-	if continuesPause || o.store.isUnconfirmed || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
+	if continuesPause || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
 		return true
 	}
 	p.isForSafetyCap = true
@@ -134,19 +135,38 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 // mayTakeOutdatedStep reports whether a start may be too near to move a secured cap's current to the
 // paused device: it or its vehicle has only just arrived, or the store's clock has jumped towards the start.
 func (p *pauseInputs) mayTakeOutdatedStep() bool {
-	d, nowMicros, jumps := p.paused, p.store.readWallClock(), p.store.clockJumps
+	d, jumps := p.paused, p.store.clockJumps
 	if p.isWaiting || !p.hasSavedSchedule {
 		return false
 	}
-	start, lead := p.start, p.getStepLead()
-	// Another depot releases current only with a lease, and a lease without steps is cut short by the last answer time.
-	if p.HasTotals || d.lacksSteps {
-		start, lead = start-maxLease, lead+maxTakeoverAnswerTime
+	hasArrived := d.observation.hadState(p.start, func(s *deviceState) bool { return s.demand.MaxAmps < getLowerAmps(d.demand) || !s.isReachable })
+	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || hasArrived && p.isNearStart()
+}
+
+// isNearStart reports whether a cap or a total on the paused device or its depot starts between p.start and the earliest step.
+func (p *pauseInputs) isNearStart() bool {
+	fromMicros, untilMicros := p.getRuleWindow()
+	for _, version := range p.versions.listSince(p.start) {
+		for _, rule := range version.value.rules {
+			startMicros := findNextChange(rule, fromMicros)
+			if startMicros != rules.Never && isActiveAt(rule, fromMicros) {
+				startMicros = findNextChange(rule, startMicros)
+			}
+			isInScope := rule.Scope.Charger == p.paused.slot.id ||
+				rule.Scope.Charger == "" && slices.Contains(version.value.listScopeDepotIDs(rule.Scope), p.paused.slot.depotID)
+			if isInScope && startMicros <= untilMicros {
+				return true
+			}
+		}
 	}
-	hasArrived := d.observation.hadState(start, func(s *deviceState) bool { return s.demand.MaxAmps < getLowerAmps(d.demand) || !s.isReachable })
-	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || hasArrived && slices.ContainsFunc(p.site.rules, func(rule *wire.Rule) bool {
-		return hasSchedule(rule) && findNextChange(rule, nowMicros-(p.now-p.start).Microseconds()) < nowMicros+lead.Microseconds()
-	})
+	return false
+}
+
+// getRuleWindow returns the store's times between which the rules can explain the pause.
+func (p *pauseInputs) getRuleWindow() (fromMicros, untilMicros int64) {
+	// A step is early by up to 3% of the time since it was sent.
+	lead := p.getStepLead() + (p.now-p.start)/32
+	return p.store.readWallClock() - (p.now - p.start).Microseconds(), p.store.readWallClock() + lead.Microseconds()
 }
 
 // mayCutBeforeWrite reports whether a safety cut may precede the division that knows the
@@ -187,9 +207,7 @@ func (p *pauseInputs) isPromptSince(start time.Duration) bool {
 
 // listRuleChoices yields each recent topology with each set of its rules that may be in effect, by steps too.
 func (p *pauseInputs) listRuleChoices(yield func(*wiring, []*wire.Rule) bool) {
-	// A step is early by up to 3% of the time since it was sent.
-	lead := p.getStepLead() + (p.now-p.start)/32
-	fromMicros, untilMicros := p.store.readWallClock()-(p.now-p.start).Microseconds(), p.store.readWallClock()+lead.Microseconds()
+	fromMicros, untilMicros := p.getRuleWindow()
 	for _, version := range slices.Backward(p.versions.listSince(p.start)) {
 		var choices [][]*wire.Rule
 		for _, rule := range version.value.rules {
@@ -292,7 +310,7 @@ func (p *pauseInputs) mayCountCeilings(d *device, start time.Duration) bool {
 
 func (o *oracle) hasUnsecuredCap() bool {
 	for p := range o.listPromises {
-		if !p.isActive && p.secured == nil {
+		if !p.isActive && p.secured == nil && p.nextChangeMicros != rules.Never {
 			return true
 		}
 	}
