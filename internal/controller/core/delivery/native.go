@@ -96,10 +96,7 @@ func (n *native) readStatus(status *chargerpb.Status) (hasNewDemand bool) {
 	n.needsGrant = n.needsGrant || hasNewDemand
 	n.Demand, n.RuleVersion, n.LacksSteps = demand, unit.Revision(status.RuleVersion), !status.SupportsSteps
 	n.Reported = n.Authority.BoundReport(authority.Report{LimitAmps: unit.Amps(status.LimitAmps), FallbackAmps: unit.Amps(status.FallbackAmps)})
-	if n.readDiscard(status.Sequence) {
-		// With the discarded grant's anchor, each arrival would extend the hold of a charger whose downlink is dead.
-		n.lease.anchor = n.lease.keptAnchor
-	}
+	n.readDiscard(status.Sequence)
 	return hasNewDemand
 }
 

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -31,8 +32,8 @@ type lease struct {
 	// anchorSequence is that of the first grant from anchor.
 	anchorSequence unit.Sequence
 	issuedAt       unit.Instant
-	// keptAnchor is that of the lease which the charger keeps if it discards the latest grant.
-	keptAnchor anchor
+	// earlierHeldAnchor is the result of getHeldAnchor from before the latest grant, or the first grant's anchor.
+	earlierHeldAnchor anchor
 	// renewalAge is the age of anchor at which the lease is renewed.
 	renewalAge time.Duration
 	renewAt    unit.Instant
@@ -58,9 +59,9 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.serveFence(now)
 		return
 	}
-	if !n.holdsLease(now) && !n.mayExtendLease(now, limitAmps) {
+	if !n.isLive(now, n.getHeldAnchor()) && !n.mayExtendLease(now, limitAmps) {
 		// The charger would discard a repetition, and so could never answer. It is offered
-		// what it holds without a lease. The fresh anchor must not carry a higher limit later.
+		// what it holds without a lease.
 		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure()))
 	}
 	if knownAmps := n.getKnownAmps(now); limitAmps > knownAmps {
@@ -126,7 +127,16 @@ func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
 	if n.mayExtendLease(now, limitAmps) && a.AllowsLease(limitAmps, n.getHoldEnd(confirmed)) {
 		return confirmed
 	}
-	return n.lease.anchor
+	return n.getHeldAnchor()
+}
+
+// getHeldAnchor returns the latest anchor from which current above the fallback is reserved. A grant
+// from it extends no hold, so it can take back a stop that a silent charger has not answered.
+func (n *native) getHeldAnchor() anchor {
+	if n.lease.terms.LimitAmps > n.Authority.GetAccount().GetFallbackExposure() {
+		return n.lease.anchor
+	}
+	return n.lease.earlierHeldAnchor
 }
 
 // sendGrant reports false if no anchor can carry limitAmps yet.
@@ -154,10 +164,8 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	if !grant.RequiresIdle {
 		n.unconditionalGrant = grant
 	}
-	if !grant.RequiresIdle || n.lease.sequence == 0 {
-		n.lease.keptAnchor = from
-	}
 
+	n.lease.earlierHeldAnchor = cmp.Or(n.getHeldAnchor(), from)
 	if from != n.lease.anchor {
 		// After a restart, a slow charger must answer a fence and a grant before this lease ends.
 		latestAge := min(max(maxRenewalAge+time.Second-2*n.answerTime, minRenewalAge), maxRenewalAge)
@@ -183,10 +191,6 @@ func (n *native) getHoldEnd(from anchor) unit.Instant {
 // isLive reports whether the charger could still accept a grant from this anchor.
 func (n *native) isLive(now unit.Instant, from anchor) bool {
 	return from.bootID == n.anchors.newest.bootID && n.anchors.getAge(now, from) < charger.GrantDuration
-}
-
-func (n *native) holdsLease(now unit.Instant) bool {
-	return n.isLive(now, n.lease.anchor) && n.GrantedAmps > n.Authority.GetAccount().GetFallbackExposure()
 }
 
 // mayExtendLease is false for a charger that leaves the last extension unanswered, so that a dead downlink
