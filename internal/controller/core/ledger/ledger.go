@@ -157,7 +157,9 @@ func (l *Ledger) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 			}
 		}
 		l.releaseSettled(now, charger, confirmedAt)
-		if account.exposureAmps < previous.exposureAmps || account.fallbackAmps < previous.fallbackAmps || account.steppedAmps < previous.steppedAmps {
+		// A settled reservation may differ from its successor only in a step, whose ceiling can now fall.
+		mayHaveLowerSteps := previous.hasSteps && len(account.entries) < len(previous.entries)
+		if mayHaveLowerSteps || account.exposureAmps < previous.exposureAmps || account.fallbackAmps < previous.fallbackAmps || account.steppedAmps < previous.steppedAmps {
 			if lowered = append(lowered, charger); hasLostLease {
 				expiryCount++
 			}
