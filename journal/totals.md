@@ -39,6 +39,25 @@ chargers that may be wired to the depot after a rename.
 - **Estimates are cheap.** Sixteen unreported totals over 60,000 chargers read every record sixteen times: 38 ms in one entry on a busy
   machine, and 18 ms with one pass (`BenchmarkDivision`). One reported total over 400 depots took 0.7 ms.
 
+## Stops that no division meant
+
+With P8 checked in every schedule, 18 of 1,008,000 schedules stopped a vehicle for a budget although the total had room. They lacked one
+rule: a budget stops a vehicle only if the division, knowing what the depot needs, has decided so.
+
+| Cause | Schedules | Now |
+|---|---|---|
+| The owner did not wait for the next division while any safety cap was pending. A total's first division knows neither the base load below the root nor an arrival of 20 ms ago. | 9 | The whole planner runs again without the budget. Other safety caps pause what they must, and a safety total may take one more division. |
+| A silent charger counted at 32 A, the budget fell to 0 A, and that grant stopped it on its return although its 6 A fitted. | 4 | Outside the safety tier, only a division after its return stops it. |
+| The store added up a depot's need from worst-case parts. It paused a vehicle for one that ran on a reading anyway, or for a stored target of 11 A whose limit was 10 A. | 3 | The owner reports the lowest budget that pauses nothing, within the stored ceiling of the sum. That replaced two uses of the stored target as a guess. |
+| No budget rose while its total was exceeded, even if only its own depot exceeded it. | 1 | It rises into what the others' holdings leave. |
+| Another depot's owner had a stopped clock, and counted a lease that had ended. | 1 | No owner can know better. |
+
+Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
+No step is kept above a budget now while a vehicle depends on a reading for it.
+
+Two designs were rejected on paper. Confirming every pause by a second division is simpler, but adds 200 ms to every deep total and to each
+arrival under it. Serving running vehicles before waiting ones would let a depot that was empty when a total began starve.
+
 ## Limits that were accepted
 
 - A budget is one figure for all phases, since phase numbers need not agree between depots. Depots that load different phases leave current unused.

@@ -10,6 +10,9 @@ import (
 // would miss its return. They lose their meaning when the simulation's random draws change.
 var fixedSeeds = []uint64{
 	11089409, 11327213, 11493256, 11916416, 770016060, 13842585, 13899332,
+	11089409, 11327213, 11493256, 11916416, 770016060,
+	11089409, 11327213, 11493256, 11916416,
+	11945611, 11194860, 11187906, 11636864, 11662997, 11677013, 11776106, 11779383,
 }
 
 func TestFixedCounterexamples(t *testing.T) {

@@ -270,7 +270,7 @@ var mutations = []mutation{
 		{chargersFile, "case progress.GetState() == delivery.Silent ||", "case progress.GetState() == delivery.Silent || progress.IsSlow() ||"},
 	}},
 	{"P8 inherited ceiling is a fixed load", []edit{
-		{targetsFile, "if r.ledger.GetReserved(counter) > r.policy.Caps[counter] {", "if false {"},
+		{targetsFile, "if r.ledger.GetReserved(counter) > allowed.Caps[counter] {", "if false {"},
 	}},
 	{"P8 vehicle stops to cover for a lagging charger", []edit{
 		{plannerFile, "amps = max(amps, p.getLowerAmps(index))", ""},

@@ -15,6 +15,11 @@ func (r *Rule) IsTotal() bool {
 	return r != nil && (r.TotalMaxAmps != nil || r.TotalMaxWatts != nil)
 }
 
+// IsBudget reports whether the rule is a depot's budget of a total.
+func (r *Rule) IsBudget() bool {
+	return strings.HasSuffix(r.Id, budgetSuffix)
+}
+
 // GetBudgetID returns the id under which owners get their budgets of a rule's total.
 func GetBudgetID(totalID string) string {
 	return totalID + budgetSuffix

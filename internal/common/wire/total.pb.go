@@ -81,7 +81,7 @@ func (x *BudgetReport) GetUsages() []*BudgetUsage {
 // DepotDemand is what a depot would take beside its fixed current if it had no budgets.
 type DepotDemand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No vehicle is paused with this much.
+	// No vehicle is paused with this much, even after all readings have ended.
 	MinimumAmps int32 `protobuf:"varint,1,opt,name=minimum_amps,json=minimumAmps,proto3" json:"minimum_amps,omitempty"`
 	// All that the vehicles accept within the depot's other caps.
 	VehicleAmps int32 `protobuf:"varint,2,opt,name=vehicle_amps,json=vehicleAmps,proto3" json:"vehicle_amps,omitempty"`
@@ -94,8 +94,13 @@ type DepotDemand struct {
 	HighestStartAmps int32 `protobuf:"varint,6,opt,name=highest_start_amps,json=highestStartAmps,proto3" json:"highest_start_amps,omitempty"`
 	// Of the vehicle that has received the least, in the allocator's steps.
 	LowestEnergyStep int64 `protobuf:"varint,7,opt,name=lowest_energy_step,json=lowestEnergyStep,proto3" json:"lowest_energy_step,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lowest budget that pauses no vehicle while the present readings last. Unlike
+	// the other currents, it includes the base load and the silent chargers.
+	LowestBudgetAmps int32 `protobuf:"varint,8,opt,name=lowest_budget_amps,json=lowestBudgetAmps,proto3" json:"lowest_budget_amps,omitempty"`
+	// No charger that answers has a running vehicle, so no budget can pause one.
+	HasNoRunningVehicle bool `protobuf:"varint,9,opt,name=has_no_running_vehicle,json=hasNoRunningVehicle,proto3" json:"has_no_running_vehicle,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DepotDemand) Reset() {
@@ -175,6 +180,20 @@ func (x *DepotDemand) GetLowestEnergyStep() int64 {
 		return x.LowestEnergyStep
 	}
 	return 0
+}
+
+func (x *DepotDemand) GetLowestBudgetAmps() int32 {
+	if x != nil {
+		return x.LowestBudgetAmps
+	}
+	return 0
+}
+
+func (x *DepotDemand) GetHasNoRunningVehicle() bool {
+	if x != nil {
+		return x.HasNoRunningVehicle
+	}
+	return false
 }
 
 type BudgetUsage struct {
@@ -308,7 +327,8 @@ type Budget struct {
 	IsEnforcing bool `protobuf:"varint,10,opt,name=is_enforcing,json=isEnforcing,proto3" json:"is_enforcing,omitempty"`
 	// held_amps is above amps, and counts chargers at ceilings that they have not confirmed.
 	IsEstimate bool `protobuf:"varint,13,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
-	// The total has room for all of the depot's minimums, as last reported.
+	// By the depot's latest report, the division pauses none of its vehicles. If amps would
+	// pause one nevertheless, the owner keeps it at its minimum until the next division.
 	FitsMinimums  bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -709,7 +729,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xa3\x02\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\x86\x03\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -717,7 +737,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\rfallback_amps\x18\x04 \x01(\x05R\ffallbackAmps\x12*\n" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
-	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\"\xa3\x02\n" +
+	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\x12,\n" +
+	"\x12lowest_budget_amps\x18\b \x01(\x05R\x10lowestBudgetAmps\x123\n" +
+	"\x16has_no_running_vehicle\x18\t \x01(\bR\x13hasNoRunningVehicle\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +

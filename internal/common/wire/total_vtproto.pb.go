@@ -55,6 +55,8 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.LowestStartAmps = m.LowestStartAmps
 	r.HighestStartAmps = m.HighestStartAmps
 	r.LowestEnergyStep = m.LowestEnergyStep
+	r.LowestBudgetAmps = m.LowestBudgetAmps
+	r.HasNoRunningVehicle = m.HasNoRunningVehicle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -286,6 +288,12 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 		return false
 	}
 	if this.LowestEnergyStep != that.LowestEnergyStep {
+		return false
+	}
+	if this.LowestBudgetAmps != that.LowestBudgetAmps {
+		return false
+	}
+	if this.HasNoRunningVehicle != that.HasNoRunningVehicle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -645,6 +653,21 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNoRunningVehicle {
+		i--
+		if m.HasNoRunningVehicle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.LowestBudgetAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestBudgetAmps))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LowestEnergyStep != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestEnergyStep))
@@ -1194,6 +1217,12 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.LowestEnergyStep != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestEnergyStep))
 	}
+	if m.LowestBudgetAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestBudgetAmps))
+	}
+	if m.HasNoRunningVehicle {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1665,6 +1694,45 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestBudgetAmps", wireType)
+			}
+			m.LowestBudgetAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestBudgetAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoRunningVehicle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoRunningVehicle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

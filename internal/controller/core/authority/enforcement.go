@@ -174,18 +174,18 @@ func (a *Authority) GetLongestExcess(now unit.Instant) time.Duration {
 	return now.Sub(a.caps.pending[0].since)
 }
 
-// NeedsCuts reports whether the chargers on a circuit's counter draw more than the policy leaves them.
+// NeedsCuts reports whether the chargers on a circuit's counter draw more than capAmps.
 // After a restore or an upgrade only their ceilings are known, which may add up to more than a rating. A
 // cap that held before most likely still does, so no vehicle is paused for it (P8).
-func (a *Authority) NeedsCuts(counter int32) bool {
-	capAmps, presumedSums := a.policy.Caps[counter], a.caps.presumedSums
+func (a *Authority) NeedsCuts(counter int32, capAmps unit.Amps) bool {
+	presumedSums := a.caps.presumedSums
 	return a.ledger.GetBound(counter) > capAmps && (presumedSums == nil || presumedSums[counter] > capAmps)
 }
 
 // IsUnderPendingCap reports whether a circuit above the charger waits for cuts.
 func (c *Charger) IsUnderPendingCap() bool {
 	a := c.authority
-	return a.HasPendingCap() && slices.ContainsFunc(c.config.Counters, func(counter int32) bool { return a.caps.isPending[counter] && a.NeedsCuts(counter) })
+	return a.HasPendingCap() && slices.ContainsFunc(c.config.Counters, func(counter int32) bool { return a.caps.isPending[counter] && a.NeedsCuts(counter, a.policy.Caps[counter]) })
 }
 
 // IsUnderPendingSafetyCap is IsUnderPendingCap for ratings and the safety tier.
@@ -196,7 +196,7 @@ func (c *Charger) IsUnderPendingSafetyCap() bool {
 			return false
 		}
 		_, safetyCapAmps := a.policy.GetCaps(counter)
-		return a.NeedsCuts(counter) && a.exceedsCap(counter, safetyCapAmps)
+		return a.NeedsCuts(counter, a.policy.Caps[counter]) && a.exceedsCap(counter, safetyCapAmps)
 	})
 }
 

@@ -15,12 +15,24 @@ import (
 type demandModel struct {
 	layout  *layout.Layout
 	demands []allocator.Demand
-	// fixed has the current of each silent charger, and allocator.NotFixed for the others.
+	// fixed has the current of each silent charger after the readings, and allocator.NotFixed for the others.
 	fixed []unit.Amps
+	// These describe the present. targets is within the budgets, and bounds is by phase of the root circuit.
+	loads           []load
+	isFast          []bool
+	targets, bounds []unit.Amps
 }
 
 func (r *Reconciler) newDemandModel() demandModel {
-	m := demandModel{r.layout, slices.Clone(r.demands), r.listSilentAmps((*ledger.Account).GetSteppedExposure)}
+	m := demandModel{
+		layout: r.layout, demands: slices.Clone(r.demands), fixed: r.listSilentAmps((*ledger.Account).GetSteppedExposure),
+		loads: r.appendLoads(make([]load, 0, len(r.chargers))), isFast: slices.Clone(r.isFast), targets: slices.Clone(r.targets),
+	}
+	if r.layout.Root != layout.NoCircuit {
+		for counter := range r.layout.IterateCounters(r.layout.Root) {
+			m.bounds = append(m.bounds, r.ledger.GetBound(counter))
+		}
+	}
 	for index := range r.chargers {
 		// A budget causes pauses and increase intervals. If those lowered the demand, it would move back and forth for ever.
 		if c := &r.chargers[index]; c.demandLimit.Remaining > 0 {
@@ -29,10 +41,6 @@ func (r *Reconciler) newDemandModel() demandModel {
 		// The store adds the fixed current to the worst-case base load, beside which a silent charger has taken its step.
 		if r.meters.horizon != nil && m.fixed[index] != allocator.NotFixed {
 			m.fixed[index] = min(m.fixed[index], r.getWorstCaseExposure(index))
-		}
-		// An inherited ceiling of 10 A for a limit of 6 A must not push a running neighbour out of the demand.
-		if m.fixed[index] != allocator.NotFixed && r.ledger.GetAccount(index).IsEstimate() {
-			m.fixed[index] = min(m.fixed[index], r.getKeptLimit(index))
 		}
 	}
 	return m
@@ -48,19 +56,25 @@ func (r *Reconciler) listSilentAmps(getAmps func(*ledger.Account) unit.Amps) []u
 	return fixed
 }
 
-// sumChargers returns the root's current if each charger that is not silent draws getAmps.
-func (m demandModel) sumChargers(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
-	depot := m.layout
+// sumPhases returns the root's currents if each charger draws getAmps.
+func (m demandModel) sumPhases(baseLoad layout.Counters, getAmps func(index int) unit.Amps) []unit.Amps {
 	sums := slices.Clone(baseLoad)
-	for index, amps := range m.fixed {
-		if amps == allocator.NotFixed {
-			amps = getAmps(index)
-		}
-		if amps > 0 {
-			sums.Add(&depot.Chargers[index], amps)
+	for index := range m.layout.Chargers {
+		if amps := getAmps(index); amps > 0 {
+			sums.Add(&m.layout.Chargers[index], amps)
 		}
 	}
-	return depot.GetHighestPhase(sums, depot.Root)
+	return m.layout.GetPhases(sums, m.layout.Root)
+}
+
+// sumChargers returns the root's highest current if each charger that is not silent draws getAmps.
+func (m demandModel) sumChargers(baseLoad layout.Counters, getAmps func(index int) unit.Amps) unit.Amps {
+	return slices.Max(m.sumPhases(baseLoad, func(index int) unit.Amps {
+		if m.fixed[index] != allocator.NotFixed {
+			return m.fixed[index]
+		}
+		return getAmps(index)
+	}))
 }
 
 // sumFixed counts the silent chargers only.
@@ -84,6 +98,8 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 	demand := &wire.DepotDemand{
 		StandbyAmps:  sumBesideFixed(func(index int) unit.Amps { return targets[index] }),
 		FallbackAmps: sumBesideFixed(func(index int) unit.Amps { return depot.Chargers[index].FallbackAmps }),
+
+		HasNoRunningVehicle: true,
 	}
 	demand.VehicleAmps = sumBesideFixed(func(index int) unit.Amps {
 		if m.demands[index].MaxAmps == 0 && !depot.ReserveStandby {
@@ -91,14 +107,41 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 		}
 		return targets[index]
 	})
-	demand.MinimumAmps = sumBesideFixed(func(index int) unit.Amps {
-		if m.demands[index].MaxAmps == 0 || targets[index] == 0 {
-			return 0
+	minimums := make([]unit.Amps, len(targets))
+	for index, vehicle := range m.demands {
+		// The planner also keeps vehicles that do not fit beside an inherited ceiling, or that use a paused neighbour's current.
+		targetAmps := max(targets[index], m.targets[index])
+		if vehicle.MaxAmps == 0 || targetAmps == 0 || m.fixed[index] != allocator.NotFixed {
+			continue
 		}
-		lowerAmps := m.demands[index].GetLowerAmps(depot.Chargers[index].MinAmps)
-		demand.AddVehicle(int32(lowerAmps), m.demands[index].EnergyWh)
+		lowerAmps := vehicle.GetLowerAmps(depot.Chargers[index].MinAmps)
+		demand.AddVehicle(int32(lowerAmps), vehicle.EnergyWh)
+		demand.HasNoRunningVehicle = demand.HasNoRunningVehicle && m.targets[index] == 0
 		// Admission gives each vehicle its floor before it admits the next.
-		return min(max(lowerAmps, limits.Chargers[index].FloorAmps), targets[index])
-	})
+		minimums[index] = min(max(lowerAmps, limits.Chargers[index].FloorAmps), targetAmps)
+	}
+	demand.MinimumAmps = sumBesideFixed(func(index int) unit.Amps { return minimums[index] })
+	demand.LowestBudgetAmps = int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps))
+	if limits.ExceedsWorstCase() && containsIndex(len(minimums), func(index int) bool { return minimums[index] > 0 && !m.isFast[index] }) {
+		// That charger may not use what a reading frees.
+		demand.LowestBudgetAmps = max(demand.LowestBudgetAmps, int32(fixedAmps)+demand.MinimumAmps)
+	}
 	return demand
+}
+
+// sumPresentMinimums returns the root's highest current if the silent chargers keep theirs and the others draw minimums.
+func (m demandModel) sumPresentMinimums(baseLoad layout.Counters, minimums []unit.Amps) unit.Amps {
+	sums := m.sumPhases(baseLoad, func(index int) unit.Amps { return m.loads[index].fixedAmps + minimums[index] })
+	inForce := m.sumPhases(m.layout.NewCounters(), func(index int) unit.Amps {
+		if !m.loads[index].isRunning || minimums[index] == 0 {
+			return m.loads[index].fixedAmps
+		}
+		return m.demands[index].GetLowerAmps(m.layout.Chargers[index].MinAmps)
+	})
+	// After a takeover a silent charger counts at its ceiling, say 32 A for a limit of 10 A. The depot needs
+	// no budget for the part of that which the stored ceiling of the sum rules out.
+	for phase := range sums {
+		sums[phase] -= max(inForce[phase]-m.bounds[phase], 0)
+	}
+	return slices.Max(sums)
 }

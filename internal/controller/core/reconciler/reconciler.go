@@ -108,7 +108,7 @@ type layoutState struct {
 	isFast    []bool
 	targets   []unit.Amps
 	deadlines []unit.Instant
-	loads     []load // Scratch space of allocateWithExceptions.
+	loads     []load // Scratch space of allocatePresent.
 
 	needsAllocation  bool
 	hasNewSafetyRule bool

@@ -134,7 +134,7 @@ func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 		}
 	}
 	if chargerID == "" {
-		result.ActiveRules = slices.DeleteFunc(s.policy.ListRules(), isBudgetRule)
+		result.ActiveRules = slices.DeleteFunc(s.policy.ListRules(), (*wire.Rule).IsBudget)
 	}
 	return result
 }

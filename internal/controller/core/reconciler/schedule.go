@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -163,8 +164,10 @@ func (r *Reconciler) updateStepTargets() {
 				s.planner = newPlanner(r.layout, r.demands, r.isFast)
 			}
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
-			s.planner.allocate(h.Policy.AddCaps(h.Caps), loads)
-			r.keepVehiclesUntilDivision(s.planner, h.Policy, func() []load { return loads })
+			allocate := func(p *planner, rules *policy.Policy) { p.allocate(s.plan.GetLimits(h, rules), loads) }
+			if allocate(s.planner, h.Policy); !r.dependsOnReadingAt(h) {
+				r.keepVehiclesUntilDivision(s.planner, h.Policy, allocate)
+			}
 			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
 			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)
 		} else {

@@ -12,13 +12,9 @@ import (
 // reallocate recomputes the targets for now and for each horizon, and marks the chargers that it affects.
 func (r *Reconciler) reallocate() {
 	p := r.planner
-	if r.dependsOnExposure, r.isFrozen = false, false; r.exceptionCount == 0 && !r.authority.IsUnconfirmed() {
-		p.allocate(&r.policy.Limits, nil)
-	} else {
-		r.allocateWithExceptions()
-	}
-	r.totals.keepsVehicles = false
-	r.keepVehiclesUntilDivision(r.planner, r.policy, func() []load { return r.appendLoads(nil) })
+	r.dependsOnExposure, r.isFrozen, r.totals.keepsVehicles = false, false, false
+	r.allocatePresent(p, r.policy)
+	r.keepVehiclesUntilDivision(p, r.policy, r.allocatePresent)
 	for index, amps := range p.targets {
 		// A new safety rule may promote a cut that is still in a lower lane.
 		if amps != r.targets[index] || r.hasNewSafetyRule && amps < r.ledger.GetAccount(index).GetExposure() {
@@ -34,11 +30,15 @@ func (r *Reconciler) reallocate() {
 	r.needsAllocation, r.hasNewSafetyRule = false, false
 }
 
-// allocateWithExceptions never stops a running vehicle for an increase that the authority would refuse (P8).
-func (r *Reconciler) allocateWithExceptions() {
-	p, isUnconfirmed := r.planner, r.authority.IsUnconfirmed()
+// allocatePresent sets the targets for now. It never stops a running vehicle for an increase that the authority would refuse (P8).
+func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
+	allowed, isUnconfirmed := &rules.Limits, r.authority.IsUnconfirmed()
+	if r.exceptionCount == 0 && !isUnconfirmed {
+		p.allocate(allowed, nil)
+		return
+	}
 	r.loads = r.appendLoads(r.loads[:0])
-	grantable, frozen := r.findGrantableLimits()
+	grantable, frozen := r.findGrantableLimits(allowed)
 	limits := p.allocate(grantable, r.loads)
 	if frozen != nil {
 		// Beside current that is reserved but not drawn, all keep what they have. They
@@ -58,16 +58,16 @@ func (r *Reconciler) allocateWithExceptions() {
 			limits = p.allocate(grantable, r.loads)
 		}
 	}
-	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads)
-	r.isFrozen = frozen != nil
+	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads) || r.dependsOnExposure
+	r.isFrozen = frozen != nil || r.isFrozen
 }
 
 // findGrantableLimits returns the limits within which the authority grants every increase once the
 // cuts are in force. frozen is nil unless it grants none on some circuit whose cap holds. It then has
 // no cap for those circuits, and the present limits as the caps of their chargers.
-func (r *Reconciler) findGrantableLimits() (grantable, frozen *policy.Limits) {
+func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, frozen *policy.Limits) {
 	a := r.authority
-	grantable = &r.policy.Limits
+	grantable = allowed
 	var frozenCounters []int32
 	for index, l := range r.loads {
 		if l.condition != silent {
@@ -75,17 +75,17 @@ func (r *Reconciler) findGrantableLimits() (grantable, frozen *policy.Limits) {
 		}
 		// A step that has passed is released only later, and never if it was inherited.
 		unreleasedAmps := r.ledger.GetAccount(index).GetExposure() - l.exposureAmps
-		if unreleasedAmps > 0 && grantable == &r.policy.Limits {
+		if unreleasedAmps > 0 && grantable == allowed {
 			grantable = grantable.Clone()
 		}
 		for _, counter := range r.layout.Chargers[index].Counters {
-			if a.NeedsCuts(counter) {
+			if a.NeedsCuts(counter, allowed.Caps[counter]) {
 				continue
 			}
 			if unreleasedAmps > 0 {
 				grantable.Caps[counter] -= unreleasedAmps
 			}
-			if r.ledger.GetReserved(counter) > r.policy.Caps[counter] {
+			if r.ledger.GetReserved(counter) > allowed.Caps[counter] {
 				frozenCounters = append(frozenCounters, counter)
 			}
 		}

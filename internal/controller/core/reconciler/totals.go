@@ -8,7 +8,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -34,7 +33,7 @@ type totals struct {
 func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 	for _, list := range [...][]*wire.Rule{update.PutRules, update.ScheduledRules} {
 		for _, rule := range list {
-			if _, isBudget := wire.ParseBudgetID(rule.Id); !isBudget {
+			if !rule.IsBudget() {
 				continue
 			}
 			if hasBudget = true; len(t.budgetIDs) == 0 {
@@ -46,53 +45,6 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 		}
 	}
 	return hasBudget
-}
-
-// keepVehiclesUntilDivision replaces targets that stop a running vehicle for a budget that was meant to pause none.
-// That budget is still rising, or the store has divided the total by an earlier demand. The running vehicles
-// keep their minimums until the next division, which the depot's report of what it holds makes safe (P8, S16).
-func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Policy, listLoads func() []load) {
-	var ids []string
-	for _, id := range r.totals.budgetIDs {
-		if budgeted.GetRule(id).GetFitsMinimums() && (budgeted == r.policy || r.policy.GetRule(id) == nil) {
-			ids = append(ids, id)
-		}
-	}
-	isStopped := func(index int) bool { return p.targets[index] == 0 && r.isRunning(index) }
-	if len(ids) == 0 || !containsIndex(len(r.chargers), isStopped) {
-		return
-	}
-	limits, minimal := budgeted.Clone(), newPlanner(r.layout, r.demands, r.isFast)
-	limits.Apply(nil, ids)
-	loads := listLoads()
-	for index := range loads {
-		if l := &loads[index]; l.condition == silent && r.ledger.GetAccount(index).IsEstimate() {
-			l.fixedAmps = min(l.fixedAmps, r.getKeptLimit(index)) // As in the demand that the budget fits.
-		}
-	}
-	minimal.allocate(&limits.Limits, loads)
-	if !containsIndex(len(r.chargers), func(index int) bool {
-		return isStopped(index) && minimal.targets[index] > 0 && !loads[index].isUnderPendingSafetyCap
-	}) {
-		return
-	}
-	for _, targets := range [...][]unit.Amps{minimal.targets, minimal.worstCaseTargets} {
-		for index, amps := range targets {
-			if targets[index] = min(amps, p.getLowerAmps(index)); !r.isRunning(index) {
-				targets[index] = 0
-			}
-		}
-	}
-	p.targets, p.worstCaseTargets, r.totals.keepsVehicles = minimal.targets, minimal.worstCaseTargets, true
-}
-
-func containsIndex(count int, isSelected func(index int) bool) bool {
-	for index := range count {
-		if isSelected(index) {
-			return true
-		}
-	}
-	return false
 }
 
 // reportBudgets updates the report, or schedules a Step that will. hasRisen is set if a load
@@ -112,12 +64,13 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 		t.report = nil
 		return
 	}
+	model := r.newDemandModel()
 	if t.demand == nil || t.demandRevision != r.shared.Revision {
-		t.demand, t.demandRevision = r.newDemandModel().computeDemand(r.planner.allocator, r.policy, t.budgetIDs), r.shared.Revision
+		t.demand, t.demandRevision = model.computeDemand(r.planner.allocator, r.policy, t.budgetIDs), r.shared.Revision
 	}
 	report := &wire.BudgetReport{Demand: t.demand}
 	for _, id := range t.budgetIDs {
-		if usage := r.measureUsage(id); usage != nil {
+		if usage := r.measureUsage(id, model); usage != nil {
 			usage.RuleId, _ = wire.ParseBudgetID(id)
 			report.Usages = append(report.Usages, usage)
 		}
@@ -130,9 +83,9 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 }
 
 // measureUsage returns nil for a scheduled budget that the horizons do not reflect yet.
-func (r *Reconciler) measureUsage(budgetID string) *wire.BudgetUsage {
+func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.BudgetUsage {
 	root, p := r.layout.Root, present
-	budget, model := r.policy.GetRule(budgetID), r.newDemandModel()
+	budget := r.policy.GetRule(budgetID)
 	if budget == nil {
 		budget = r.schedule.rules.GetRule(budgetID)
 		startsAt, _, isPlanned := r.findHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
@@ -184,9 +137,4 @@ func (s *Snapshot) describeCapRule(id string) (ruleID, capScope string) {
 	default:
 		return id, ""
 	}
-}
-
-func isBudgetRule(rule *wire.Rule) bool {
-	_, isBudget := wire.ParseBudgetID(rule.Id)
-	return isBudget
 }

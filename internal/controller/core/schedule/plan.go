@@ -65,7 +65,10 @@ type Plan struct {
 	// store's clock falls below the first only if it is set back.
 	ValidFrom, ValidUntil unit.StoreTime
 
-	layout *layout.Layout
+	// hasBudget is set if a budget of a total starts. Each Horizon.Policy then has all
+	// of its horizon's Caps as rules, so that the budget can be taken out of them.
+	hasBudget bool
+	layout    *layout.Layout
 }
 
 type start struct {
@@ -95,10 +98,9 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 	var last *Horizon
 	var started []*wire.Rule
 	var includesUntil unit.StoreTime
-	// A policy that has a budget needs every cap as a rule too, so that the budget can be taken out of it.
-	hasBudget := slices.ContainsFunc(starts, func(s start) bool { return s.rule.FitsMinimums })
+	p.hasBudget = slices.ContainsFunc(starts, func(s start) bool { return s.rule.IsBudget() })
 	for position, s := range starts {
-		if hasBudget || s.rule.Priority != nil || s.rule.FloorAmps != nil {
+		if p.hasBudget || s.rule.Priority != nil || s.rule.FloorAmps != nil {
 			started = append(started, s.rule)
 		}
 		if isBinding := caps.add(s.rule); isBinding && (last == nil || s.startsAt > includesUntil) {
@@ -146,6 +148,14 @@ func (p *Plan) finishHorizon(h *Horizon, caps *capBuilder, active *policy.Policy
 		return mayEnd && !rule.GetSchedule().IsActiveAt(startsAt.ToTime(), cmp.Or(calendar.Location, time.UTC))
 	})
 	h.Policy.Apply(started, nil)
+}
+
+// GetLimits returns the limits from a near horizon on. active is its Policy, or a copy that lacks some budgets.
+func (p *Plan) GetLimits(h *Horizon, active *policy.Policy) *policy.Limits {
+	if p.hasBudget && active != h.Policy {
+		return &active.Limits
+	}
+	return active.AddCaps(h.Caps)
 }
 
 // IsNear reports whether any target follows demand.

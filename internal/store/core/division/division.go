@@ -12,8 +12,10 @@ import (
 const (
 	// StageFixed is current that cannot be cut.
 	StageFixed = iota
-	// StageMinimum pauses no vehicle.
+	// StageMinimum pauses no vehicle while the depot's meter readings last.
 	StageMinimum
+	// StageWorstCaseMinimum pauses no vehicle after they have ended either.
+	StageWorstCaseMinimum
 	// StageVehicles is all that the vehicles accept.
 	StageVehicles
 	// StageStandby adds the fallbacks of idle chargers.
@@ -109,7 +111,7 @@ func (s *stageDivision) getLackingAmps(claim *Claim) int32 {
 
 // getStepAmps keeps 400 depots from getting 2 A each, at which no vehicle charges.
 func (s *stageDivision) getStepAmps(claim *Claim) int32 {
-	if s.stage == StageMinimum {
+	if s.stage == StageMinimum || s.stage == StageWorstCaseMinimum {
 		return max(claim.HighestStartAmps, 1)
 	}
 	return 1

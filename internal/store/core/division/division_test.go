@@ -13,7 +13,7 @@ import (
 // newClaim asks for vans of 6 to 32 A under limits in amperes.
 func newClaim(fixedAmps, vanCount int32, limitIndexes ...int) *division.Claim {
 	claim := &division.Claim{LowestStartAmps: 6, HighestStartAmps: 6}
-	claim.StageAmps = [...]int32{fixedAmps, fixedAmps + 6*vanCount, fixedAmps + 32*vanCount, fixedAmps + 32*vanCount}
+	claim.StageAmps = [...]int32{fixedAmps, fixedAmps + 6*vanCount, fixedAmps + 6*vanCount, fixedAmps + 32*vanCount, fixedAmps + 32*vanCount}
 	for _, index := range limitIndexes {
 		claim.Weights = append(claim.Weights, division.Weight{LimitIndex: index, UnitsPerAmp: 1})
 	}
@@ -25,6 +25,8 @@ func TestDivide(t *testing.T) {
 	waiting.Rank, lowVoltage.Weights[0].UnitsPerAmp, highVoltage.Weights[0].UnitsPerAmp = -1, 360, 690
 	running := newClaim(0, 1, 0)
 	running.PreviousAmps = 6
+	metered := newClaim(20, 1, 0)
+	metered.Rank, metered.StageAmps[division.StageMinimum] = -1, 10
 	for name, test := range map[string]struct {
 		limits       division.Free
 		claims       []*division.Claim
@@ -36,6 +38,7 @@ func TestDivide(t *testing.T) {
 		"fixed current above the limit":  {division.Free{20}, []*division.Claim{newClaim(0, 1, 0), newClaim(30, 0, 0)}, []int32{0, 20}},
 		"no share below a van's minimum": {division.Free{14}, []*division.Claim{newClaim(0, 1, 0), newClaim(0, 1, 0), waiting}, []int32{7, 0, 7}},
 		"running van keeps running":      {division.Free{6}, []*division.Claim{newClaim(0, 1, 0), running}, []int32{0, 6}},
+		"a van on a reading comes last":  {division.Free{26}, []*division.Claim{metered, newClaim(0, 1, 0)}, []int32{20, 6}},
 		"inner limit frees current":      {division.Free{50, 20}, []*division.Claim{newClaim(0, 2, 0, 1), newClaim(0, 1, 0)}, []int32{20, 30}},
 		"watts at two voltages":          {division.Free{21_000}, []*division.Claim{lowVoltage, highVoltage}, []int32{20, 20}},
 	} {
@@ -73,8 +76,8 @@ func TestSharesFitEveryLimitAndLeaveNothingUsable(t *testing.T) {
 }
 
 func TestFixedCurrentAboveOneTotalStillCountsInAnother(t *testing.T) {
-	blocked := &division.Claim{StageAmps: [...]int32{100, 100, 100, 100}, Weights: []division.Weight{{UnitsPerAmp: 1}, {LimitIndex: 1, UnitsPerAmp: 1}}, AlwaysTakesFixed: true}
-	other := &division.Claim{StageAmps: [...]int32{0, 6, 32, 32}, Weights: []division.Weight{{UnitsPerAmp: 1}}, AlwaysTakesFixed: true}
+	blocked := &division.Claim{StageAmps: [...]int32{100, 100, 100, 100, 100}, Weights: []division.Weight{{UnitsPerAmp: 1}, {LimitIndex: 1, UnitsPerAmp: 1}}, AlwaysTakesFixed: true}
+	other := &division.Claim{StageAmps: [...]int32{0, 6, 6, 32, 32}, Weights: []division.Weight{{UnitsPerAmp: 1}}, AlwaysTakesFixed: true}
 	division.Divide(division.Free{107, 33}, []*division.Claim{blocked, other})
 	require.Equal(t, []int32{33, 7}, []int32{blocked.ShareAmps, other.ShareAmps})
 }

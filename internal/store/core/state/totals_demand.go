@@ -152,6 +152,12 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 		return claim
 	}
 	claim.StageAmps[division.StageMinimum] = fixedAmps + demand.MinimumAmps
+	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + demand.MinimumAmps
+	// LowestBudgetAmps is 0 in an estimate and in format version 2. It is about the time
+	// of its report, so it says nothing of a budget that starts later.
+	if demand.LowestBudgetAmps > 0 && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
+		claim.StageAmps[division.StageMinimum] = demand.LowestBudgetAmps
+	}
 	claim.StageAmps[division.StageVehicles] = fixedAmps + demand.VehicleAmps
 	claim.StageAmps[division.StageStandby] = fixedAmps + demand.StandbyAmps
 	claim.LowestStartAmps, claim.HighestStartAmps, claim.Rank = demand.LowestStartAmps, demand.HighestStartAmps, demand.LowestEnergyStep

@@ -37,10 +37,12 @@ type budgetEntry struct {
 	goalAmps int32
 	// isJoining is set for the first budget of a depot whose current no other depot counts.
 	isJoining bool
+	// isVersion3 is unset while entries of format version 2 are replayed, which must give the same budgets as then.
+	isVersion3 bool
 }
 
 func (s *State) planBudgets(totals []*total) *budgetPlan {
-	plan := &budgetPlan{nextMicros: never}
+	plan, isVersion3 := &budgetPlan{nextMicros: never}, s.IsVersionAtLeast(Version3)
 	var claims []*division.Claim
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range totals {
@@ -52,22 +54,26 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				depot = newDepotEstimate(s.depots[budget.DepotId])
 				estimates[depot.id] = depot
 			}
-			depot.estimateBudget(budget, s.IsVersionAtLeast(Version3))
+			depot.estimateBudget(budget, isVersion3)
 			claim := activeClaims[depot.id]
-			if budget.IsScheduled {
+			switch {
+			case budget.IsScheduled:
 				startMicros := schedule.FindNextBoundary(s.clock.unixMicros, s.getUTCOffset(depot.depot))
 				claim = depot.newClaim(budget, plan.checkNearStart(s.clock.unixMicros, startMicros))
-			} else if claim == nil {
+			case claim == nil:
 				claim = depot.newClaim(budget, true)
 				activeClaims[depot.id] = claim
+			case budget.HeldFromUnixMicros != 0 && isVersion3:
+				// The budget has just started. The reports on the others still count silent chargers without their steps.
+				claim.StageAmps = depot.newClaim(budget, true).StageAmps
 			}
 			if len(claim.Weights) == 0 {
-				claims, claim.AlwaysTakesFixed = append(claims, claim), s.IsVersionAtLeast(Version3)
+				claims, claim.AlwaysTakesFixed = append(claims, claim), isVersion3
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
 			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
-			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining})
+			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining, isVersion3: isVersion3})
 		}
 	}
 	spare := append(division.Free(nil), plan.limits...)
@@ -146,9 +152,7 @@ func (s *State) divideTotals() {
 	for index, entry := range plan.entries {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
-		// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
-		isProvisional := budget.IsScheduled && budget.ReportedVersion == 0
-		fitsMinimums := (isProvisional || entry.goalAmps >= entry.claim.StageAmps[division.StageMinimum]) && s.IsVersionAtLeast(Version3)
+		fitsMinimums := entry.isVersion3 && entry.fitsMinimums(s.depots[budget.DepotId].demand)
 		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums {
 			continue
 		}
@@ -161,6 +165,16 @@ func (s *State) divideTotals() {
 	}
 }
 
+// fitsMinimums reports whether the division means to pause none of the depot's vehicles. demand may be nil.
+func (e *budgetEntry) fitsMinimums(demand *wire.DepotDemand) bool {
+	// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
+	isProvisional := e.budget.IsScheduled && e.budget.ReportedVersion == 0
+	// The next vehicle to run may be that of a silent charger which answers again, and which
+	// this division counts at its whole limit. A safety total does not wait for another one.
+	pausesNone := demand.GetHasNoRunningVehicle() && !e.total.rule.IsSafety()
+	return isProvisional || pausesNone || e.goalAmps >= e.claim.StageAmps[division.StageMinimum]
+}
+
 // raiseBudget raises the budget towards amps, within what the depot holds and what is free.
 func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
 	budget := e.budget
@@ -168,11 +182,16 @@ func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
 	if amps <= budget.Amps || budget.ReportedVersion < budget.RaisedVersion {
 		return
 	}
-	// While the total is exceeded, what a depot holds is no current that it may use. But a
-	// first budget of 0 A would stop its vehicles.
+	// While the total is exceeded, a depot may use only what the others' holdings leave of it. A joining
+	// depot may use all that it holds, because a first budget of 0 A would stop its vehicles.
 	headroomAmps := free.GetHeadroom(e.weights)
 	if headroomAmps < 0 && !e.isJoining {
-		return
+		free.Take(e.weights, -budget.HeldAmps)
+		amps = min(amps, free.GetHeadroom(e.weights))
+		free.Take(e.weights, budget.HeldAmps)
+		if amps <= budget.Amps || !e.isVersion3 {
+			return
+		}
 	}
 	addedAmps := max(min(amps-budget.HeldAmps, headroomAmps), 0)
 	free.Take(e.weights, addedAmps)
