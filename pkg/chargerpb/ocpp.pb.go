@@ -717,8 +717,12 @@ type OcppHandover struct {
 	DisabledOutletIds []int32 `protobuf:"varint,7,rep,packed,name=disabled_outlet_ids,json=disabledOutletIds,proto3" json:"disabled_outlet_ids,omitempty"`
 	// A gateway may have stopped a transaction that these lists lack.
 	MayHaveStopped bool `protobuf:"varint,8,opt,name=may_have_stopped,json=mayHaveStopped,proto3" json:"may_have_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A new owner lacks pause_start, and the limit may have been 0 A. The store does not get it.
+	MayBePaused bool `protobuf:"varint,9,opt,name=may_be_paused,json=mayBePaused,proto3" json:"may_be_paused,omitempty"`
+	// The outlets whose transaction has ended and must not be resumed. Its end may still be in the charger's queue.
+	VetoedOutletIds []int32 `protobuf:"varint,10,rep,packed,name=vetoed_outlet_ids,json=vetoedOutletIds,proto3" json:"vetoed_outlet_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -805,6 +809,20 @@ func (x *OcppHandover) GetMayHaveStopped() bool {
 		return x.MayHaveStopped
 	}
 	return false
+}
+
+func (x *OcppHandover) GetMayBePaused() bool {
+	if x != nil {
+		return x.MayBePaused
+	}
+	return false
+}
+
+func (x *OcppHandover) GetVetoedOutletIds() []int32 {
+	if x != nil {
+		return x.VetoedOutletIds
+	}
+	return nil
 }
 
 type OcppTransaction struct {
@@ -1120,7 +1138,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"isChargingB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xfe\x02\n" +
+	"\x10_scheduled_watts\"\xce\x03\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1131,7 +1149,10 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vpause_start\x18\x06 \x01(\x03R\n" +
 	"pauseStart\x12.\n" +
 	"\x13disabled_outlet_ids\x18\a \x03(\x05R\x11disabledOutletIds\x12(\n" +
-	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\"\xd6\x01\n" +
+	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\x12\"\n" +
+	"\rmay_be_paused\x18\t \x01(\bR\vmayBePaused\x12*\n" +
+	"\x11vetoed_outlet_ids\x18\n" +
+	" \x03(\x05R\x0fvetoedOutletIds\"\xd6\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +

@@ -108,6 +108,7 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	o.recordStatus(now)
 	if previous == nil || status.Ocpp.ReadingCount != previous.Ocpp.ReadingCount {
 		o.addAnchor(now)
+		o.wasIdleAtReading = !o.hasTransaction()
 	}
 	o.readDemand()
 	o.readAcceptance(now)

@@ -45,6 +45,8 @@ type ocppTrust struct {
 	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
 	showsWrongLimit bool
+	// wasIdleAtReading is set if no transaction was known to run when the latest reading arrived.
+	wasIdleAtReading bool
 }
 
 // limitMismatch is a reading with a higher limit than any that the charger was sent.
@@ -54,6 +56,7 @@ type limitMismatch struct {
 	sequence      unit.Sequence
 	anchorSeconds int64
 	wasConfigured bool
+	wasIdle       bool
 }
 
 // loadDeviceState starts from what earlier owners have stored.
@@ -89,7 +92,7 @@ func (o *ocpp) updateDeviceState(status *chargerpb.Status) {
 	}
 	if hasNewHandover {
 		o.handover, m.Handover = reported.Handover, reported.Handover.CloneVT()
-		m.Handover.PauseStart = 0
+		m.Handover.PauseStart, m.Handover.MayBePaused = 0, false
 	}
 	o.storeDeviceState()
 }
@@ -101,9 +104,8 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 		transaction.MayBeReplaced = transaction.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
 	}
 	handover.MayHaveStopped = handover.MayHaveStopped || o.admission.refusesTransactions
-	// A new owner does not know since when the limit may have been 0 A.
-	if o.status == nil && min(config.FallbackAmps, o.GrantedAmps) == 0 {
-		handover.PauseStart = guardStartSeconds
+	if o.status == nil {
+		handover.MayBePaused = min(config.FallbackAmps, o.GrantedAmps) == 0
 	}
 	o.handover = handover
 }
@@ -236,12 +238,14 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 	wasConfigured, acceptedAmps := a.IsConfigured(), unit.Amps(o.status.LimitAmps)
 	isExcessive := isShown && shownAmps > max(acceptedAmps, min(a.GetAccount().GetExposure(), o.getDrawBound(now)))
 	if o.status.Ocpp.HasRebooted && (!isShown || isExcessive || shownAmps >= config.HardwareMaxAmps) {
+		// The guard follows a grant, and a takeover before the next one would forget it.
+		o.needsGrant = o.needsGrant || !o.needsGuard
 		o.needsGuard = true
 	}
 	switch mismatch := o.limitMismatch; {
 	case mismatch == nil:
 		if isExcessive && !o.showsWrongLimit && (wasConfigured || o.IsUncontrolled) {
-			o.limitMismatch = &limitMismatch{shownAmps, o.lease.sequence, o.status.Ocpp.Anchor, wasConfigured}
+			o.limitMismatch = &limitMismatch{shownAmps, o.lease.sequence, o.status.Ocpp.Anchor, wasConfigured, o.wasIdleAtReading}
 			o.needsGrant = true
 			o.needsGuard = true
 		}
@@ -249,7 +253,9 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 		o.limitMismatch, o.showsWrongLimit = nil, !isShown || shownAmps > acceptedAmps
 		// A reading that was long delayed may show a lease that the ledger had released by its arrival.
 		wasRecent := time.Duration(o.status.Ocpp.Anchor-mismatch.anchorSeconds)*time.Second < getClockMargin(config)
-		if !o.showsWrongLimit && wasRecent && shownAmps < mismatch.shownAmps && mismatch.wasConfigured {
+		// Some models show their maximum until a transaction starts, and report that start after the next reading.
+		mayHaveStarted := mismatch.wasIdle && o.Demand.MaxAmps > 0
+		if !o.showsWrongLimit && wasRecent && !mayHaveStarted && shownAmps < mismatch.shownAmps && mismatch.wasConfigured {
 			// It may do so again while it is cut off, so a new guard does not restore its trust.
 			a.RecordOverdraw(now)
 			o.requireSetup(now)
@@ -257,6 +263,11 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 			o.storeDeviceState()
 		}
 	}
+}
+
+// hasTransaction also counts a transaction of the last connection, which this one may not have reported yet.
+func (o *ocpp) hasTransaction() bool {
+	return o.status.Ocpp.Activity == chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING || len(o.handover.GetRunning()) > 0
 }
 
 // getShownLimit returns false if the latest reading has no limit in the unit of the profiles, or is outdated.

@@ -1,6 +1,7 @@
 package reconciler_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -104,4 +105,42 @@ func TestChargerWithoutATrustedClockIsNotStoppedForItsFallbackCeiling(t *testing
 	f.run(2 * time.Second)
 	index := slices.IndexFunc(f.deliveries, func(sent delivery.Delivery) bool { return sent.Frame.Grant != nil })
 	require.EqualValues(t, 32, f.deliveries[index].Frame.Grant.LimitAmps)
+}
+
+func TestLowerReadingProvesLostProfilesUnlessATransactionMayHaveStarted(t *testing.T) {
+	const vacant, occupied = chargerpb.OcppDemand_OCPP_DEMAND_NONE, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM
+	for name, test := range map[string]struct {
+		demand      chargerpb.OcppDemand
+		activity    chargerpb.OcppActivity
+		expectsLoss bool
+	}{
+		"no vehicle":          {vacant, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, true},
+		"running transaction": {occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, true},
+		"arriving vehicle":    {occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newOCPPFixture(t, &wire.ChargerRecord{}, &chargerpb.OcppStatus{})
+			d := f.devices["a"]
+			f.dropsWrites = false
+			f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
+			// Each reading follows the acceptance of the latest grant.
+			for index, shownAmps := range []int32{0, 0, 80, 0} {
+				var grant *chargerpb.Grant
+				for _, sent := range f.deliveries {
+					grant = cmp.Or(sent.Frame.GetGrant(), grant)
+				}
+				readAt := startTime.Add(time.Duration(index+1) * 200 * time.Millisecond)
+				f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+					BootId: 1, Clock: readAt.UnixMicro(), Epoch: grant.GetEpoch(), Sequence: grant.GetSequence(), LimitAmps: grant.GetLimitAmps(),
+					Ocpp: &chargerpb.OcppStatus{
+						ReadingCount: uint64(index + 2), Anchor: readAt.Unix(), ExpiresAt: grant.GetExpiresAt(), IsReadingCurrent: true,
+						ScheduledAmps: &shownAmps, Demand: test.demand, Activity: test.activity,
+					},
+				})
+				f.run(200 * time.Millisecond)
+			}
+			f.run(time.Second)
+			require.Equal(t, test.expectsLoss, f.getRecord(0).IsOverdrawing)
+		})
+	}
 }

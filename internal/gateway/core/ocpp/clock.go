@@ -239,7 +239,12 @@ func (s *Session) correctClock(now time.Time) {
 	// Only a reading under a lease can show that the profiles run by that clock.
 	isUnderLease := c.acceptedBefore.GetLimitAmps() > c.acceptedBefore.GetFallbackAmps()
 	c.isStuck = c.isCorrecting && (c.isStuck || isUnderLease && c.readAt.Sub(c.correctedAt) >= correctionTimeout)
-	if (c.offsetSeconds != 0 || c.lacksClock) && now.Sub(c.correctedAt) >= minCorrectionInterval {
+	interval := minCorrectionInterval
+	if c.lacksClock && !c.isCorrecting {
+		// A hidden clock that has jumped ahead ends each lease at once, so every periodic reading sets it.
+		interval = s.getReadingPeriod() / 2
+	}
+	if (c.offsetSeconds != 0 || c.lacksClock) && now.Sub(c.correctedAt) >= interval {
 		c.correctedAt, c.isCorrecting = now, c.offsetSeconds != 0
 		s.queueTrigger("Heartbeat", "")
 	}
@@ -249,6 +254,12 @@ func (s *Session) correctClock(now time.Time) {
 type compositeSchedule struct {
 	start       time.Time
 	amps, watts *int32
+}
+
+// allowsCurrent is false for a limit of 0, and if the reply has no limit.
+func (c compositeSchedule) allowsCurrent() bool {
+	limit := cmp.Or(c.amps, c.watts)
+	return limit != nil && *limit > 0
 }
 
 func parseCompositeSchedule(reply Frame) (parsed compositeSchedule) {

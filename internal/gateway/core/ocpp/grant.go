@@ -31,6 +31,9 @@ type grantState struct {
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
 	pauseStart time.Time
+	// mayBePaused is set from a takeover until the charger has shown whether it accepts profiles.
+	// If it does, its limit counts as 0 A for all the time before.
+	mayBePaused bool
 	// The latest pause that has ended ran from lastPauseStart to lastPauseEnd.
 	lastPauseStart, lastPauseEnd time.Time
 }
@@ -93,8 +96,8 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
 	s.grants.unsent, s.grants.blockingCall = nil, nil
-	if grant.LimitAmps == 0 && s.grants.accepted != nil && !s.grants.isPaused(now) {
-		s.station.vetoEndedTransactions()
+	if grant.LimitAmps == 0 && !s.grants.mayBePaused && !s.grants.isPaused(now) {
+		s.vetoEndedTransactions()
 	}
 	sent := s.newGrantCall(grant, form)
 	sent.handleReply = func(now time.Time, reply Frame) {
@@ -140,10 +143,14 @@ func (s *Session) repeatDroppedGrant(now time.Time) {
 func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form profileForm) {
 	g := &s.grants
 	wasPaused := g.isPaused(now)
+	if g.mayBePaused {
+		g.pauseStart = guardStart
+	}
 	g.recordPause(now, form.newProfile(grant).findPauseStart())
-	if !wasPaused && g.isPaused(now) {
+	if g.mayBePaused || !wasPaused && g.isPaused(now) {
 		s.judgeEndsAgain() // The charger may report an end before it replies.
 	}
+	g.mayBePaused = false
 	g.accepted = grant
 	g.refusal = nil
 	s.isStatusDue = true
@@ -195,6 +202,9 @@ func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Fra
 		// A failed write may have left only the guard.
 		g.lastPauseStart, g.lastPauseEnd = now, now
 		s.judgeEndsAgain()
+	}
+	if grant.Ocpp.IsSetup {
+		s.grants.mayBePaused = false // The charger may never have held a profile.
 	}
 	s.isStatusDue = true
 	s.grants.refusal = &chargerpb.OcppRefusal{

@@ -16,7 +16,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	if s.grants.encoding == nil {
 		return nil
 	}
-	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.observedRisk, HasBacklog: s.outage.failedRequest != nil}
+	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.observedRisk, HasBacklog: s.outage.failedRequest != nil, MayBePaused: s.grants.mayBePaused}
 	if !s.grants.pauseStart.IsZero() {
 		handover.PauseStart = s.grants.pauseStart.Unix()
 	}
@@ -26,6 +26,9 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		}
 		t := &s.station.outlets[id].transaction
 		if t.state != transactionInterrupted && t.state != transactionRunning {
+			if t.isVetoed {
+				handover.VetoedOutletIds = append(handover.VetoedOutletIds, int32(id))
+			}
 			continue
 		}
 		known := &chargerpb.OcppTransaction{
@@ -57,6 +60,14 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover) {
 	if handover.GetPauseStart() != 0 {
 		s.grants.pauseStart = time.Unix(handover.PauseStart, 0)
+	}
+	// A profile's limit never rises, so a reading with current rules out an earlier pause.
+	s.grants.mayBePaused = handover.GetMayBePaused() && !s.clock.schedule.allowsCurrent()
+	for _, id := range handover.GetVetoedOutletIds() {
+		// An outlet with a start or a vacancy on this connection has a later vehicle.
+		if o := s.station.getOutlet(id); o != nil && o.transaction.startedAt.IsZero() && o.vacantAt.IsZero() {
+			o.transaction.isVetoed = true
+		}
 	}
 	for _, id := range handover.GetDisabledOutletIds() {
 		if o := s.station.getOutlet(id); o != nil {

@@ -226,7 +226,7 @@ func (s *Session) judgeEnd(o *outlet) {
 	}
 }
 
-// judgeEndsAgain follows news of a pause.
+// judgeEndsAgain checks whether a pause that has just become known explains the ended transactions.
 func (s *Session) judgeEndsAgain() {
 	for id := range s.station.outlets {
 		if o := &s.station.outlets[id]; o.transaction.state == transactionEnded {
@@ -235,11 +235,15 @@ func (s *Session) judgeEndsAgain() {
 	}
 }
 
-// vetoEndedTransactions precedes a pause. Finishing or Faulted makes the owner grant
-// 0 A, and the StopTransaction that follows must not be blamed on that.
-func (s *station) vetoEndedTransactions() {
-	for id := range s.outlets {
-		if t := &s.outlets[id].transaction; t.state == transactionEnded && !t.isEndUnseen || t.state == transactionRunning && s.outlets[id].isVacant {
+// vetoEndedTransactions prevents the restart of the transactions that have ended before a pause is sent.
+// Finishing or Faulted makes the owner grant 0 A, and the StopTransaction that follows must not be blamed on that.
+func (s *Session) vetoEndedTransactions() {
+	for id := range s.station.outlets {
+		o := &s.station.outlets[id]
+		t := &o.transaction
+		// The StopTransaction of an unseen end may still show that an earlier pause or the session's stop caused it.
+		mayHaveEarlierCause := t.isEndUnseen && (!s.grants.lastPauseEnd.IsZero() || !t.stopSentAt.IsZero())
+		if t.state == transactionEnded && !mayHaveEarlierCause || t.state == transactionRunning && o.isVacant {
 			t.isVetoed = true
 		}
 	}

@@ -1,0 +1,102 @@
+package ocpp_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// connectToNewOwner reconnects with the handover of an owner that knows only what the store has.
+func (h *harness) connectToNewOwner() {
+	h.handover.PauseStart, h.handover.MayBePaused = 0, true
+	h.connect()
+}
+
+// receiveEnd ends the transaction for a reason that a limit of 0 A may also have.
+func (h *harness) receiveEnd() {
+	if h.config.Version == ocpp.Version16 {
+		h.receive(`[2,"end","StopTransaction",{"transactionId":1,"reason":"Other"}]`)
+	} else {
+		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","evse":{"id":1},"transactionInfo":{"stoppedReason":"StoppedByEV"}}]`)
+	}
+}
+
+func TestTakeoverAssumesNoPauseForAChargerThatRejectsProfiles(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, endsBeforeGrant := range []bool{false, true} {
+			h := newHarness(t, version, withQuirks(ocppcharger.AcceptsNoProfile, ocppcharger.ShortScheduleError))
+			h.repeatsSetup = true
+			h.sendGrant(20, 0)
+			h.plug()
+			h.connectToNewOwner()
+			if endsBeforeGrant {
+				h.receiveEnd()
+				h.isStalled = true // The simulated charger would report its transaction as running.
+			}
+			h.sendGrant(20, 0)
+			h.receiveEnd()
+			require.Empty(t, h.handover.Running)
+			require.Empty(t, h.handover.Interrupted)
+		}
+	})
+}
+
+func TestTakeoverAssumesNoPauseIfTheReadingShowsCurrent(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version)
+		h.sendGrant(20, 0)
+		h.plug()
+		h.connectToNewOwner()
+		h.sendGrant(20, 0)
+		h.receiveEnd()
+		require.Empty(t, h.handover.Running)
+		require.Empty(t, h.handover.Interrupted)
+	})
+}
+
+func TestVehicleThatArrivesOfflineDuringATakeoverCharges(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, quirks := range [][]ocppcharger.Quirk{{ocppcharger.EndsAtZero}, {ocppcharger.EndsAtZero, ocppcharger.ShortScheduleError}} {
+			h := newHarness(t, version, withQuirks(quirks...))
+			h.sendGrant(0, 0)
+			h.charger.SetVehicle(0, ocppcharger.Vehicle{MaxAmps: 32})
+			h.connectToNewOwner()
+			h.advance(8 * time.Second)
+			h.sendGrant(0, 0)
+			require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, h.status.Ocpp.Demand)
+			h.sendGrant(20, 0)
+			h.advance(3 * time.Second)
+			h.requireDraw(20)
+		}
+	})
+}
+
+func TestPauseAfterFinishingIsNotTheCauseOfAnEndOnTheNextConnection(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h.plug()
+	h.sendGrant(20, 6)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
+	h.sendGrant(0, 0)
+	for range 2 {
+		h.connect()
+		h.sendGrant(0, 0)
+	}
+	h.receive(`[2,"b","StopTransaction",{"transactionId":1,"reason":"Local","idTag":"sim"}]`)
+	require.Empty(t, h.handover.Interrupted)
+}
+
+func TestPauseIsNotTheCauseOfAnEndThatNoOwnerHasSeen(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h.plug()
+	h.sendGrant(20, 0)
+	h.connectToNewOwner()
+	h.sendGrant(20, 0)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
+	h.sendGrant(0, 0)
+	require.Empty(t, h.handover.Interrupted)
+}
