@@ -148,6 +148,9 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 	case t.id == "":
 		s.requestTransactions()
 	default:
+		if isRepeated {
+			s.requestTransactions() // The last stop may have named a wrong id.
+		}
 		action := version.choose("RemoteStopTransaction", "RequestStopTransaction")
 		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id)})
 	}

@@ -372,3 +372,42 @@ func TestRepeatedEndKeepsItsFirstTime(t *testing.T) {
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1,"reason":"Remote"}]`)
 	require.Len(t, h.handover.Interrupted, 1)
 }
+
+func TestRefusedLeaseIsClearedOnlyAfterItsReplacement(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.SingleStackLevel))
+		h.charger.AddForeignProfile(ocpp.LeaseProfileID, 1, getMaximumPurpose(version), 0)
+		h.isStalled = true
+		h.sendGrant(20, 6)
+		for len(h.toCharger) > 0 {
+			require.NoError(t, h.charger.HandleMessage(h.now, h.toCharger[0]))
+			h.toCharger = h.toCharger[1:]
+			h.exchange()
+			require.LessOrEqual(t, h.charger.GetState().LimitAmps, int32(20))
+		}
+		h.requireLimit(20)
+	})
+}
+
+func TestHiddenClockIsCorrectedWithinAReadingPeriod(t *testing.T) {
+	for _, quirk := range []ocppcharger.Quirk{ocppcharger.IgnoresScheduleCall, ocppcharger.ShortScheduleError} {
+		h := newHarness(t, ocpp.Version16, withQuirks(quirk))
+		h.advance(500 * time.Millisecond)
+		h.sendGrant(20, 6)
+		h.charger.StepClock(time.Hour)
+		h.advance(11 * time.Second)
+		h.requireLimit(20)
+	}
+}
+
+func TestStopWithAProvisionalIDIsCorrected(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.AcceptsNoProfile))
+	h.plug()
+	h.connect()
+	h.receive(`[2,"a","MeterValues",{"connectorId":1,"transactionId":-1}]`)
+	h.refusesTransactions, h.charger.Quirks = true, append(h.charger.Quirks, ocppcharger.LacksTrigger)
+	h.sendGrant(20, 6)
+	h.charger.Quirks = h.quirks
+	h.advance(20 * time.Second)
+	h.requireDraw(0)
+}

@@ -65,18 +65,24 @@ func (s *Session) tryOtherForm(grant *chargerpb.Grant, reply Frame) bool {
 		s.resetSetup()
 	}
 	switch {
-	case !u.hasClearedLeaseLevel && !isUnsupported(reply):
-		// Some models reject a profile for a level that a foreign one holds.
-		u.hasClearedLeaseLevel = true
-		s.calls.urgent = append(s.calls.urgent, s.newClearCall(s.selectLevel(leaseLevel)))
 	case u.formIndex+1 < len(profileForms):
 		u.formIndex++
+	case !u.hasClearedLeaseLevel && s.grants.accepted == nil && !isUnsupported(reply):
+		// Some models reject a profile for a level that a foreign one holds. This comes
+		// last, because the profile at that level may be the charger's only limit.
+		s.clearLeaseLevel()
+		u.formIndex = 0
 	default:
 		u.formIndex = 0
 		return false
 	}
 	s.grants.unsent = s.grants.highest
 	return true
+}
+
+func (s *Session) clearLeaseLevel() {
+	s.setup.hasClearedLeaseLevel = true
+	s.calls.urgent = append(s.calls.urgent, s.newClearCall(s.selectLevel(leaseLevel)))
 }
 
 // startSetup queues the first call of a setup, or reports that the accepted form allows none.
@@ -94,6 +100,9 @@ func (s *Session) startSetup(now time.Time, form profileForm) {
 		u.hasClearedLeaseLevel = true
 		s.queueClear(s.selectLevel(leaseLevel), func() {})
 	case !u.hasLease && u.retryAt.IsZero():
+		if !u.hasClearedLeaseLevel {
+			s.clearLeaseLevel() // An earlier lease or a foreign profile would override this one.
+		}
 		s.failSetup(now, "it accepts only %s, and so has no guard", form.description)
 	}
 }

@@ -276,8 +276,11 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 		o.recordState(now, "Charging")
 	}
 	o.meter.recordValues(now, &values.MeterValues, &s.clock)
-	// The id from a handover may be that of an earlier transaction.
-	if t := &o.transaction; t.state == transactionRunning && (t.id == "" || t.startedAt.IsZero() && !values.isQueued) {
+	// The id from a handover may be that of an earlier transaction. One that has survived a stop may
+	// be provisional, from a sample that the charger took before the reply to its StartTransaction.
+	t := &o.transaction
+	mayBeWrong := t.startedAt.IsZero() || !t.stopSentAt.IsZero()
+	if t.state == transactionRunning && (t.id == "" || mayBeWrong && !values.isQueued) {
 		t.id = cmp.Or(copyValue(values.TransactionID), t.id)
 	}
 }
