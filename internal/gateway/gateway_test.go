@@ -325,7 +325,9 @@ func TestBadInputClosesOnlyItsConnection(t *testing.T) {
 func TestChargerThatDoesNotReadIsClosedAndBlocksNoOther(t *testing.T) {
 	f := newFixture(t, 0)
 	healthy, healthyID := f.attachCharger("a")
-	_, stalledID := f.attachCharger("b")
+	stalled, stalledID := f.attachCharger("b")
+	// Linux may otherwise grow the receive buffer to megabytes, which take longer to fill than routing.IdleTimeout.
+	require.NoError(t, stalled.NetConn().(*net.TCPConn).SetReadBuffer(4096))
 	for sequence := uint64(1); len(f.detachments) == 0; sequence++ {
 		f.controller.sendGrant(stalledID, sequence)
 		f.requireRoundTrip(healthy, healthyID, sequence)
