@@ -190,11 +190,7 @@ func (t *enforcementTracker) summarizeReports(depotIDs []string) {
 	t.status.DepotCount = len(depotIDs)
 	for _, id := range depotIDs {
 		report := t.reports[id]
-		if excess := report.GetBaseLoadExcess(); excess != nil {
-			t.status.BaseLoadExcesses = append(t.status.BaseLoadExcesses, client.BaseLoadExcess{
-				Depot: id, Circuit: excess.CircuitId, CapAmps: excess.CapAmps, BaseLoadAmps: excess.BaseLoadAmps, Source: excess.Source,
-			})
-		}
+		t.addBaseLoadExcess(report)
 		if report.GetEnforced() {
 			continue
 		}
@@ -209,5 +205,16 @@ func (t *enforcementTracker) summarizeReports(depotIDs []string) {
 	}
 	slices.SortFunc(t.status.PendingDepots, func(a, b client.PendingDepot) int {
 		return cmp.Or(cmp.Compare(b.ExcessAmps, a.ExcessAmps), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+// addBaseLoadExcess adds the report's excess, if it has one. report may be nil.
+func (t *enforcementTracker) addBaseLoadExcess(report *wire.Enforcement) {
+	excess := report.GetBaseLoadExcess()
+	if excess == nil {
+		return
+	}
+	t.status.BaseLoadExcesses = append(t.status.BaseLoadExcesses, client.BaseLoadExcess{
+		Depot: report.DepotId, Circuit: excess.CircuitId, CapAmps: excess.CapAmps, IsBudget: excess.IsBudget, BaseLoadAmps: excess.BaseLoadAmps, Source: excess.Source,
 	})
 }

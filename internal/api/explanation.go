@@ -110,6 +110,8 @@ func describeCircuitConstraint(status *client.ChargerStatus) string {
 func describeDelay(status *client.ChargerStatus) string {
 	increase := status.PendingIncrease
 	switch {
+	case increase == nil && status.Settling:
+		return fmt.Sprintf("; it has accepted the cut, and counts as %d A until its settle_seconds have passed", status.ExposureAmps)
 	case increase == nil && status.ExposureAmps > status.TargetAmps:
 		return fmt.Sprintf("; it counts as %d A until it acknowledges the cut", status.ExposureAmps)
 	case increase == nil:

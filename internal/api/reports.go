@@ -79,6 +79,7 @@ func convertChargerReport(charger *wire.ChargerReport, depotID string) client.Ch
 		Connected:       charger.Connected,
 		Responsive:      charger.Responsive,
 		Slow:            charger.Slow,
+		Settling:        charger.Settling,
 		MeasuredAmps:    charger.MeasuredAmps,
 		Draining:        charger.Draining,
 		DemandMinAmps:   charger.DemandMinAmps,

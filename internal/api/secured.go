@@ -19,6 +19,7 @@ func (t *enforcementTracker) checkSecured(ctx context.Context, d *directory, rul
 	reports := fetchEnforcement(ctx, d, rule, depotIDs)
 	applyPendingBudgets(reports, listPendingBudgets(read.Total, true))
 	for _, id := range depotIDs {
+		t.addBaseLoadExcess(reports[id])
 		// The rule may have started since the store was read.
 		if report := reports[id]; !report.GetSecured() && !report.GetEnforced() {
 			t.status.UnsecuredDepots = append(t.status.UnsecuredDepots, client.UnsecuredDepot{ID: id, UnconfirmedChargers: report.GetUnconfirmedChargerIds()})

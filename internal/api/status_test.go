@@ -136,6 +136,9 @@ func TestExplanationNamesConstraintAndDelay(t *testing.T) {
 		"x has a limit of 32 A and a target of 8 A because rule slow caps it at 8 A; it counts as 32 A until it acknowledges the cut.": {
 			LimitAmps: 32, ExposureAmps: 32, TargetAmps: 8, Constraint: &wire.Constraint{Kind: "charger_rule", Amps: 8, RuleId: "slow"},
 		},
+		"x has a limit of 8 A because rule slow caps it at 8 A; it has accepted the cut, and counts as 32 A until its settle_seconds have passed.": {
+			LimitAmps: 8, ExposureAmps: 32, TargetAmps: 8, Connected: true, Settling: true, Constraint: &wire.Constraint{Kind: "charger_rule", Amps: 8, RuleId: "slow"},
+		},
 		"x has an unknown limit of at most 32 A and a target of 32 A because it is not connected, so it gets no increase.": {
 			ExposureAmps: 32, TargetAmps: 32, Constraint: &wire.Constraint{Kind: "unresponsive"},
 		},

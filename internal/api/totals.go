@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
@@ -44,6 +46,10 @@ func (t *enforcementTracker) addTotal(total *wire.TotalStatus) {
 	}
 	if t.status.Secured != nil && !total.IsSecured {
 		t.status.Secured = new(false)
+	}
+	if t.status.Status != client.RuleBlocked && (t.status.Secured == nil || *t.status.Secured) {
+		// A base load that has just risen above its depot's budget may still fit the total.
+		t.status.BaseLoadExcesses = slices.DeleteFunc(t.status.BaseLoadExcesses, func(excess client.BaseLoadExcess) bool { return excess.IsBudget })
 	}
 	t.status.Budgets = convertAll(total.Budgets, func(budget *wire.Budget) client.DepotBudget {
 		return client.DepotBudget{Depot: budget.DepotId, Amps: budget.Amps, HeldAmps: budget.HeldAmps}

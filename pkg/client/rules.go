@@ -96,7 +96,8 @@ type RuleStatus struct {
 	CapScope CapScope `json:"cap_scope,omitempty" enum:"each_depot"`
 	// Budgets is set for a rule with a total.
 	Budgets []DepotBudget `json:"budgets,omitempty"`
-	// BaseLoadExcesses lists the depots in which the cap is exceeded even with all chargers at 0 A.
+	// BaseLoadExcesses lists the depots in which the cap is exceeded even with all chargers at 0 A,
+	// now or from its next start.
 	BaseLoadExcesses []BaseLoadExcess `json:"base_load_excesses,omitempty"`
 }
 
@@ -106,6 +107,8 @@ type BaseLoadExcess struct {
 	Circuit      string `json:"circuit"`
 	CapAmps      int32  `json:"cap_amps"`
 	BaseLoadAmps int32  `json:"base_load_amps"`
+	// IsBudget is set if CapAmps is the depot's budget of the rule's total.
+	IsBudget bool `json:"is_budget,omitempty"`
 	// Source is as in BaseLoad.
 	Source string `json:"source" enum:"reading,stale,maximum"`
 }

@@ -154,6 +154,8 @@ type ChargerStatus struct {
 	Responsive   bool  `json:"responsive"`
 	// MeasuredAmps is the latest metered current, if the charger reports one.
 	MeasuredAmps *int32 `json:"measured_amps,omitempty"`
+	// Settling is set if the charger has accepted a cut, and counts above its target until its settle_seconds have passed.
+	Settling bool `json:"settling,omitempty"`
 	// Slow is set if the charger answers, but takes over a second to put a limit in force.
 	Slow            bool       `json:"slow,omitempty"`
 	Draining        bool       `json:"draining"`

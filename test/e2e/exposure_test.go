@@ -176,6 +176,14 @@ func TestHighReadingOfAStoppedMeterCountsUntilItIsReset(t *testing.T) {
 	output := c.runCLI("rule set cap --tier utility --depot north --max-amps 50 --wait")
 	assert.Contains(t, output, "The last measured base load of 54 A on north/main exceeds the cap of 50 A")
 	c.waitForOutput("rule history cap", "Up to 54 A against 50 A.*base load")
+	output = c.runCLI("rule set other --tier utility --depot north --max-amps 45 --start-time +1h --wait --wait-timeout 2m")
+	assert.Regexp(t, "(?s)base load of 54 A on north/main exceeds the cap of 45 A.*secured for the chargers only", output)
+	for _, schedule := range []string{"--start-time +1h", ""} {
+		c.deleteRule("other")
+		c.runCLI("rule set other --tier utility --fleet --total-max-amps 45 " + schedule)
+		c.waitForOutput("rule status other", "base load of 54 A on north/main exceeds its depot's budget")
+	}
+	c.deleteRule("other")
 	c.runCLI("meter reset north main")
 	c.waitForLastInterval("cap", client.CapEnforced, 0)
 	c.deleteRule("cap")
@@ -197,7 +205,7 @@ func TestStatusSaysWhyEachChargerBlocksACap(t *testing.T) {
 	c.setLinkLoss("silent", 1)
 	c.patchCharger("faulty", object{"measured_amps": 32})
 	c.waitForOutput("explain faulty", "draws more than its limit")
-	c.waitForOutput("rule status night", "faulty")
+	c.waitForOutput("rule status night", `not secured\.\s+DEPOT.*\s+north .*faulty`)
 	for amps := range 3 {
 		c.putRule("cap", newDepotCap("north", amps))
 		c.waitForLastInterval("cap", client.CapExceeded, time.Second)
@@ -205,6 +213,7 @@ func TestStatusSaysWhyEachChargerBlocksACap(t *testing.T) {
 	for _, pattern := range []string{"settling .* settling", "silent .* unreachable", "faulty .* uncontrolled"} {
 		c.waitForOutput("rule status cap", pattern)
 	}
+	c.waitForOutput("explain settling", "it has accepted the cut")
 	for _, interval := range c.exportHistory("cap") {
 		assert.NotEqual(t, client.CapEnforced, interval.State)
 	}

@@ -71,8 +71,12 @@ func newMeterResetCommand() *cobra.Command {
 func (r *report) addBaseLoadExcesses(excesses []client.BaseLoadExcess) {
 	sources := map[string]string{"reading": "measured", "stale": "last measured", "maximum": "assumed"}
 	for _, excess := range excesses {
-		r.addLine("The %s base load of %d A on %s/%s exceeds the cap of %d A even without any charging.",
-			sources[excess.Source], excess.BaseLoadAmps, excess.Depot, excess.Circuit, excess.CapAmps)
+		capName := "the cap"
+		if excess.IsBudget {
+			capName = "its depot's budget"
+		}
+		r.addLine("The %s base load of %d A on %s/%s exceeds %s of %d A even without any charging.",
+			sources[excess.Source], excess.BaseLoadAmps, excess.Depot, excess.Circuit, capName, excess.CapAmps)
 	}
 }
 

@@ -123,10 +123,15 @@ func newRuleStatusCommand() *cobra.Command {
 func (r *report) addSecured(status *client.RuleStatus) {
 	switch {
 	case status.Secured == nil:
+	case *status.Secured && len(status.BaseLoadExcesses) > 0:
+		r.addLine("The next start is secured for the chargers only: no cut of theirs lowers a base load.")
 	case *status.Secured:
 		r.addLine("The next start is secured: the caps will hold from its first instant, even through an outage.")
 	default:
-		r.addLine("The next start is not secured. Chargers are told of a cap from 25 h before its start.")
+		r.addLine("The next start is not secured.")
+		if findUninformedDepot(status) != "" {
+			r.addLine("Chargers are told of a cap from 25 h before its start.")
+		}
 		r.startTable("DEPOT", "UNCONFIRMED CHARGERS")
 		for _, depot := range status.UnsecuredDepots {
 			r.addRow(depot.ID, cmp.Or(strings.Join(depot.UnconfirmedChargers, ", "), "-"))

@@ -691,7 +691,9 @@ type ChargerReport struct {
 	// The latest metered current, if the charger reports one.
 	MeasuredAmps *int32 `protobuf:"varint,41,opt,name=measured_amps,json=measuredAmps,proto3,oneof" json:"measured_amps,omitempty"`
 	// Set if the charger would boot at this current, because it has a step below its fallback.
-	RebootAmps    *int32 `protobuf:"varint,42,opt,name=reboot_amps,json=rebootAmps,proto3,oneof" json:"reboot_amps,omitempty"`
+	RebootAmps *int32 `protobuf:"varint,42,opt,name=reboot_amps,json=rebootAmps,proto3,oneof" json:"reboot_amps,omitempty"`
+	// The charger has accepted a cut, and counts above its target until its settle time has passed.
+	Settling      bool `protobuf:"varint,43,opt,name=settling,proto3" json:"settling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +901,13 @@ func (x *ChargerReport) GetRebootAmps() int32 {
 		return *x.RebootAmps
 	}
 	return 0
+}
+
+func (x *ChargerReport) GetSettling() bool {
+	if x != nil {
+		return x.Settling
+	}
+	return false
 }
 
 // Constraint is what keeps a charger's target from being higher.
@@ -1388,7 +1397,9 @@ type BaseLoadExcess struct {
 	CapAmps      int32                  `protobuf:"varint,2,opt,name=cap_amps,json=capAmps,proto3" json:"cap_amps,omitempty"`
 	BaseLoadAmps int32                  `protobuf:"varint,3,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	// As in a BaseLoadReport.
-	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
+	// cap_amps is the depot's budget of the rule's total.
+	IsBudget      bool `protobuf:"varint,5,opt,name=is_budget,json=isBudget,proto3" json:"is_budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1460,13 @@ func (x *BaseLoadExcess) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *BaseLoadExcess) GetIsBudget() bool {
+	if x != nil {
+		return x.IsBudget
+	}
+	return false
 }
 
 type PreviewRequest struct {
@@ -1837,7 +1855,7 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\vcap_rule_id\x18\x05 \x01(\tR\tcapRuleId\x12#\n" +
 	"\rexposure_amps\x18\x06 \x01(\x05R\fexposureAmps\x12\x1b\n" +
 	"\tcap_scope\x182 \x01(\tR\bcapScope\x12=\n" +
-	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xc3\a\n" +
+	"\tbase_load\x18< \x01(\v2 .ampgrant.wire.v1.BaseLoadReportR\bbaseLoad\"\xdf\a\n" +
 	"\rChargerReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +
@@ -1871,7 +1889,8 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\awarning\x185 \x01(\tR\awarning\x12(\n" +
 	"\rmeasured_amps\x18) \x01(\x05H\x01R\fmeasuredAmps\x88\x01\x01\x12$\n" +
 	"\vreboot_amps\x18* \x01(\x05H\x02R\n" +
-	"rebootAmps\x88\x01\x01B\x12\n" +
+	"rebootAmps\x88\x01\x01\x12\x1a\n" +
+	"\bsettling\x18+ \x01(\bR\bsettlingB\x12\n" +
 	"\x10_worst_case_ampsB\x10\n" +
 	"\x0e_measured_ampsB\x0e\n" +
 	"\f_reboot_amps\"\xa2\x02\n" +
@@ -1917,13 +1936,14 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\tscheduled\x18\x14 \x01(\bR\tscheduled\x12\x18\n" +
 	"\asecured\x18\x15 \x01(\bR\asecured\x126\n" +
 	"\x17unconfirmed_charger_ids\x18\x16 \x03(\tR\x15unconfirmedChargerIds\x12J\n" +
-	"\x10base_load_excess\x18\x17 \x01(\v2 .ampgrant.wire.v1.BaseLoadExcessR\x0ebaseLoadExcess\"\x88\x01\n" +
+	"\x10base_load_excess\x18\x17 \x01(\v2 .ampgrant.wire.v1.BaseLoadExcessR\x0ebaseLoadExcess\"\xa5\x01\n" +
 	"\x0eBaseLoadExcess\x12\x1d\n" +
 	"\n" +
 	"circuit_id\x18\x01 \x01(\tR\tcircuitId\x12\x19\n" +
 	"\bcap_amps\x18\x02 \x01(\x05R\acapAmps\x12$\n" +
 	"\x0ebase_load_amps\x18\x03 \x01(\x05R\fbaseLoadAmps\x12\x16\n" +
-	"\x06source\x18\x04 \x01(\tR\x06source\"\xa7\x01\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\x12\x1b\n" +
+	"\tis_budget\x18\x05 \x01(\bR\bisBudget\"\xa7\x01\n" +
 	"\x0ePreviewRequest\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
 	"\x04wide\x18\x02 \x01(\v2 .ampgrant.wire.v1.WideRuleUpdateR\x04wide\x12'\n" +

@@ -239,6 +239,7 @@ func (m *ChargerReport) CloneVT() *ChargerReport {
 	r.UncontrolledReason = m.UncontrolledReason
 	r.Fault = m.Fault
 	r.Warning = m.Warning
+	r.Settling = m.Settling
 	if rhs := m.WorstCaseAmps; rhs != nil {
 		tmpVal := *rhs
 		r.WorstCaseAmps = &tmpVal
@@ -427,6 +428,7 @@ func (m *BaseLoadExcess) CloneVT() *BaseLoadExcess {
 	r.CapAmps = m.CapAmps
 	r.BaseLoadAmps = m.BaseLoadAmps
 	r.Source = m.Source
+	r.IsBudget = m.IsBudget
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -955,6 +957,9 @@ func (this *ChargerReport) EqualVT(that *ChargerReport) bool {
 	if p, q := this.RebootAmps, that.RebootAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Settling != that.Settling {
+		return false
+	}
 	if this.Protocol != that.Protocol {
 		return false
 	}
@@ -1242,6 +1247,9 @@ func (this *BaseLoadExcess) EqualVT(that *BaseLoadExcess) bool {
 		return false
 	}
 	if this.Source != that.Source {
+		return false
+	}
+	if this.IsBudget != that.IsBudget {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2077,6 +2085,18 @@ func (m *ChargerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Settling {
+		i--
+		if m.Settling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.RebootAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RebootAmps))
 		i--
@@ -2702,6 +2722,16 @@ func (m *BaseLoadExcess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBudget {
+		i--
+		if m.IsBudget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Source) > 0 {
 		i -= len(m.Source)
@@ -3352,6 +3382,9 @@ func (m *ChargerReport) SizeVT() (n int) {
 	if m.RebootAmps != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RebootAmps))
 	}
+	if m.Settling {
+		n += 3
+	}
 	l = len(m.Protocol)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3574,6 +3607,9 @@ func (m *BaseLoadExcess) SizeVT() (n int) {
 	l = len(m.Source)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBudget {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5710,6 +5746,26 @@ func (m *ChargerReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RebootAmps = &v
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Settling = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
@@ -7139,6 +7195,26 @@ func (m *BaseLoadExcess) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Source = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBudget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBudget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,8 +69,9 @@ function explainBaseLoad({ base_load_excesses: excesses = [] }) {
 }
 
 /** @param {RuleStatus} status @returns {string[]} */
-function explainSecured({ secured, unsecured_depots: depots = [] }) {
+function explainSecured({ secured, unsecured_depots: depots = [], base_load_excesses: excesses }) {
   if (secured === undefined) return [];
+  if (secured && excesses) return ["Secured for the chargers only."];
   if (secured) return ["Secured: it will hold from its start, even through an outage."];
   const chargers = depots.flatMap((depot) => depot.unconfirmed_chargers ?? []);
   if (chargers.length === 0) return ["Not secured yet. Chargers are told from 25 h before the start."];

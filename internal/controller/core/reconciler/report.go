@@ -196,6 +196,7 @@ func (s *Snapshot) reportCharger(index int, explainer *explainer) *wire.ChargerR
 		Fault:              c.description.Fault,
 		Warning:            c.description.Warning,
 		Slow:               c.isSlow,
+		Settling:           c.excessAmps > 0 && c.blockerReason == "settling",
 		MeasuredAmps:       c.measuredAmps,
 		Draining:           config.Draining,
 		DemandMinAmps:      int32(demand.MinAmps),

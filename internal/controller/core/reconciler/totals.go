@@ -114,15 +114,25 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 	return usage
 }
 
-// addBudgetBlockers names the chargers that exceed the depot's budget of a total. Only
+// addBudgetBlockers names the chargers or the base load that exceed the depot's budget of a total. Only
 // the store knows whether the total holds, since budgets move while it does.
 func (s *Snapshot) addBudgetBlockers(result *wire.Enforcement, totalID string) {
 	budgetID := wire.GetBudgetID(totalID)
-	if budget := s.policy.GetRule(budgetID); budget != nil && len(result.Blockers) == 0 {
-		result.Blockers = s.GetEnforcement(budget).Blockers
-	}
-	if budget := s.scheduled.GetRule(budgetID); budget != nil && len(result.UnconfirmedChargerIds) == 0 {
-		result.UnconfirmedChargerIds = s.GetEnforcement(budget).UnconfirmedChargerIds
+	for _, budget := range []*wire.Rule{s.policy.GetRule(budgetID), s.scheduled.GetRule(budgetID)} {
+		if budget == nil {
+			continue
+		}
+		report := s.GetEnforcement(budget)
+		if len(result.Blockers) == 0 {
+			result.Blockers = report.Blockers
+		}
+		if len(result.UnconfirmedChargerIds) == 0 {
+			result.UnconfirmedChargerIds = report.UnconfirmedChargerIds
+		}
+		if result.BaseLoadExcess == nil && report.BaseLoadExcess != nil {
+			result.BaseLoadExcess = report.BaseLoadExcess
+			result.BaseLoadExcess.IsBudget = true
+		}
 	}
 }
 
