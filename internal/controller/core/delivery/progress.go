@@ -204,7 +204,7 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 
 // recordStatus records a sign of life.
 func (p *Progress) recordStatus(now unit.Instant) {
-	if now.Sub(p.heardAt) < charger.StatusPeriod*3/4 && p.state == Silent {
+	if now.Sub(p.heardAt) < charger.StatusPeriod*3/4 && p.state >= Late {
 		p.repliedAt = now
 	}
 	p.heardAt, p.repeatedAt, p.IsGatewaySilent = now, unit.DistantFuture, false
