@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -196,6 +197,8 @@ type Progress struct {
 	// StaleEnd is when the first of the stale readings ends, or unit.DistantFuture. By StaleHoldEnd,
 	// the ledger has released all that rests on any of them.
 	StaleEnd, StaleHoldEnd unit.Instant
+	// NextStaleTime is when the first of the valid readings is stale by the store's clock, or 0 without any.
+	NextStaleTime unit.StoreTime
 	// HasChanged is set if a reading has changed its state, and HasExpired if the store may delete one.
 	HasChanged, HasExpired bool
 	// NeedsConfirmation is set if a confirmation of the epoch would move End to a later reading.
@@ -231,7 +234,8 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		}
 		switch r.State {
 		case Valid:
-			p.End = min(p.End, end)
+			staleTime := unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration - expiryLead)
+			p.End, p.NextStaleTime = min(p.End, end), min(cmp.Or(p.NextStaleTime, staleTime), staleTime)
 		case Stale:
 			p.StaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(p.StaleHoldEnd, holdEnd)
 		case Ended:

@@ -68,7 +68,7 @@ func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bo
 	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
 	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/heartbeatPeriod > h.observedUntil/heartbeatPeriod
 	h.observedUntil = max(h.observedUntil, storeTime)
-	if u := &h.unchecked; u.includesAll || len(u.puts) > 0 || r.meters.hasNewReading || r.authority.HasRaisedCounters() {
+	if u := &h.unchecked; u.includesAll || len(u.puts) > 0 || r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters() {
 		return true
 	}
 	r.dateExcesses()

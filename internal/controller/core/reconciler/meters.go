@@ -16,7 +16,8 @@ type meters struct {
 	readings meter.Readings
 	// horizon has the worst-case shares. It is nil while the depot has no reading.
 	horizon *authority.Horizon
-	// staleHoldEnd is as in meter.Progress.
+	// nextStaleTime and staleHoldEnd are as in meter.Progress.
+	nextStaleTime unit.StoreTime
 	staleHoldEnd  unit.Instant
 	hasNewReading bool
 	expiry        unsavedChange
@@ -35,6 +36,11 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 		r.meters.readings.EndOutdated()
 		r.applyBaseLoad(unit.DistantPast)
 	}
+}
+
+// isAdvanceDue goes by the store's clock, because no timer ends a reading while the owner's clock stands still.
+func (m *meters) isAdvanceDue(storeTime unit.StoreTime) bool {
+	return m.hasNewReading || m.nextStaleTime != 0 && storeTime >= m.nextStaleTime
 }
 
 // advanceReadings applies all readings since the last Step at once, and reports whether
@@ -56,7 +62,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 		r.authority.RequestWrite()
 	}
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
-	m.staleHoldEnd, m.hasNewReading = progress.StaleHoldEnd, false
+	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
 	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd)
 	if m.readings.IsEmpty() == (m.horizon == nil) {
 		return false
