@@ -279,7 +279,7 @@ var mutations = []mutation{
 		{historyFile, "case e.changedAt < confirmedAt && (", "case ("},
 	}},
 	{"history omits what ended before the rule arrived", []edit{
-		{historyFile, "r.measureRule(rule, period{since: u.since}), u.storeTime, true", "r.measureRule(rule, present), u.storeTime, true"},
+		{historyFile, "r.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true", "r.measureRule(rule, present), u.storeTime, true"},
 	}},
 	{"P8 withdrawal of standby current stops an arriving vehicle", []edit{
 		{chargerFile, "grant.RequiresIdle &&", "false &&"},

@@ -51,6 +51,9 @@ type Constraint struct {
 	Counter int32
 	From    Breakpoint
 	Amps    unit.Amps
+	// IsForHistory counts no more after the readings than the chargers may draw now. A stored share that
+	// was never granted keeps a cap from being enforced, because a successor may grant it, but exceeds nothing.
+	IsForHistory bool
 }
 
 // Excess says how far a constraint is exceeded. It is the zero value if it holds.
@@ -86,8 +89,8 @@ func (v *View) ComputeExcess(c Constraint) Excess {
 		lacksShares = lacksShares || !a.isShareStored && a.ceiling.LimitAmps > a.ceiling.FallbackAmps
 	}
 	// Until the shares of a depot's first reading are stored, the limit ceilings stand in for them.
-	if c.From == ReadingsEnd && lacksShares {
-		later.chargerAmps, later.isEstimate = min(later.chargerAmps, present.chargerAmps), true
+	if c.From == ReadingsEnd && (lacksShares || c.IsForHistory) {
+		later.chargerAmps, later.isEstimate = min(later.chargerAmps, present.chargerAmps), lacksShares || present.isEstimate
 	}
 	return later.subtractCap(c.Amps)
 }

@@ -47,7 +47,7 @@ func (s *Snapshot) checkScheduledCaps(result *wire.Enforcement, rule *wire.Rule)
 	if !isPlanned {
 		return
 	}
-	start := period{startsAt, unit.DistantFuture}
+	start := period{from: startsAt, since: unit.DistantFuture}
 	m := s.measureRule(rule, start)
 	if result.Secured, result.BaseLoadExcess = m.ChargerAmps == 0, s.reportBaseLoadExcess(m); result.Secured {
 		return

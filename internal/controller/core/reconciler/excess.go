@@ -53,9 +53,9 @@ type openExcess struct {
 // checkChanges opens the excesses that have begun, and reports whether all of them fit into a report.
 func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete bool) {
 	u := &r.history.unchecked
-	recent := period{since: u.since}
+	recent := newHistoryPeriod(u.since)
 	isExceeded := func(rule *wire.Rule) bool {
-		return r.measureRule(rule, period{since: u.since.Add(-caphistory.MaxConfirmationInterval)}).Amps > 0
+		return r.measureRule(rule, newHistoryPeriod(u.since.Add(-caphistory.MaxConfirmationInterval))).Amps > 0
 	}
 	for _, puts := range u.puts {
 		rules := puts.own
@@ -89,7 +89,7 @@ func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete 
 func (r *Reconciler) checkPutRule(now unit.Instant, rule *wire.Rule, isNewVersion bool) (fits bool) {
 	u := &r.history.unchecked
 	if isNewVersion {
-		return r.observeExcess(now, rule, r.measureRule(rule, period{since: u.since}), u.storeTime, true)
+		return r.observeExcess(now, rule, r.measureRule(rule, newHistoryPeriod(u.since)), u.storeTime, true)
 	}
 	// The store may confirm the owner after a start and before it activates the rule.
 	m, startsAt := r.measureRecentExcess(rule, u.since.Add(-caphistory.MaxConfirmationInterval))
@@ -99,14 +99,14 @@ func (r *Reconciler) checkPutRule(now unit.Instant, rule *wire.Rule, isNewVersio
 // measureRecentExcess returns the rule's peak from since on, and its start if that has only just passed.
 // The step ceilings then tell a peak after the start from one that a step ended in time.
 func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m measurement, startsAt unit.StoreTime) {
-	if m = r.measureRule(rule, period{since: since}); m.Amps == 0 || rule.StartUnixMicros == nil && rule.Daily == nil {
+	if m = r.measureRule(rule, newHistoryPeriod(since)); m.Amps == 0 || rule.StartUnixMicros == nil && rule.Daily == nil {
 		return m, math.MaxInt64
 	}
 	startsAt, exists := r.schedule.calendar.FindStart(rule, r.clock.GetPassedTime())
 	if !exists || startsAt > r.clock.GetPassedTime() {
 		return m, math.MaxInt64
 	}
-	if bound := r.measureRule(rule, period{startsAt, unit.DistantFuture}); bound.Amps < m.Amps {
+	if bound := r.measureRule(rule, period{from: startsAt, since: unit.DistantFuture}); bound.Amps < m.Amps {
 		bound.IsEstimate = m.IsEstimate
 		return bound, startsAt
 	}
@@ -210,7 +210,7 @@ func (r *Reconciler) measureOpenExcesses(now unit.Instant) {
 	for _, e := range h.open {
 		var m measurement
 		if h.latest[e.rule.Id] == e && r.policy.GetRule(e.rule.Id).GetVersion() == e.rule.Version {
-			m = r.measureRule(e.rule, present)
+			m = r.measureRule(e.rule, newHistoryPeriod(unit.DistantFuture))
 		}
 		if e.setCurrent(now, m); m.Amps > e.peak.Amps {
 			r.setPeak(e, m)
@@ -256,7 +256,7 @@ func (r *Reconciler) dateExcesses() {
 // nameChargers lists the chargers that may draw more than the rules leave for them.
 func (r *Reconciler) nameChargers(e *openExcess) {
 	var named []*wire.ExcessCharger
-	for _, index := range r.listExceedingChargers(e.rule, present) {
+	for _, index := range r.listExceedingChargers(e.rule, newHistoryPeriod(unit.DistantFuture)) {
 		exposureAmps, excessAmps := r.ledger.GetAccount(index).GetSteppedExposure(), r.getExcessAmps(index)
 		if e.current.circuit == layout.NoCircuit {
 			excessAmps = exposureAmps - e.current.capAmps

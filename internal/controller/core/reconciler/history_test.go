@@ -106,3 +106,30 @@ func TestChargerThatAnswersASafetyCutLateIsNotUnreachable(t *testing.T) {
 	require.Len(t, blockers, 1)
 	require.Equal(t, "unacknowledged", blockers[0].Reason)
 }
+
+func TestConfirmationEndsAReadingWhileTheOwnersClockStandsStill(t *testing.T) {
+	f := newCappedMeteredFixture(t, false)
+	f.saveReading("main", 2, 2, 2)
+	for f.storeClockError < wire.ReadingDuration-900*time.Millisecond {
+		f.storeClockError += 50 * time.Millisecond
+		if f.owner.HandleConfirmation(f.now, f.now, f.readStoreClock()) {
+			f.owner.Step(f.now)
+		}
+	}
+	require.Equal(t, "stale", f.owner.Snapshot(f.now).Report("").Circuits[0].BaseLoad.Source)
+}
+
+func TestHistoryIgnoresAShareThatWasNeverGranted(t *testing.T) {
+	f := newCappedMeteredFixture(t, false)
+	f.setDemand("a", 6)
+	f.run(3 * time.Second)
+	f.dropsWrites = true
+	f.setDemand("a", 32)
+	f.run(100 * time.Millisecond)
+	f.requireLimits(6)
+	rule := f.putCap("utility", 16)
+	f.run(500 * time.Millisecond)
+	require.False(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
+	f.dropsWrites = false
+	require.Zero(t, f.getHighestExcess("cap"))
+}

@@ -26,14 +26,20 @@ type period struct {
 	from unit.StoreTime
 	// since, unless it is unit.DistantFuture, extends now into the recent past.
 	since unit.Instant
+	// isForHistory is as in a ledger.Constraint.
+	isForHistory bool
 }
 
 var present = period{since: unit.DistantFuture}
 
+func newHistoryPeriod(since unit.Instant) period {
+	return period{since: since, isForHistory: true}
+}
+
 // measureCap returns the excess over one cap. On a metered circuit a cap must hold both beside
 // the reading and after its end, because a charger that is cut off cannot be told of that.
 func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledger.Excess {
-	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps}
+	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps, IsForHistory: p.isForHistory}
 	excess := v.ledger.ComputePeakExcess(constraint, p.since)
 	baseLoadAmps := v.ledger.GetBaseLoad(counter)
 	// While the reading is valid, the excess beside it is the one that is really possible.

@@ -97,7 +97,7 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 func (r *Reconciler) countUnsecuredHorizons() (count int32) {
 	for _, h := range r.schedule.listHorizons() {
 		for counter, capAmps := range h.Caps {
-			if capAmps != unit.Unlimited && r.measureCap(int32(counter), capAmps, period{h.From.Nominal, unit.DistantFuture}).ChargerAmps > 0 {
+			if capAmps != unit.Unlimited && r.measureCap(int32(counter), capAmps, period{from: h.From.Nominal, since: unit.DistantFuture}).ChargerAmps > 0 {
 				count++
 				break
 			}
