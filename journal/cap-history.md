@@ -69,6 +69,11 @@ a rise was added to the loads at the time when it was *learned*, and not at the 
 
 Two simpler designs were rejected on paper. One peak for each budget counts current twice while it moves between depots, so a total that held would read
 `exceeded`. A rise without `added_amps` does the same, because its peak may be from before the depot's cut.
+A division sums the depots once more for each interval that a rise has touched: usually one or two, and at most 16. That cost was not measured.
+
+A second million schedules found two more causes. An owner whose clock stood still noticed the end of a reading only at its next heartbeat, so
+confirmations now end readings by the store's clock. And the history counted shares in lost writes, which nobody had been granted. Making such an
+excess a gap was tried first, and also hid real excesses, because stored shares lag behind every cut. The history now counts no more than the chargers may draw at present.
 
 ## Shortfalls
 

@@ -273,8 +273,9 @@ func (x *CapReport) GetLoadRise() *LoadRise {
 // its base load rose or a charger was no longer trusted.
 type LoadRise struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rules of the depot's budgets at that time.
-	TotalIds []string `protobuf:"bytes,1,rep,name=total_ids,json=totalIds,proto3" json:"total_ids,omitempty"`
+	// The totals that covered the depot at that time. The store may no longer know their tiers.
+	UtilityTotalIds []string `protobuf:"bytes,1,rep,name=utility_total_ids,json=utilityTotalIds,proto3" json:"utility_total_ids,omitempty"`
+	SafetyTotalIds  []string `protobuf:"bytes,6,rep,name=safety_total_ids,json=safetyTotalIds,proto3" json:"safety_total_ids,omitempty"`
 	// A time before the rise.
 	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// The highest load since start.
@@ -317,9 +318,16 @@ func (*LoadRise) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_cap_history_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *LoadRise) GetTotalIds() []string {
+func (x *LoadRise) GetUtilityTotalIds() []string {
 	if x != nil {
-		return x.TotalIds
+		return x.UtilityTotalIds
+	}
+	return nil
+}
+
+func (x *LoadRise) GetSafetyTotalIds() []string {
+	if x != nil {
+		return x.SafetyTotalIds
 	}
 	return nil
 }
@@ -1772,9 +1780,10 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"endedCount\x125\n" +
 	"\x06nights\x18\x06 \x03(\v2\x1d.ampgrant.wire.v1.NightTotalsR\x06nights\x12;\n" +
 	"\tgap_cause\x18\a \x01(\x0e2\x1e.ampgrant.wire.v1.CapGap.CauseR\bgapCause\x127\n" +
-	"\tload_rise\x18\b \x01(\v2\x1a.ampgrant.wire.v1.LoadRiseR\bloadRise\"\x9a\x01\n" +
-	"\bLoadRise\x12\x1b\n" +
-	"\ttotal_ids\x18\x01 \x03(\tR\btotalIds\x12\x14\n" +
+	"\tload_rise\x18\b \x01(\v2\x1a.ampgrant.wire.v1.LoadRiseR\bloadRise\"\xd3\x01\n" +
+	"\bLoadRise\x12*\n" +
+	"\x11utility_total_ids\x18\x01 \x03(\tR\x0futilityTotalIds\x12(\n" +
+	"\x10safety_total_ids\x18\x06 \x03(\tR\x0esafetyTotalIds\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1b\n" +
 	"\tpeak_amps\x18\x03 \x01(\x05R\bpeakAmps\x12\x1d\n" +
 	"\n" +

@@ -70,10 +70,15 @@ func (m *LoadRise) CloneVT() *LoadRise {
 	r.PeakAmps = m.PeakAmps
 	r.AddedAmps = m.AddedAmps
 	r.IsEstimate = m.IsEstimate
-	if rhs := m.TotalIds; rhs != nil {
+	if rhs := m.UtilityTotalIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.TotalIds = tmpContainer
+		r.UtilityTotalIds = tmpContainer
+	}
+	if rhs := m.SafetyTotalIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SafetyTotalIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -622,11 +627,11 @@ func (this *LoadRise) EqualVT(that *LoadRise) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.TotalIds) != len(that.TotalIds) {
+	if len(this.UtilityTotalIds) != len(that.UtilityTotalIds) {
 		return false
 	}
-	for i, vx := range this.TotalIds {
-		vy := that.TotalIds[i]
+	for i, vx := range this.UtilityTotalIds {
+		vy := that.UtilityTotalIds[i]
 		if vx != vy {
 			return false
 		}
@@ -642,6 +647,15 @@ func (this *LoadRise) EqualVT(that *LoadRise) bool {
 	}
 	if this.IsEstimate != that.IsEstimate {
 		return false
+	}
+	if len(this.SafetyTotalIds) != len(that.SafetyTotalIds) {
+		return false
+	}
+	for i, vx := range this.SafetyTotalIds {
+		vy := that.SafetyTotalIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1442,6 +1456,15 @@ func (m *LoadRise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SafetyTotalIds) > 0 {
+		for iNdEx := len(m.SafetyTotalIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SafetyTotalIds[iNdEx])
+			copy(dAtA[i:], m.SafetyTotalIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SafetyTotalIds[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.IsEstimate {
 		i--
 		if m.IsEstimate {
@@ -1467,11 +1490,11 @@ func (m *LoadRise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.TotalIds) > 0 {
-		for iNdEx := len(m.TotalIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.TotalIds[iNdEx])
-			copy(dAtA[i:], m.TotalIds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TotalIds[iNdEx])))
+	if len(m.UtilityTotalIds) > 0 {
+		for iNdEx := len(m.UtilityTotalIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UtilityTotalIds[iNdEx])
+			copy(dAtA[i:], m.UtilityTotalIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UtilityTotalIds[iNdEx])))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -2770,8 +2793,8 @@ func (m *LoadRise) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.TotalIds) > 0 {
-		for _, s := range m.TotalIds {
+	if len(m.UtilityTotalIds) > 0 {
+		for _, s := range m.UtilityTotalIds {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2787,6 +2810,12 @@ func (m *LoadRise) SizeVT() (n int) {
 	}
 	if m.IsEstimate {
 		n += 2
+	}
+	if len(m.SafetyTotalIds) > 0 {
+		for _, s := range m.SafetyTotalIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3595,7 +3624,7 @@ func (m *LoadRise) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TotalIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UtilityTotalIds", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3623,7 +3652,7 @@ func (m *LoadRise) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TotalIds = append(m.TotalIds, string(dAtA[iNdEx:postIndex]))
+			m.UtilityTotalIds = append(m.UtilityTotalIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -3702,6 +3731,38 @@ func (m *LoadRise) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEstimate = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafetyTotalIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SafetyTotalIds = append(m.SafetyTotalIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,11 +33,15 @@ func (l *loadRise) setReported(report *wire.BudgetReport) {
 // add merges rise with one that no committed write has carried.
 func (l *loadRise) add(rise *wire.LoadRise) {
 	if earlier := l.record; l.exists {
-		rise.TotalIds = slices.Compact(slices.Sorted(slices.Values(append(rise.TotalIds, earlier.TotalIds...))))
+		rise.SafetyTotalIds, rise.UtilityTotalIds = mergeIDs(rise.SafetyTotalIds, earlier.SafetyTotalIds), mergeIDs(rise.UtilityTotalIds, earlier.UtilityTotalIds)
 		rise.Start, rise.PeakAmps = min(rise.Start, earlier.Start), max(rise.PeakAmps, earlier.PeakAmps)
 		rise.AddedAmps, rise.IsEstimate = min(rise.AddedAmps+earlier.AddedAmps, rise.PeakAmps), rise.IsEstimate || earlier.IsEstimate
 	}
 	l.record, l.unsavedChange = rise, unsavedChange{exists: true}
+}
+
+func mergeIDs(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 // checkLoadRise reports it if the unchecked changes have taken the depot above what the store counts for it.
@@ -48,10 +52,17 @@ func (r *Reconciler) checkLoadRise() {
 	h, budgetAmps := &r.history, unit.Unlimited
 	rise := &wire.LoadRise{Start: int64(h.unchecked.storeTime)}
 	for _, id := range r.totals.budgetIDs {
-		if budget := r.policy.GetRule(id); budget != nil {
-			totalID, _ := wire.ParseBudgetID(id)
-			rise.TotalIds, budgetAmps = append(rise.TotalIds, totalID), min(budgetAmps, unit.Amps(*budget.MaxAmps))
+		totalID, _ := wire.ParseBudgetID(id)
+		budget, total := r.policy.GetRule(id), r.policy.GetRule(totalID)
+		switch {
+		case budget == nil || !total.HasCapHistory():
+			continue
+		case total.IsSafety():
+			rise.SafetyTotalIds = append(rise.SafetyTotalIds, totalID)
+		default:
+			rise.UtilityTotalIds = append(rise.UtilityTotalIds, totalID)
 		}
+		budgetAmps = min(budgetAmps, unit.Amps(*budget.MaxAmps))
 	}
 	countedAmps, peakAmps, addedAmps := max(budgetAmps, h.rise.reportedAmps), unit.Amps(0), h.unchecked.addedBaseLoadAmps
 	for counter := range r.layout.IterateCounters(r.layout.Root) {

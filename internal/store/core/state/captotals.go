@@ -68,44 +68,48 @@ func isUnreported(budget *wire.Budget) bool {
 
 // recordUsageRise precedes the application of usage to budget. A wire.LoadRise may date the same rise earlier.
 func (s *State) recordUsageRise(depotID string, budget *wire.Budget, usage *wire.BudgetUsage) {
-	if budget.IsScheduled || usage.HeldFromUnixMicros != 0 || usage.HeldAmps <= budget.HeldAmps {
+	rule := s.totals.findTotal(usage.RuleId).rule
+	if !rule.HasCapHistory() || budget.IsScheduled || usage.HeldFromUnixMicros != 0 || usage.HeldAmps <= budget.HeldAmps {
 		return
 	}
 	// The first report after a scheduled start is about the time from that start.
-	s.recordLoadRise(depotID, &wire.LoadRise{
-		TotalIds: []string{usage.RuleId}, Start: cmp.Or(budget.HeldFromUnixMicros, s.clock.unixMicros),
-		PeakAmps: usage.HeldAmps, AddedAmps: usage.HeldAmps, IsEstimate: usage.IsEstimate,
+	s.recordTotalRise(depotID, rule.Id, rule.IsSafety(), &wire.LoadRise{
+		Start: cmp.Or(budget.HeldFromUnixMicros, s.clock.unixMicros), PeakAmps: usage.HeldAmps, AddedAmps: usage.HeldAmps, IsEstimate: usage.IsEstimate,
 	})
 }
 
-// recordLoadRise raises what the depot held in the intervals since the rise, for the next division to record.
-// Before a total's first interval the other depots' loads are no longer known, so that time becomes a gap.
 func (s *State) recordLoadRise(depotID string, rise *wire.LoadRise) {
+	for _, ruleID := range rise.SafetyTotalIds {
+		s.recordTotalRise(depotID, ruleID, true, rise)
+	}
+	for _, ruleID := range rise.UtilityTotalIds {
+		s.recordTotalRise(depotID, ruleID, false, rise)
+	}
+}
+
+// recordTotalRise raises what the depot held in the intervals since the rise, for the next division to record.
+// Before a total's first interval the other depots' loads are no longer known, so that time becomes a gap.
+func (s *State) recordTotalRise(depotID, ruleID string, isSafety bool, rise *wire.LoadRise) {
 	if !s.IsVersionAtLeast(Version3) {
 		return
 	}
-	for _, ruleID := range rise.TotalIds {
-		total, end := s.totals.findTotal(ruleID), s.clock.unixMicros
-		if index, exists := total.findBudgetIndex(depotID); exists {
-			for _, interval := range slices.Backward(total.intervals) {
-				heldAmps, raisedMicros := &interval.HeldAmps[index], max(rise.Start, interval.StartUnixMicros)
-				*heldAmps = max(*heldAmps, min(*heldAmps+rise.AddedAmps, rise.PeakAmps))
-				interval.RaisedUnixMicros = min(cmp.Or(interval.RaisedUnixMicros, raisedMicros), raisedMicros)
-				interval.IsEstimate = interval.IsEstimate || rise.IsEstimate
-				if end = interval.StartUnixMicros; end <= rise.Start {
-					break
-				}
+	total, gapEnd := s.totals.findTotal(ruleID), s.clock.unixMicros
+	if index, exists := total.findBudgetIndex(depotID); exists {
+		for _, interval := range slices.Backward(total.intervals) {
+			heldAmps, raisedMicros := &interval.HeldAmps[index], max(rise.Start, interval.StartUnixMicros)
+			*heldAmps = max(*heldAmps, min(*heldAmps+rise.AddedAmps, rise.PeakAmps))
+			interval.RaisedUnixMicros = min(cmp.Or(interval.RaisedUnixMicros, raisedMicros), raisedMicros)
+			interval.IsEstimate = interval.IsEstimate || rise.IsEstimate
+			if gapEnd = interval.StartUnixMicros; gapEnd <= rise.Start {
+				break
 			}
-			s.totals.scheduleDivision()
 		}
-		if rise.Start >= end {
-			continue
-		}
-		if rule := s.rules.getRule(ruleID); rule == nil || rule.HasCapHistory() {
-			s.recordExcess(depotID, &wire.CapExcess{
-				RuleId: ruleID, Version: s.revision, IsSafety: rule.IsSafety(), Start: rise.Start, End: end, IsEstimate: true, StartsWithVersion: new(false),
-			})
-		}
+		s.totals.scheduleDivision()
+	}
+	if rise.Start < gapEnd {
+		s.recordExcess(depotID, &wire.CapExcess{
+			RuleId: ruleID, Version: s.revision, IsSafety: isSafety, Start: rise.Start, End: gapEnd, IsEstimate: true, StartsWithVersion: new(false),
+		})
 	}
 }
 

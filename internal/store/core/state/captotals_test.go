@@ -13,7 +13,7 @@ import (
 // reportLoadRise writes as north's owner, and returns the highest excess in the history of "feeder".
 func (h *harness) reportLoadRise(rise *wire.LoadRise) (highestAmps int64) {
 	depot := h.getDepot("north")
-	rise.TotalIds = []string{"feeder"}
+	rise.UtilityTotalIds = []string{"feeder"}
 	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
 		DepotId: "north", Epoch: depot.epoch, Number: depot.writeNumber + 1, LayoutRevision: depot.assignment.EditRevision,
 		CapReport: &wire.CapReport{ObservedUntil: h.now.UnixMicro(), LoadRise: rise},
