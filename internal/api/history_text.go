@@ -133,12 +133,20 @@ func convertTotalExcess(total *wire.TotalExcess) *client.TotalExcess {
 		return nil
 	}
 	converted := &client.TotalExcess{Unit: "A", Cap: total.Cap, Excess: total.Excess, Depots: convertAll(total.Depots, func(depot *wire.ExcessDepot) client.ExcessDepot {
-		return client.ExcessDepot{Depot: depot.Id, HeldAmps: depot.HeldAmps, BudgetAmps: depot.BudgetAmps}
+		return client.ExcessDepot{Depot: depot.Id, HeldAmps: depot.HeldAmps, BudgetAmps: depot.BudgetAmps, BaseLoadAmps: depot.BaseLoadAmps}
 	})}
 	if total.IsInWatts {
 		converted.Unit = "W"
 	}
 	return converted
+}
+
+func describeExcessDepot(depot client.ExcessDepot) string {
+	amount := fmt.Sprintf("%d of %d A", depot.HeldAmps, depot.BudgetAmps)
+	if depot.BaseLoadAmps > 0 {
+		amount += fmt.Sprintf(", with a base load of up to %d A", depot.BaseLoadAmps)
+	}
+	return fmt.Sprintf("%s (%s)", depot.Depot, amount)
 }
 
 func describeExcess(excess *client.CapExcess) string {
@@ -147,9 +155,7 @@ func describeExcess(excess *client.CapExcess) string {
 	switch total := excess.Total; {
 	case total != nil:
 		text += " in all depots together."
-		text += formatNames(" Above budget: ", 0, convertAll(total.Depots, func(depot client.ExcessDepot) string {
-			return fmt.Sprintf("%s (%d of %d A)", depot.Depot, depot.HeldAmps, depot.BudgetAmps)
-		}))
+		text += formatNames(" Above budget: ", 0, convertAll(total.Depots, describeExcessDepot))
 	case excess.Circuit != "":
 		text += " on circuit " + excess.Circuit + "."
 	case excess.Watts != 0:

@@ -165,6 +165,8 @@ type ExcessDepot struct {
 	Depot      string `json:"depot"`
 	HeldAmps   int32  `json:"held_amps"`
 	BudgetAmps int32  `json:"budget_amps"`
+	// BaseLoadAmps is the most of HeldAmps that may be base load.
+	BaseLoadAmps int32 `json:"base_load_amps,omitempty"`
 }
 
 // ExcessCharger is a charger that kept a cap from being enforced.

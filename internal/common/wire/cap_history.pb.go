@@ -622,10 +622,12 @@ func (x *TotalExcess) GetDepots() []*ExcessDepot {
 }
 
 type ExcessDepot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	HeldAmps      int32                  `protobuf:"varint,2,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
-	BudgetAmps    int32                  `protobuf:"varint,3,opt,name=budget_amps,json=budgetAmps,proto3" json:"budget_amps,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	HeldAmps   int32                  `protobuf:"varint,2,opt,name=held_amps,json=heldAmps,proto3" json:"held_amps,omitempty"`
+	BudgetAmps int32                  `protobuf:"varint,3,opt,name=budget_amps,json=budgetAmps,proto3" json:"budget_amps,omitempty"`
+	// The most of held_amps that may be base load.
+	BaseLoadAmps  int32 `protobuf:"varint,4,opt,name=base_load_amps,json=baseLoadAmps,proto3" json:"base_load_amps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +679,13 @@ func (x *ExcessDepot) GetHeldAmps() int32 {
 func (x *ExcessDepot) GetBudgetAmps() int32 {
 	if x != nil {
 		return x.BudgetAmps
+	}
+	return 0
+}
+
+func (x *ExcessDepot) GetBaseLoadAmps() int32 {
+	if x != nil {
+		return x.BaseLoadAmps
 	}
 	return 0
 }
@@ -1818,12 +1827,13 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vis_in_watts\x18\x01 \x01(\bR\tisInWatts\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x16\n" +
 	"\x06excess\x18\x03 \x01(\x03R\x06excess\x125\n" +
-	"\x06depots\x18\x04 \x03(\v2\x1d.ampgrant.wire.v1.ExcessDepotR\x06depots\"[\n" +
+	"\x06depots\x18\x04 \x03(\v2\x1d.ampgrant.wire.v1.ExcessDepotR\x06depots\"\x81\x01\n" +
 	"\vExcessDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\theld_amps\x18\x02 \x01(\x05R\bheldAmps\x12\x1f\n" +
 	"\vbudget_amps\x18\x03 \x01(\x05R\n" +
-	"budgetAmps\"\xa4\x01\n" +
+	"budgetAmps\x12$\n" +
+	"\x0ebase_load_amps\x18\x04 \x01(\x05R\fbaseLoadAmps\"\xa4\x01\n" +
 	"\rExcessCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rexposure_amps\x18\x02 \x01(\x05R\fexposureAmps\x12\x1f\n" +

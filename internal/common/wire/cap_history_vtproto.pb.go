@@ -168,6 +168,7 @@ func (m *ExcessDepot) CloneVT() *ExcessDepot {
 	r.Id = m.Id
 	r.HeldAmps = m.HeldAmps
 	r.BudgetAmps = m.BudgetAmps
+	r.BaseLoadAmps = m.BaseLoadAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -806,6 +807,9 @@ func (this *ExcessDepot) EqualVT(that *ExcessDepot) bool {
 		return false
 	}
 	if this.BudgetAmps != that.BudgetAmps {
+		return false
+	}
+	if this.BaseLoadAmps != that.BaseLoadAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1765,6 +1769,11 @@ func (m *ExcessDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BaseLoadAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseLoadAmps))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.BudgetAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetAmps))
@@ -2932,6 +2941,9 @@ func (m *ExcessDepot) SizeVT() (n int) {
 	}
 	if m.BudgetAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetAmps))
+	}
+	if m.BaseLoadAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseLoadAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4492,6 +4504,25 @@ func (m *ExcessDepot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BudgetAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseLoadAmps", wireType)
+			}
+			m.BaseLoadAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseLoadAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

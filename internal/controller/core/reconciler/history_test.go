@@ -32,10 +32,10 @@ func TestExcessFollowsItsCircuitToAnotherIndex(t *testing.T) {
 	require.Equal(t, "panel", latest.CircuitId)
 }
 
-// getHighestExcess lets the owner report first. It returns amperes for a total too.
-func (f *fixture) getHighestExcess(ruleID string) (highestAmps int) {
+// getHighestExcess lets the owner report, and reads the history of the rule "cap", which may be a total.
+func (f *fixture) getHighestExcess() (highestAmps int) {
 	f.run(2 * caphistory.HeartbeatPeriod)
-	for _, interval := range f.readHistory(ruleID) {
+	for _, interval := range f.readHistory("cap") {
 		highestAmps = max(highestAmps, int(interval.Excess.GetExcessAmps()), int(interval.Excess.GetTotal().GetExcess()))
 	}
 	return highestAmps
@@ -55,7 +55,7 @@ func newCappedMeteredFixture(t *testing.T, isTotal bool) *fixture {
 	} else {
 		f.putCap("utility", 50)
 	}
-	require.Zero(t, f.getHighestExcess("cap"))
+	require.Zero(t, f.getHighestExcess())
 	f.requireLimits(32)
 	return f
 }
@@ -65,7 +65,7 @@ func TestHistoryCountsAReadingThatIsReplacedBeforeAStep(t *testing.T) {
 		f := newCappedMeteredFixture(t, isTotal)
 		f.saveReading("main", 2, 25, 2)
 		f.saveReading("main", 2, 2, 2)
-		require.Equal(t, 7, f.getHighestExcess("cap"), "isTotal: %v", isTotal)
+		require.Equal(t, 7, f.getHighestExcess(), "isTotal: %v", isTotal)
 	}
 }
 
@@ -78,7 +78,7 @@ func TestHistoryAddsALateReadingToTheLoadBeforeACut(t *testing.T) {
 	f.requireLimits(6)
 	f.saveReading("main", 25, 25, 25)
 	f.dropsConfirmations = false
-	require.Equal(t, 7, f.getHighestExcess("cap"))
+	require.Equal(t, 7, f.getHighestExcess())
 }
 
 func TestRiseThatIsReportedAfterItsTotalWasDeletedIsAGap(t *testing.T) {
@@ -131,5 +131,15 @@ func TestHistoryIgnoresAShareThatWasNeverGranted(t *testing.T) {
 	f.run(500 * time.Millisecond)
 	require.False(t, f.owner.Snapshot(f.now).GetEnforcement(rule).Enforced)
 	f.dropsWrites = false
-	require.Zero(t, f.getHighestExcess("cap"))
+	require.Zero(t, f.getHighestExcess())
+}
+
+func TestExcessOfATotalNamesTheBaseLoad(t *testing.T) {
+	f := newCappedMeteredFixture(t, true)
+	f.saveReading("main", 60, 60, 60)
+	f.run(2 * caphistory.HeartbeatPeriod)
+	intervals := f.readHistory("cap")
+	depots := intervals[len(intervals)-1].Excess.GetTotal().GetDepots()
+	require.Len(t, depots, 1)
+	require.EqualValues(t, 60, depots[0].BaseLoadAmps)
 }

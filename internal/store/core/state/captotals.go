@@ -168,7 +168,9 @@ func (s *State) measureTotalExcess(total *total, heldAmps []int32) *wire.TotalEx
 		}
 		free.Take(depot.listWeights(total.rule, 0), heldAmps[index])
 		if heldAmps[index] > budget.Amps {
-			exceeding = append(exceeding, &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps})
+			exceeding = append(exceeding, &wire.ExcessDepot{
+				Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps, BaseLoadAmps: min(budget.MaxBaseLoadAmps, heldAmps[index]),
+			})
 		}
 	}
 	index := slices.IndexFunc(free, func(units int64) bool { return units < 0 })
