@@ -44,7 +44,7 @@ func (w *world) findStatusMismatch() string {
 				}
 			}
 			for _, c := range w.oracle.caps {
-				isOfDepot := c.rule != nil && c.slot == nil && c.isActive && c.depotID == depot.claim.DepotId
+				isOfDepot := c.rule != nil && c.slot == nil && c.isActive && c.depotID == depot.claim.DepotId && isActiveAt(c.rule, w.store.readWallClock())
 				if isOfDepot && slices.Max(baseLoad[c.depotIndex][c.circuitIndex][:]) > c.savedAmps && snapshot.GetEnforcement(c.rule).BaseLoadExcess == nil {
 					return "the status of " + c.name + " omits that the base load alone exceeds it"
 				}
