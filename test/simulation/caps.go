@@ -20,6 +20,8 @@ type promise struct {
 	savedAmps, enforcedAmps int32
 	// reportedRevision is that which the latest report is known to include.
 	reportedRevision uint64
+	// enforcedAt is when an owner first reported enforcedAmps.
+	enforcedAt time.Duration
 	capSchedule
 }
 
@@ -93,6 +95,7 @@ func (o *oracle) updateCaps(revision uint64) {
 
 func (p *promise) inherit(old *promise) {
 	p.enforcedAmps, p.reportedRevision, p.capSchedule = max(p.savedAmps, old.enforcedAmps), old.reportedRevision, old.capSchedule
+	p.enforcedAt = old.enforcedAt
 }
 
 // withdraw forgets all reports.
@@ -246,11 +249,11 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 		case c.enforcedAmps != c.savedAmps:
 			if o.isEnforcedIn(c, depot, getSnapshot()) {
 				o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
-				c.enforcedAmps, c.reportedRevision = c.savedAmps, owner.revision
+				c.enforcedAmps, c.reportedRevision, c.enforcedAt = c.savedAmps, owner.revision, o.now
 				o.statistics.EnforcedCapCount++
 			}
 		case isReviewDue && o.keepsEnforcement && c.rule != nil:
-			if report := getSnapshot().GetEnforcement(c.rule); report.Applied && !report.Enforced {
+			if report := getSnapshot().GetEnforcement(c.rule); report.Applied && !report.Enforced && !o.mayLackEvidence(c) {
 				o.reportViolation(PropertyStatus, "%v takes %s for pending, although it was enforced", owner, c.name)
 			}
 		}

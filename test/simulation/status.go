@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
@@ -23,6 +24,34 @@ func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 			}
 		}
 	}
+}
+
+// maxStoreDelay is the time in which an owner must store the ceilings that show a cut.
+const maxStoreDelay = 1500 * time.Millisecond
+
+// mayLackEvidence reports whether a takeover came too soon for the store to show that an enforced cap holds.
+// The successor then knows that only from the chargers, and must not claim it before.
+func (o *oracle) mayLackEvidence(c *capacity) bool {
+	depotIndex := c.depotIndex
+	if c.slot != nil {
+		depotIndex = c.slot.placement.depotIndex
+	}
+	hasTakeover := func(start, end time.Duration) bool {
+		return slices.ContainsFunc(o.devices, func(d *device) bool {
+			takeovers := d.observation.listTakeovers(start)
+			return d.slot.placement.depotIndex == depotIndex && len(takeovers) > 0 && takeovers[0] < end
+		})
+	}
+	// Beside a live meter, the cuts for a stopped one come before the end of its reading, and the grants then outlast that end.
+	var savedTimes []time.Duration
+	for _, m := range o.meters {
+		if run := m.getLatestRun(); m.depotIndex == depotIndex && run.isValid && c.slot == nil {
+			savedTimes = append(savedTimes, run.lastSavedAt)
+		}
+	}
+	return hasTakeover(c.enforcedAt, c.enforcedAt+maxStoreDelay) || slices.ContainsFunc(savedTimes, func(savedAt time.Duration) bool {
+		return slices.Max(savedTimes) > savedAt+minStaleAge && hasTakeover(savedAt+minStaleAge, savedAt+maxReadingAge)
+	})
 }
 
 // findStatusMismatch compares the owners' reports with a steady state.
