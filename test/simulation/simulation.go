@@ -139,6 +139,8 @@ func Run(options Options) (statistics Statistics, violation *Violation) {
 		w.runStory()
 	case kind < 0.6 && !w.HasOCPP:
 		w.injectFaultsAroundBoundary()
+	case kind >= 0.9:
+		w.injectRace()
 	case w.HasOCPP:
 		w.injectFaults(w.now + drawOne(w.scheduler, 20*time.Second, 90*time.Second, 180*time.Second))
 	default:
