@@ -79,7 +79,7 @@ var mutations = []mutation{
 		{chargerFile, "c.persistent.FallbackAmps != bootAmps", "c.persistent.FallbackAmps < bootAmps"},
 	}},
 	{"S4 cut is counted when it is sent", []edit{
-		{grantFile, "\tc.grantedAmps = grant.LimitAmps\n", "\tc.grantedAmps = grant.LimitAmps; c.authority.ledger.Supersede(now, c.index, c.sequence)\n"},
+		{grantFile, "\treturn c.epoch, c.sequence\n", "\tc.authority.ledger.Supersede(now, c.index, c.sequence); return c.epoch, c.sequence\n"},
 	}},
 	{"S4 disconnect releases the reservations", []edit{
 		{progressFile, "p.IsConnected = false", "p.IsConnected = false; p.Authority.AcceptReboot(p.heardAt, authority.Report{})"},
@@ -107,7 +107,11 @@ var mutations = []mutation{
 		removeAssertions,
 	}},
 	{"admission of a grant that undoes an unacknowledged cut above a cap", []edit{
-		{grantFile, "amps > keptAmps && !slices", "amps > keptAmps || !slices"},
+		{grantFile, "keptAmps = min(keptAmps, grantedAmps)", ""},
+		{nativeGrantsFile, "amps := grant.LimitAmps", "amps := max(grant.LimitAmps, int32(n.Reported.LimitAmps))"},
+	}},
+	{"admission of a grant that undoes a reported expiry or step above a cap", []edit{
+		{nativeGrantsFile, "limitAmps > knownAmps {", "false {"},
 	}},
 	{"S6 unconfirmed anchor is used", []edit{
 		{anchorsFile, "case s.newest.receivedAt < confirmedAt:", "case true:"},

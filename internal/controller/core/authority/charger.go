@@ -22,12 +22,8 @@ type Charger struct {
 	// epoch is above the depot's for a charger that an edit brought in, because
 	// the owner of its former depot may have had a higher one.
 	epoch unit.Epoch
-	// sequence is that of the latest grant, and grantedAmps its limit or that of a later report.
-	sequence    unit.Sequence
-	grantedAmps unit.Amps
-	// discardedSequence is 0 or the sequence at the latest RecordDiscard.
-	discardedSequence unit.Sequence
-	undiscardedAmps   unit.Amps
+	// sequence is that of the latest grant.
+	sequence unit.Sequence
 	// isFenced is set once the charger has reported under epoch. Until then it
 	// counts at its stored ceiling (S8).
 	isFenced bool
@@ -52,7 +48,7 @@ type Charger struct {
 
 func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, hasReadings bool) {
 	r := decodeRecord(now, stored)
-	c.written, c.usable, c.grantedAmps, c.deviceState = r, r.ceiling, r.ceiling.LimitAmps, stored.OcppDeviceState
+	c.written, c.usable, c.deviceState = r, r.ceiling, stored.OcppDeviceState
 	c.isConfigured, c.binding, c.goal = r.isConfigured, binding{stored.DeviceId, stored.RetiredDeviceIds, r.isBound}, r.Goal
 
 	isLeased := r.ceiling.LimitAmps > r.ceiling.FallbackAmps

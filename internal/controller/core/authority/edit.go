@@ -47,7 +47,7 @@ func (c *Charger) continues(old *Charger) bool {
 }
 
 func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
-	c.epoch, c.sequence, c.grantedAmps, c.isFenced, c.goal = old.epoch, old.sequence, old.grantedAmps, old.isFenced, old.goal
+	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
 	c.binding.deviceID, c.lacksClock = old.binding.deviceID, old.lacksClock
 	c.SetDeviceState(old.deviceState)
 	if old.share != shareUnknown {

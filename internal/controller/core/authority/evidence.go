@@ -59,7 +59,6 @@ func (c *Charger) adoptReport(now unit.Instant, report Report, steps []ledger.St
 		adopted.HeldUntil = min(adopted.HeldUntil, c.account.GetHoldEnd(fallbackAmps))
 	}
 	c.authority.ledger.Replace(now, c.index, ledger.Reservation{Profile: adopted}, stepDelay)
-	c.grantedAmps = report.LimitAmps
 	return report
 }
 
@@ -78,12 +77,6 @@ func (c *Charger) Acknowledge(now unit.Instant, sequence unit.Sequence) {
 // below an expired limit would then pass for a cut although it is an increase (S5).
 func (c *Charger) RecordLimit(now unit.Instant, sequence unit.Sequence, limitAmps unit.Amps) {
 	c.authority.ledger.RecordLimit(now, c.index, sequence, limitAmps)
-}
-
-// RecordDiscard records that the charger has a vehicle, and so discards the latest grant, which required it to be idle.
-// keptAmps is the lowest limit that it may have instead.
-func (c *Charger) RecordDiscard(keptAmps unit.Amps) {
-	c.discardedSequence, c.undiscardedAmps = c.sequence, keptAmps
 }
 
 // RecordOverdraw counts a charger that ignores its limits at its hardware maximum. That

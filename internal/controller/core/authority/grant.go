@@ -34,16 +34,18 @@ func (a *Authority) RequestHeadroom(counter int32, neededAmps unit.Amps) unit.Am
 	return min(capAmps, w.usableSums[counter]) - reservedAmps
 }
 
-// ClampLimit returns the highest limit up to amps that may be granted now.
-func (c *Charger) ClampLimit(amps unit.Amps) unit.Amps {
-	a, standingAmps := c.authority, c.account.GetStandingLimit()
-	// The latest grant may be in force although it is not acknowledged, and a higher one would undo that cut.
-	keptAmps := min(c.account.GetLatestLimit(), c.grantedAmps)
+// ClampLimit returns the highest limit up to amps that may be granted now. grantedAmps
+// is the limit of this owner's latest grant that the charger has not discarded, if there is one.
+func (c *Charger) ClampLimit(amps, grantedAmps unit.Amps) unit.Amps {
+	a, keptAmps := c.authority, c.account.GetStandingLimit()
+	// Firmware may apply a grant that it should discard, so no safety cap relies on a discard.
+	if latestAmps := c.account.GetLatestLimit(); latestAmps < grantedAmps && c.ExceedsSafetyCap() {
+		grantedAmps = latestAmps
+	}
+	// That grant may be in force although it is not acknowledged, and a higher one would undo its cut.
 	isExceeded := func(counter int32) bool { return a.ledger.GetReserved(counter) > a.policy.Caps[counter] }
-	if amps > keptAmps && !slices.ContainsFunc(c.config.Counters, isExceeded) {
-		keptAmps = standingAmps
-	} else if c.discardedSequence == c.sequence && !c.ExceedsSafetyCap() {
-		keptAmps = max(keptAmps, min(standingAmps, c.undiscardedAmps))
+	if amps > grantedAmps && c.sequence > 0 && slices.ContainsFunc(c.config.Counters, isExceeded) {
+		keptAmps = min(keptAmps, grantedAmps)
 	}
 	return c.ClampIncrease(min(amps, c.GetCeiling()), keptAmps)
 }
@@ -119,7 +121,6 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	if isIncrease || c.config.OCPP != nil {
 		c.raiseBounds()
 	}
-	c.grantedAmps = grant.LimitAmps
 	c.countUnlessTrusted(now)
 	return c.epoch, c.sequence
 }

@@ -62,7 +62,7 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	if !n.isLive(now, n.getHeldAnchor()) && !n.mayExtendLease(now, limitAmps) {
 		// The charger would discard a repetition, and so could never answer. It is offered
 		// what it holds without a lease.
-		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure()))
+		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure(), n.GrantedAmps))
 	}
 	if knownAmps := n.getKnownAmps(now); limitAmps > knownAmps {
 		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, knownAmps))

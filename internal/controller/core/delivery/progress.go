@@ -319,7 +319,6 @@ func (p *Progress) readDiscard(sequence uint64) (isDiscarded bool) {
 		if p.GrantedAmps = p.Reported.LimitAmps; sequence < p.unconditionalGrant.GetSequence() {
 			p.GrantedAmps = unit.Amps(p.unconditionalGrant.LimitAmps)
 		}
-		p.Authority.RecordDiscard(min(p.GrantedAmps, p.Reported.LimitAmps))
 	}
 	return isDiscarded
 }

@@ -83,7 +83,7 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 // chooseLimit returns the limit nearest to the target that can be granted now.
 func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	progress, targetAmps := r.chargers[index].progress, r.targets[index]
-	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps))
+	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps), progress.GrantedAmps)
 	if limitAmps == targetAmps {
 		return limitAmps
 	}
