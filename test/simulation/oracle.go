@@ -139,7 +139,12 @@ func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
 	o.statistics.GrantCount++
 	seen := &d.observation
 	// No Status that the owner has seen shows the expiry or the step which this grant may undo.
-	isRenewal := grant.LimitAmps <= seen.latestGrant.GetLimitAmps() && grant.SeenClock < seen.loweredClock
+	loweredClock := seen.loweredClock
+	// A step of an unacknowledged grant lowers the exposure too, and no Status can show that yet.
+	if steps := seen.latestGrant.GetSteps(); len(steps) > 0 && d.logic != nil && steps[0].Clock <= d.readClock() && slices.Contains(seen.grants, seen.latestGrant) {
+		loweredClock = max(loweredClock, steps[0].Clock)
+	}
+	isRenewal := grant.LimitAmps <= seen.latestGrant.GetLimitAmps() && grant.SeenClock < loweredClock
 	if seen.latestGrant != grant {
 		seen.latestGrant, seen.latestGrantAt = grant, o.now
 	}
