@@ -73,7 +73,7 @@ type Progress struct {
 	// usualAnswerTime is the shorter of the last two, because a single one may include an outage.
 	usualAnswerTime time.Duration
 	heardAt         unit.Instant
-	// repliedAt is the arrival of the latest Status that followed another too soon to be a periodic one.
+	// repliedAt is the arrival of the latest Status that was not periodic. A charger with a dead downlink still sends those that are.
 	repliedAt unit.Instant
 	outstanding
 }
@@ -204,7 +204,7 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 
 // recordStatus records a sign of life.
 func (p *Progress) recordStatus(now unit.Instant) {
-	if now.Sub(p.heardAt) < charger.StatusPeriod*3/4 && p.state >= Late {
+	if (now.Sub(p.heardAt)-charger.StatusPeriod).Abs() > charger.StatusPeriod/4 && p.state >= Late {
 		p.repliedAt = now
 	}
 	p.heardAt, p.repeatedAt, p.IsGatewaySilent = now, unit.DistantFuture, false
