@@ -20,7 +20,7 @@ type promise struct {
 	savedAmps, enforcedAmps int32
 	// reportedRevision is that which the latest report is known to include.
 	reportedRevision uint64
-	// enforcedAt is when an owner first reported enforcedAmps.
+	// enforcedAt is the latest confirmation of the owner that first reported enforcedAmps, which may have been deposed since.
 	enforcedAt time.Duration
 	capSchedule
 }
@@ -249,7 +249,7 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 		case c.enforcedAmps != c.savedAmps:
 			if o.isEnforcedIn(c, depot, getSnapshot()) {
 				o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
-				c.enforcedAmps, c.reportedRevision, c.enforcedAt = c.savedAmps, owner.revision, o.now
+				c.enforcedAmps, c.reportedRevision, c.enforcedAt = c.savedAmps, owner.revision, depot.confirmedAt
 				o.statistics.EnforcedCapCount++
 			}
 		case isReviewDue && o.keepsEnforcement && c.rule != nil:
