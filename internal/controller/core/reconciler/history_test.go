@@ -143,3 +143,14 @@ func TestExcessOfATotalNamesTheBaseLoad(t *testing.T) {
 	require.Len(t, depots, 1)
 	require.EqualValues(t, 60, depots[0].BaseLoadAmps)
 }
+
+func TestHistoryComparesALateRuleWithTheLoadBeforeACut(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.dropsConfirmations = true
+	f.setDemand("a", 6)
+	f.run(200 * time.Millisecond)
+	f.requireLimits(6)
+	f.putCap("utility", 10)
+	f.dropsConfirmations = false
+	require.Equal(t, 22, f.getHighestExcess())
+}
