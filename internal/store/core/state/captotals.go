@@ -168,9 +168,11 @@ func (s *State) measureTotalExcess(total *total, heldAmps []int32) *wire.TotalEx
 		}
 		free.Take(depot.listWeights(total.rule, 0), heldAmps[index])
 		if heldAmps[index] > budget.Amps {
-			exceeding = append(exceeding, &wire.ExcessDepot{
-				Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps, BaseLoadAmps: min(budget.MaxBaseLoadAmps, heldAmps[index]),
-			})
+			named := &wire.ExcessDepot{Id: budget.DepotId, HeldAmps: heldAmps[index], BudgetAmps: budget.Amps}
+			if s.IsVersionAtLeast(Version3) {
+				named.BaseLoadAmps = min(budget.MaxBaseLoadAmps, named.HeldAmps)
+			}
+			exceeding = append(exceeding, named)
 		}
 	}
 	index := slices.IndexFunc(free, func(units int64) bool { return units < 0 })
