@@ -57,6 +57,26 @@ earlier end until the ledger fits the caps without that reading. Without this, t
   much earlier, and before its renewal (seed 4,163). They now follow the charger's clock.
 - A cap read `enforced` without the worst-case check while a lower cap left the chargers 0 A either way (seed 22,319).
 
+## Stops at the end of a reading
+
+With P8 checked in every schedule, about 20 of two million stopped a vehicle because of a meter. `failed_meter.txt` has a scenario for each cause.
+
+| Cause | Fix |
+|---|---|
+| An arrival charged on the reading alone, because a slow neighbour still held its worst-case share. Prompt neighbours could have spared it. | The pass that lowers prompt chargers for a waiting vehicle also runs on the shares. |
+| One of two meters failed. No cap was pending yet, so nobody was lowered for a slow charger, and the grants could not move to the other reading. | That pass goes by the caps without the stale reading. A neighbour of a late charger may lose current for 2 s. |
+| A takeover in those 2.5 s took the rating for exceeded, and paused a vehicle beside a charger that was about to step down by itself. | The reading is `Outdated`: stale for grants and targets, ended for status and history. |
+| Firmware without steps loses its lease up to 2 s before the reading ends, and was granted its share only 1 s before. A slow one passed for fast by its answer to the fence. | It gets its share as early as before a scheduled cap, and rises above it only after a prompt acknowledgement. |
+| After a restore, the presumption that the caps hold was made before the readings were applied. One above the maximum then stopped all vehicles. | It is made afterwards. |
+| After a restore, an allocation without the last charger to answer paused a vehicle that the full one kept. | Its circuits are frozen until it has answered, as beside a silent charger. |
+
+My first fix of the fourth gave that lead to a share of 0 A too. Such a charger was then not cut when one of two meters failed, and stopped (2 in 60,000
+schedules aimed at failing meters). For the third, letting only the planner count on the step was rejected on paper: the owner would renew the others
+under the live reading, and after a second takeover the silent charger might not step at all.
+
+Two stops remain, because P1 needs them. If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
+And a safety cut just after a restore goes down to the fallback, since anything more could raise a share that nobody knows.
+
 ## Cost at peak
 
 `ampgrant bench --duration 15s` with and without `--meters`, alternately, on seeds 71 to 73 and an idle 32-core AMD EPYC. Latencies are p99.

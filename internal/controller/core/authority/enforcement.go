@@ -46,7 +46,7 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 		}
 	}
 	if len(stored) == 0 || update.Assignment.AreSumCeilingsOutdated {
-		a.presumeSums(ceilings, update)
+		a.presumeSums(ceilings)
 		ceilings = slices.Repeat(layout.Counters{unit.Unlimited}, len(ceilings))
 	}
 	a.writer.writtenSums, a.writer.usableSums = ceilings, slices.Clone(ceilings)
@@ -62,7 +62,7 @@ func (a *Authority) inheritBounds(update *wire.DepotUpdate) {
 }
 
 // presumeSums takes the sum ceilings of a backup. Where there is none, as in format version 2, the stored targets serve instead.
-func (a *Authority) presumeSums(ceilings layout.Counters, update *wire.DepotUpdate) {
+func (a *Authority) presumeSums(ceilings layout.Counters) {
 	sums := a.layout.NewCounters()
 	for _, c := range a.chargers {
 		if c.account.IsEstimate() {
@@ -77,10 +77,14 @@ func (a *Authority) presumeSums(ceilings layout.Counters, update *wire.DepotUpda
 		}
 	}
 	a.caps.presumedSums = sums
-	// Limits that fitted a cap beside a reading fall to their worst-case shares by themselves.
-	for counter, amps := range sums {
-		if capAmps, _ := a.policy.GetCaps(int32(counter)); amps <= capAmps && len(update.Readings) > 0 {
-			sums[counter] = min(amps, a.policy.WorstCaseCaps[counter])
+}
+
+// InheritReadings follows once the policy has the readings of the assignment, which may be above the maximum.
+// Limits that fitted a cap beside those fall to their worst-case shares by themselves, and so need no cuts.
+func (a *Authority) InheritReadings() {
+	for counter, amps := range a.caps.presumedSums {
+		if capAmps, _ := a.policy.GetCaps(int32(counter)); amps <= capAmps {
+			a.caps.presumedSums[counter] = min(amps, a.policy.WorstCaseCaps[counter])
 		}
 	}
 }

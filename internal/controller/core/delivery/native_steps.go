@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
@@ -170,7 +171,24 @@ func (n *native) getReadingsEnd() unit.Instant {
 
 // mayBeMetered reports whether a grant may exceed the charger's worst-case share.
 func (n *native) mayBeMetered(now unit.Instant) bool {
-	return n.getReadingsEnd().Sub(now) >= stepLead
+	end := n.getReadingsEnd()
+	return end > now && end.Sub(now) >= n.getReadingsLead()
+}
+
+// getReadingsLead returns how long before the end of the readings the charger is granted its worst-case share.
+// Firmware without steps would otherwise drop to its fallback, which may be 0 A although its share is not.
+func (n *native) getReadingsLead() time.Duration {
+	if !n.LacksSteps {
+		return stepLead
+	}
+	switch shareAmps := n.Authority.RoundToMinimum(n.Authority.GetWorstCaseShare()); {
+	case shareAmps == 0:
+		return stepLead
+	case n.IsSlow(), n.acknowledgedSequence == 0 && n.Reported.LimitAmps <= shareAmps:
+		// It rises above its share only after it has applied a grant promptly. A slow charger answers a fence at once too.
+		return wire.ReadingDuration
+	}
+	return truncationLead + n.answerTime
 }
 
 // getReadingsDelay returns the time from an anchor to the step. The owner's clock may be 1% fast.
@@ -210,7 +228,7 @@ func (n *native) awaitsShare() bool {
 // with its reading. A grant would lower it below limitAmps only until the next reading, or until the other
 // chargers have answered their fences.
 func (n *native) keepsInheritedGrant(now unit.Instant, limitAmps unit.Amps) bool {
-	if n.lease.sequence != 0 || n.mayBeMetered(now) {
+	if n.lease.sequence != 0 || n.getReadingsEnd() > now {
 		return false
 	}
 	heldAmps := min(n.Reported.LimitAmps, n.Authority.GetAccount().GetStandingLimit())

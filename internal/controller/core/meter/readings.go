@@ -15,8 +15,8 @@ const (
 	// Hold is how long an owner counts a reading from its receipt. Its clock may be 1% fast,
 	// and a charger's 1% slow.
 	Hold = wire.ReadingDuration / 100 * 102
-	// expiryLead is the time before its end from which a reading is stale. Chargers then get
-	// their worst-case shares by a grant, before a truncated lease drops one to its fallback.
+	// expiryLead is the time before its end from which a reading is stale. Reachable chargers
+	// then get their new targets by a grant, and not only their earlier shares by a step.
 	expiryLead = time.Second
 	// renewalLead replaces it if another meter of the depot has gone on reporting. Grants must move to that
 	// meter's reading before the chargers step, which they do early by their margins and their apply delay.
@@ -37,6 +37,9 @@ const (
 	Valid State = iota
 	// Stale readings no longer count in the targets, but limits may still rest on them.
 	Stale
+	// Outdated readings were stale before this epoch, while another meter went on reporting. Some of the
+	// predecessor's grants may have moved to that meter's reading, so no cap may pass for enforced by these.
+	Outdated
 	// Ended readings count only where they are above max_base_load_amps.
 	Ended
 )
@@ -58,14 +61,6 @@ func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
 		return unit.DistantFuture
 	}
 	return clock.GetEarliest(unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration))
-}
-
-// MarkInherited gives a reading of an assignment the grace of one of unknown age. A controller that
-// has just returned from a partition dates even a fresh reading by its last confirmation before that.
-func (r *Reading) MarkInherited(now unit.Instant) {
-	if r.EndsAt < now.Add(takeoverGrace) {
-		r.EndsAt = unit.DistantPast
-	}
 }
 
 // Readings has the latest reading of each metered circuit of a depot.
@@ -128,16 +123,25 @@ func (r *Reading) getPeakAmps() [3]int32 {
 	return peakAmps
 }
 
-// EndOutdated ends the readings of an assignment that were stale when another meter reported. The
-// predecessor's grants may have moved to that meter's reading, so no cap may pass for enforced by these.
-func (s *Readings) EndOutdated() {
+// MarkInherited follows Add for the readings of an assignment. The store's clock is not known
+// yet, so their ages count from the latest of them.
+func (s *Readings) MarkInherited(now unit.Instant) {
 	var latest unit.StoreTime
 	for _, r := range s.byCircuit {
 		latest = max(latest, unit.StoreTime(r.GetUnixMicros()))
 	}
-	for circuit, r := range s.byCircuit {
-		if r.Reading != nil && latest.Sub(unit.StoreTime(r.UnixMicros)) > wire.ReadingDuration-renewalLead {
-			s.byCircuit[circuit].State = Ended
+	for circuit := range s.byCircuit {
+		r := &s.byCircuit[circuit]
+		switch age := latest.Sub(unit.StoreTime(r.GetUnixMicros())); {
+		case r.Reading == nil:
+		case age > wire.ReadingDuration+renewalLead: // The predecessor has had time to store the sums without it.
+			r.State = Ended
+		case age > wire.ReadingDuration-renewalLead:
+			r.State = max(r.State, Outdated)
+		case age <= renewalLead && r.EndsAt < now.Add(takeoverGrace):
+			// A controller that has just returned from a partition dates even a fresh reading by its
+			// last confirmation before that. Such a reading gets the grace of one of unknown age.
+			r.EndsAt = unit.DistantPast
 		}
 	}
 }
@@ -227,8 +231,10 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 			staleAt = min(r.receivedAt.Add(takeoverGrace), r.getStoreEnd(clock).Add(-expiryLead))
 		}
 		switch {
-		case r.State == Valid && now >= staleAt, r.State == Stale && (clock.GetConfirmedAt() >= holdEnd || fitsCaps()):
-			r.State, p.HasChanged = r.State+1, true
+		case r.State == Valid && now >= staleAt:
+			r.State, p.HasChanged = Stale, true
+		case (r.State == Stale || r.State == Outdated) && (clock.GetConfirmedAt() >= holdEnd || fitsCaps()):
+			r.State, p.HasChanged = Ended, true
 		case r.State == Ended && now.Sub(r.receivedAt) > retention && !s.IsAboveMax(circuit):
 			s.expiredRevision, r.Reading, p.HasExpired = max(s.expiredRevision, r.Revision), nil, true
 		}
@@ -236,7 +242,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		case Valid:
 			staleTime := unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration - expiryLead)
 			p.End, p.NextStaleTime = min(p.End, end), min(cmp.Or(p.NextStaleTime, staleTime), staleTime)
-		case Stale:
+		case Stale, Outdated:
 			p.StaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(p.StaleHoldEnd, holdEnd)
 		case Ended:
 		}

@@ -26,15 +26,13 @@ type meters struct {
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.
 func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) {
 	for _, reading := range readings {
-		if !r.clock.IsKnown() {
-			reading.MarkInherited(now)
-		}
 		r.meters.hasNewReading = r.meters.readings.Add(now, reading) || r.meters.hasNewReading
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
 	if r.meters.hasNewReading && !r.clock.IsKnown() {
-		r.meters.readings.EndOutdated()
+		r.meters.readings.MarkInherited(now)
 		r.applyBaseLoad(unit.DistantPast)
+		r.authority.InheritReadings()
 	}
 }
 
@@ -77,7 +75,7 @@ func (r *Reconciler) applyBaseLoad(now unit.Instant) {
 	previous, previousWorst := r.policy.BaseLoad, r.policy.WorstBaseLoad
 	r.needsAllocation = setBaseLoad(r.policy, &r.meters.readings) || r.needsAllocation
 	r.schedule.needsTargets = r.schedule.needsTargets || !slices.Equal(previousWorst, r.policy.WorstBaseLoad)
-	r.authority.SetBaseLoad(now, r.meters.readings.SumBaseLoad(meter.Ended))
+	r.authority.SetBaseLoad(now, r.meters.readings.SumBaseLoad(meter.Outdated))
 	for counter, amps := range r.policy.BaseLoad {
 		if amps <= previous[counter] {
 			continue

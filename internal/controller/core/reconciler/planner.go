@@ -26,10 +26,17 @@ type load struct {
 	exposureAmps, worstCaseAmps unit.Amps
 	// fixedAmps is what the others' targets leave for a silent charger.
 	fixedAmps unit.Amps
+	// remainingAmps is what a charger that is not prompt may draw after the stale readings have ended.
+	remainingAmps unit.Amps
 	// isRunning is set if the charger has a vehicle, and was last granted enough for it.
-	isRunning               bool
-	isUnderPendingCap       bool
+	isRunning bool
+	// needsCuts is set if a circuit above the charger exceeds a cap, now or once a stale reading has ended.
+	needsCuts               bool
 	isUnderPendingSafetyCap bool
+}
+
+func (l *load) getWorstCaseFixed() unit.Amps {
+	return min(l.fixedAmps, l.worstCaseAmps)
 }
 
 // planner computes targets. docs/rules.md describes the results.
@@ -45,6 +52,7 @@ type planner struct {
 	worstCaseTargets []unit.Amps
 
 	fixed, scratch []unit.Amps
+	worstCaseLoads []load
 }
 
 func newPlanner(depot *layout.Layout, demands []allocator.Demand, isFast []bool) *planner {
@@ -68,8 +76,7 @@ func (p *planner) resize(amps []unit.Amps) []unit.Amps {
 func (p *planner) allocate(limits *policy.Limits, loads []load) *policy.Limits {
 	if p.worstCaseTargets = p.worstCaseTargets[:0]; limits.ExceedsWorstCase() {
 		p.worstCaseTargets = p.resize(p.worstCaseTargets)
-		p.allocateBesideSilent(&policy.Limits{Caps: limits.WorstCaseCaps, Chargers: limits.Chargers}, loads, p.worstCaseTargets,
-			func(l *load) unit.Amps { return min(l.fixedAmps, l.worstCaseAmps) })
+		p.allocateBesideSilent(getWorstCaseLimits(limits), loads, p.worstCaseTargets, (*load).getWorstCaseFixed)
 		if slices.Contains(p.isFast, false) {
 			limits = limits.Clone()
 		}
@@ -122,16 +129,16 @@ func (p *planner) allocateBesideSilent(limits *policy.Limits, loads []load, targ
 // lowerPromptChargers lowers them by what others may draw above their targets, if a cap or a paused
 // vehicle waits for that current. It pauses a vehicle only where that enforces a safety cap sooner (P8).
 // It reports whether the targets depend on the exposure of a lagging charger.
-func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load) (dependsOnExposure bool) {
+func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load, targets []unit.Amps) (dependsOnExposure bool) {
 	hasExcess, hasCandidate := false, false
 	p.fixed, p.scratch = p.resize(p.fixed), p.resize(p.scratch)
 	for index, l := range loads {
-		allocatedAmps := p.targets[index]
+		allocatedAmps := targets[index]
 		if l.condition == silent {
 			allocatedAmps = l.fixedAmps
 		}
 		switch {
-		case l.condition == prompt && p.targets[index] > 0:
+		case l.condition == prompt && targets[index] > 0:
 			p.fixed[index], hasCandidate = allocator.NotFixed, true
 		case l.condition == prompt, l.condition == lagging && p.layout.Chargers[index].Draining && !p.layout.Chargers[index].IsForeign:
 			// A draining charger also counts on circuits that it is most likely not wired to.
@@ -159,16 +166,39 @@ func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load) (depe
 		safeAmps = p.allocateUnderSafetyCaps(limits, loads)
 	}
 	for index, l := range loads {
-		if p.fixed[index] != allocator.NotFixed || !hasArrival && !l.isUnderPendingCap {
+		if p.fixed[index] != allocator.NotFixed || !hasArrival && !l.needsCuts {
 			continue
 		}
 		amps := lowered[index]
 		if mustPause := hasSafetyCut && l.isUnderPendingSafetyCap && safeAmps[index] == 0; l.isRunning && !mustPause {
 			amps = max(amps, p.getLowerAmps(index))
 		}
-		p.targets[index] = min(p.targets[index], amps)
+		targets[index] = min(targets[index], amps)
 	}
 	return true
+}
+
+// lowerPromptShares is lowerPromptChargers for the time after the readings. Without it, a vehicle whose
+// worst-case share a slow charger still holds would stop with a meter, although the others could spare that share.
+func (p *planner) lowerPromptShares(limits *policy.Limits, loads []load) (dependsOnExposure bool) {
+	lacksShare := func(index int) bool {
+		return p.demands[index].MaxAmps > 0 && p.worstCaseTargets[index] > 0 && loads[index].worstCaseAmps < p.getLowerAmps(index)
+	}
+	if !containsIndex(len(p.worstCaseTargets), lacksShare) {
+		return false
+	}
+	p.worstCaseLoads = p.worstCaseLoads[:0]
+	for index, l := range loads {
+		// A fast charger runs on without a share, so its share may go to a vehicle that the rules prefer.
+		p.worstCaseLoads = append(p.worstCaseLoads, load{
+			condition: l.condition, exposureAmps: l.worstCaseAmps, fixedAmps: l.getWorstCaseFixed(), isRunning: l.isRunning && !p.isFast[index],
+		})
+	}
+	return p.lowerPromptChargers(getWorstCaseLimits(limits), p.worstCaseLoads, p.worstCaseTargets)
+}
+
+func getWorstCaseLimits(limits *policy.Limits) *policy.Limits {
+	return &policy.Limits{Caps: limits.WorstCaseCaps, Chargers: limits.Chargers}
 }
 
 // allocateUnderSafetyCaps returns what the running vehicles could keep if only
@@ -179,7 +209,7 @@ func (p *planner) allocateUnderSafetyCaps(limits *policy.Limits, loads []load) [
 		if fixed[index] == allocator.NotFixed && !l.isRunning {
 			fixed[index] = 0
 		} else if l.condition == lagging {
-			fixed[index] = min(fixed[index], l.exposureAmps) // Its increase can wait.
+			fixed[index] = min(fixed[index], l.remainingAmps) // Its increase can wait.
 		}
 	}
 	p.allocator.Allocate(&policy.Limits{Caps: limits.SafetyCaps, Chargers: limits.Chargers}, p.demands, fixed, targets)

@@ -58,7 +58,8 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 			limits = p.allocate(grantable, r.loads)
 		}
 	}
-	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads) || r.dependsOnExposure
+	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads, p.targets) || r.dependsOnExposure
+	r.dependsOnExposure = p.lowerPromptShares(limits, r.loads) || r.dependsOnExposure
 	r.isFrozen = frozen != nil || r.isFrozen
 }
 
@@ -70,7 +71,8 @@ func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, fro
 	grantable = allowed
 	var frozenCounters []int32
 	for index, l := range r.loads {
-		if l.condition != silent {
+		// After a restore, an allocation without the chargers that have yet to answer may pause a vehicle that the full one keeps.
+		if isAwaited := a.IsUnconfirmed() && !a.GetCharger(index).IsFenced(); l.condition != silent && !isAwaited {
 			continue
 		}
 		// A step that has passed is released only later, and never if it was inherited.
@@ -121,14 +123,21 @@ func (r *Reconciler) getKeptLimit(index int) unit.Amps {
 
 // appendLoads looks ahead to the end of the stale readings, because the policy has dropped those already.
 func (r *Reconciler) appendLoads(loads []load) []load {
+	needsCuts := func(counter int32) bool { return r.authority.NeedsCuts(counter, r.policy.Caps[counter]) }
 	for index := range r.chargers {
 		c, account := &r.chargers[index], r.ledger.GetAccount(index)
 		l := load{condition: c.condition, exposureAmps: account.GetSteppedExposure(), isRunning: r.isRunning(index)}
-		if l.isUnderPendingCap = c.progress.Authority.IsUnderPendingCap(); l.isUnderPendingCap {
+		if l.needsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.needsCuts {
 			l.isUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap()
 		}
+		if r.meters.horizon != nil || c.condition == silent {
+			l.worstCaseAmps = r.getWorstCaseExposure(index)
+		}
+		if c.condition != prompt {
+			l.remainingAmps = account.GetExposureAfter(r.meters.staleHoldEnd)
+		}
 		if c.condition == silent {
-			l.exposureAmps, l.worstCaseAmps = account.GetExposureAfter(r.meters.staleHoldEnd), r.getWorstCaseExposure(index)
+			l.exposureAmps = l.remainingAmps
 			// Current from which a vehicle is settling is certain to become free.
 			standingAmps, _ := account.GetStanding(r.meters.staleHoldEnd)
 			if l.fixedAmps = l.exposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() == 0 {
