@@ -10,7 +10,7 @@ const (
 	// maxReadingAge is how long a limit may rest on a reading. Like maxLease, it is not the product's constant.
 	maxReadingAge = 10 * time.Second
 	// minStaleAge is the age from which a prompt owner may take a reading for stale beside a live meter.
-	minStaleAge = 6 * time.Second
+	minStaleAge = 7 * time.Second
 	// maxCutDelay is how long a lower reading may still explain the limits while later ones are valid.
 	maxCutDelay = 45 * time.Second
 )

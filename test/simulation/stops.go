@@ -100,9 +100,6 @@ func (o *oracle) checkExpiry(d *device) {
 func (o *oracle) mayLoseLease(d *device) bool {
 	seen, start := &d.observation, o.now-maxLease
 	takeoverCount, answerTime := len(seen.listTakeovers(start)), seen.longestAnswerTime
-	if d.lacksSteps && o.HasMeters {
-		return true // Its lease ends with a reading, early by margins that can exceed the second which its owner allows.
-	}
 	return seen.hadState(start, (*deviceState).isUnreachable) || seen.hadState(start, (*deviceState).isUnserved) ||
 		takeoverCount > 0 && answerTime > maxTakeoverAnswerTime || takeoverCount > 1 && answerTime > maxRestartAnswerTime
 }
@@ -170,10 +167,10 @@ func (p *pauseInputs) getRuleWindow() (fromMicros, untilMicros int64) {
 }
 
 // mayCutBeforeWrite reports whether a safety cut may precede the division that knows the
-// depot's base load, or a new owner's write of the worst-case share. No such cut waits for the store.
+// depot's base load. No such cut waits for the store.
 func (p *pauseInputs) mayCutBeforeWrite() bool {
 	isSafetyTotal := func(t *total) bool { return t.rule.IsSafety() && t.coversSite[p.paused.slot.placement.depotIndex] }
-	return p.HasMeters && !p.isWaiting && (slices.ContainsFunc(p.totals, isSafetyTotal) || len(p.paused.observation.listTakeovers(p.start)) > 0)
+	return p.HasMeters && !p.isWaiting && slices.ContainsFunc(p.totals, isSafetyTotal)
 }
 
 func (p *pauseInputs) lacksRoom() bool {
@@ -202,7 +199,7 @@ func (p *pauseInputs) lacksRoom() bool {
 // isPromptSince reports whether the paused device's owner could use every reading since start.
 // After an outage, it takes two prompt answers until a charger may exceed its worst-case share again.
 func (p *pauseInputs) isPromptSince(start time.Duration) bool {
-	return p.isSitePrompt && !p.paused.lacksSteps && !p.store.hasClockJumped && !p.paused.observation.hadState(start-maxLease, (*deviceState).isUnreachable)
+	return p.isSitePrompt && !p.store.hasClockJumped && !p.paused.observation.hadState(start-maxLease, (*deviceState).isUnreachable)
 }
 
 // listRuleChoices yields each recent topology with each set of its rules that may be in effect, by steps too.

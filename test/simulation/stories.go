@@ -231,10 +231,6 @@ func (w *world) runRestore() {
 	if w.getSlowestResponse() < time.Second && !w.HasOCPP { // Otherwise the ratings wait for a charger's answer.
 		w.protectVehicles(maxRestartAnswerTime)
 	}
-	// Without its reading such a vehicle exceeds a rating, and that cut does not wait for a stored share.
-	for d, amps := range w.computeReference(w.computeWorstCaseBaseLoad(), nil) {
-		d.observation.mustKeepCharging = d.observation.mustKeepCharging && (!w.HasMeters || d.commandAmps <= amps)
-	}
 	w.takeOrRestoreBackup()
 	w.takeOrRestoreBackup()
 	w.runUntil(w.now + w.drawDuration(time.Second, charger.LeaseDuration))
