@@ -112,7 +112,9 @@ type pauseInputs struct {
 	decidedAt, start time.Duration
 	// isWaiting is set if the vehicle waits for an increase, for which all that the owner cannot rule out must be free.
 	isWaiting bool
-	// isForSafetyCap leaves out the other caps, and makes slow devices fixed loads too.
+	// countsLaggingDevices makes slow devices fixed loads too.
+	countsLaggingDevices bool
+	// isForSafetyCap leaves out the other caps.
 	isForSafetyCap bool
 }
 
@@ -125,8 +127,21 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	if continuesPause || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
 		return true
 	}
+	// Ratings and enforced caps must hold from the instant at which a reading ends, beside all that slow devices then draw (P1).
+	if p.countsLaggingDevices = true; p.mayEndWithReading() && p.lacksRoom() {
+		return true
+	}
 	p.isForSafetyCap = true
 	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && (p.mayCutBeforeWrite() || p.lacksRoom())
+}
+
+// mayEndWithReading reports whether the device has stopped by itself, as the last reading of a meter of its depot ended.
+func (p *pauseInputs) mayEndWithReading() bool {
+	d := p.paused
+	return !p.isWaiting && d.observation.latestGrant.GetLimitAmps() > 0 && slices.ContainsFunc(p.meters, func(m *circuitMeter) bool {
+		age := p.now - m.getLatestRun().lastSavedAt
+		return m.depotIndex == d.slot.placement.depotIndex && minStaleAge <= age && age <= maxReadingAge
+	})
 }
 
 // mayTakeOutdatedStep reports whether a start may be too near to move a secured cap's current to the
@@ -231,7 +246,7 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		start -= 2 * maxLease
 	}
 	mayBeFixed := d != p.paused && (d.observation.hadState(start, (*deviceState).isUnreachable) ||
-		p.isForSafetyCap && p.mayLag(d))
+		p.countsLaggingDevices && p.mayLag(d))
 	countsCeilings := mayBeFixed && p.mayCountCeilings(d, start)
 	addChoice := func(l load) { choices = appendDistinct(choices, l) }
 	states := d.observation.states.listSince(start)

@@ -82,7 +82,8 @@ func (w *world) protectVehicles(maxAnswerTime time.Duration) {
 
 // exemptVehiclesWithoutShare follows a change of the rules or the demands.
 func (w *world) exemptVehiclesWithoutShare() {
-	for _, baseLoad := range []*circuitAmps{w.computePresentBaseLoad(), w.computeWorstCaseBaseLoad()} {
+	// Readings end one after another, and a vehicle that fits with all of them and with none may not fit in between.
+	for baseLoad := range w.listBaseLoadChoices(w.now, true) {
 		for d, amps := range w.computeReference(baseLoad, nil) {
 			d.observation.mustKeepCharging = d.observation.mustKeepCharging && amps > 0
 		}
