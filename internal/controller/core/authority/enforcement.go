@@ -189,7 +189,9 @@ func (a *Authority) NeedsCuts(counter int32, capAmps unit.Amps) bool {
 // IsUnderPendingCap reports whether a circuit above the charger waits for cuts.
 func (c *Charger) IsUnderPendingCap() bool {
 	a := c.authority
-	return a.HasPendingCap() && slices.ContainsFunc(c.config.Counters, func(counter int32) bool { return a.caps.isPending[counter] && a.NeedsCuts(counter, a.policy.Caps[counter]) })
+	return a.HasPendingCap() && slices.ContainsFunc(c.config.Counters, func(counter int32) bool {
+		return a.caps.isPending[counter] && a.NeedsCuts(counter, a.policy.Caps[counter])
+	})
 }
 
 // IsUnderPendingSafetyCap is IsUnderPendingCap for ratings and the safety tier.
