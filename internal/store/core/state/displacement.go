@@ -120,7 +120,7 @@ func (l *depotLayout) addAncestors(set map[string]bool, circuitIDs ...string) {
 func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 	layout := edit.layout
 	// The depot's id may now denote another site, as when two depots swap their ids.
-	hasLostAllChargers := d.isUnidentified(edit) && len(edit.oldChargers) > 0
+	hasLostAllChargers := d.isUnidentified(edit) && len(edit.oldChargers) > 0 && d.state.IsVersionAtLeast(Version3)
 	for index := range layout.slots {
 		slot := &layout.slots[index]
 		chargerID := slot.getChargerID()
