@@ -182,6 +182,11 @@ func (v *View) GetReserved(counter int32) unit.Amps {
 	return v.counters[counter].reservedAmps
 }
 
+// HasUnreleasedSteps reports whether steps on a counter have passed by the store's clock, but not yet by the owner's.
+func (v *View) HasUnreleasedSteps(counter int32) bool {
+	return v.counters[counter].steppedAmps < v.counters[counter].reservedAmps
+}
+
 // GetBound returns the most that the chargers on a counter really draw.
 func (v *View) GetBound(counter int32) unit.Amps {
 	return v.counters[counter].boundAmps

@@ -82,7 +82,7 @@ func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	}
 }
 
-// measureUsage returns nil for a scheduled budget that the horizons do not reflect yet.
+// measureUsage returns nil if the store must keep the previous report, as for a scheduled budget that the horizons do not reflect yet.
 func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.BudgetUsage {
 	root, p := r.layout.Root, present
 	budget := r.policy.GetRule(budgetID)
@@ -111,7 +111,21 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 		}
 		usage.IsEstimate = usage.IsEstimate || r.measureCap(counter, unit.Amps(*budget.MaxAmps), p).IsEstimate
 	}
+	if usage.HeldAmps == *budget.MaxAmps && r.fitsOnlyBySteps(budget) {
+		return nil
+	}
 	return usage
+}
+
+// fitsOnlyBySteps reports whether a budget without a schedule holds only if the store's clock is right.
+// A jump that no owner detects may break a scheduled total, but must move no current of another.
+func (r *Reconciler) fitsOnlyBySteps(budget *wire.Rule) bool {
+	for counter := range r.layout.IterateCounters(r.layout.Root) {
+		if r.ledger.HasUnreleasedSteps(counter) && r.ledger.GetReserved(counter)+r.ledger.GetBaseLoad(counter) > unit.Amps(*budget.MaxAmps) {
+			return budget.StartUnixMicros == nil && budget.Daily == nil
+		}
+	}
+	return false
 }
 
 // addBudgetBlockers names the chargers or the base load that exceed the depot's budget of a total. Only
