@@ -142,7 +142,7 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 				heldAmps := written.GetAmpsAt(step.From, unit.DistantPast)
 				amps, ceiling.LimitAmps = max(amps, heldAmps), max(ceiling.LimitAmps, heldAmps)
 			}
-		case h != nil || !c.needsPassedStep(step):
+		case h != nil || !c.needsPassedStep(now, step):
 			continue
 		}
 		steps = append(steps, ledger.NewStep(step.From, amps))
@@ -159,11 +159,17 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 }
 
 // needsPassedStep reports whether a step ceiling stays after its start, because more current is still reserved.
-// A successor would otherwise cut other chargers for current that a silent one no longer draws. And after
-// a stall of the owner's clock, a grant could renew a lease that was counted on to end before the start.
-func (c *Charger) needsPassedStep(step ledger.Step) bool {
-	return step.From.Nominal <= c.authority.clock.GetPassedTime() && step.Amps < c.account.GetExposure() &&
-		(!c.isFenced || !c.goal.IsResponsive || c.account.GetStepDelay() > 0)
+// A successor would otherwise cut other chargers for current that a silent one no longer draws. And where
+// a cap holds only by that step, a grant between the step and the reservation would pass for a cut.
+func (c *Charger) needsPassedStep(now unit.Instant, step ledger.Step) bool {
+	a := c.authority
+	if step.From.Nominal > max(a.clock.GetLatestStoreTime(now), a.clock.GetPassedTime()) || step.Amps >= c.account.GetExposure() {
+		return false
+	}
+	return !c.isFenced || !c.goal.IsResponsive || slices.ContainsFunc(c.config.AllCounters, func(counter int32) bool {
+		capAmps, _ := a.policy.GetCaps(counter)
+		return a.ledger.GetReserved(counter) > policy.SubtractBaseLoad(capAmps, a.policy.BaseLoad.Get(counter))
+	})
 }
 
 // GetTargetAt returns the charger's target from a breakpoint on.
