@@ -151,3 +151,10 @@ checks of the open files; `TestEffectsOfAWriteInFlightAreSkipped` constructs it.
 A `flock` shows that a file has a writer, so a finished history is no longer subject to any comparison with the verifier's own clock. A
 `write_start` marker shows a write in flight. Earlier versions ignore it, so the format version stays 2. The costs are one more event for
 each write, a second loading of a running history, and the flag `--running` for copies, which look exactly like the files of killed processes.
+
+## Two false alarms from an overloaded chaos run
+
+- A cut to 0 A was addressed to a boot that had already ended, and the next grant repeated the fallback of 6 A. That was
+  reported as a cut undone, although the charger held 6 A throughout. A grant for an earlier boot now counts only if it was applied.
+- A fence arrived while a grant was in its apply delay. Both came into force in one state, which has only the fence's key, so the limit
+  seemed to have no grant. The verifier now finds that grant by its expiry, version and limit. One that follows the fence still fails.

@@ -151,6 +151,18 @@ func TestRaisingGrants(t *testing.T) {
 			s.sendGrant("a", 6)
 			s.sendGrant("a", 10)
 		}, expectedChecks: raising},
+		{name: "fallback is granted after a reboot has lost the cut", record: func(s *scenario) {
+			s.putRule("cap", formatCap(6))
+			s.sendGrant("a", 0)
+			s.rebootCharger("a")
+			s.setLimit("a", 6)
+		}},
+		{name: "cut that was applied is undone after a reboot", record: func(s *scenario) {
+			s.putRule("cap", formatCap(6))
+			s.setLimit("a", 0)
+			s.rebootCharger("a")
+			s.setLimit("a", 6)
+		}, expectedChecks: raising},
 		{name: "cut is revised within the cap", record: func(s *scenario) {
 			s.putRule("cap", formatCap(30))
 			s.sendGrant("a", 6)

@@ -79,6 +79,22 @@ func TestLease(t *testing.T) {
 			s.setLimit("c", 10)
 			s.updateState("c", func(state *historypb.ChargerState) { state.ActiveAmps = 12 })
 		}, expectedChecks: []string{"granted_limit"}, expectedMessage: "charger c holds 12 A"},
+		{name: "grant comes into force together with a later fence", record: func(s *scenario) {
+			g := s.sendGrant("c", 10)
+			g.Epoch, g.Sequence = g.Epoch+1, 0
+			s.applyGrant("c", g)
+		}},
+		{name: "fence comes with a limit that nobody granted", record: func(s *scenario) {
+			g := s.sendGrant("c", 10)
+			g.Epoch, g.Sequence, g.LimitAmps = g.Epoch+1, 0, 12
+			s.applyGrant("c", g)
+		}, expectedChecks: []string{"granted_limit"}},
+		{name: "grant comes into force after a later fence", record: func(s *scenario) {
+			g := s.sendGrant("c", 10)
+			g.Epoch, g.Sequence = g.Epoch+1, 0
+			s.updateState("c", func(state *historypb.ChargerState) { state.Epoch, state.Sequence = g.Epoch, 0 })
+			s.applyGrant("c", g)
+		}, expectedChecks: []string{"granted_limit"}},
 		{name: "fallback that nobody granted", record: func(s *scenario) {
 			s.updateState("c", func(state *historypb.ChargerState) { state.FallbackAmps = 8 })
 		}, expectedChecks: []string{"granted_limit"}},

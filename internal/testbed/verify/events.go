@@ -169,11 +169,29 @@ func (e *chargerEvents) linkEvents() {
 			current.minStatusClock = e.states[i-1].minStatusClock + 1
 		}
 		if i > 0 && e.states[i-1].bootID == current.bootID && (e.states[i-1].key == current.key || current.key.sequence == 0) {
-			current.grantIndex = e.states[i-1].grantIndex
+			current.grantIndex = e.findFencedGrant(&e.states[i-1], current)
 		} else if current.key.sequence > 0 {
 			current.grantIndex = e.findGrant(current)
 		}
 	}
+}
+
+// findFencedGrant returns the index of the grant that came into force together with the fence that current
+// shows, or else that of previous. A fence replaces the key of a grant that is still in its apply delay (S11).
+func (e *chargerEvents) findFencedGrant(previous, current *state) int32 {
+	matchesState := func(g *grant) bool {
+		return g != nil && g.bootID == current.bootID && g.expiresAt == current.expiresAt && g.ruleVersion == current.ruleVersion &&
+			e.allowsAmps(g, g.limitAmps, current.activeAmps)
+	}
+	if previous.key == current.key || matchesState(e.getAppliedGrant(previous)) {
+		return previous.grantIndex
+	}
+	for i := e.findFirstGrantAbove(previous.key); i < len(e.grants) && e.grants[i].key.compare(current.key) < 0; i++ {
+		if matchesState(&e.grants[i]) {
+			return int32(i)
+		}
+	}
+	return previous.grantIndex
 }
 
 // findGrant returns the index of the first copy of the grant that s applied.

@@ -111,17 +111,19 @@ func (t *exposureTracker) addGrant(index int) {
 	}
 }
 
-// findPreviousGrant returns the same owner's grant before the one at index, or nil. It skips a withdrawal of standby
-// current that the charger never applied, unless the owner had seen no vehicle for which it would be discarded.
+// findPreviousGrant returns the same owner's grant before the one at index, or nil. It skips two kinds of grant if the
+// charger never applied them: one for an earlier boot, and a withdrawal of standby current, unless the owner had seen
+// no vehicle for which that would be discarded.
 func (e *chargerEvents) findPreviousGrant(index int) *grant {
 	g := &e.grants[index]
 	for index--; index >= 0 && e.grants[index].key.epoch == g.key.epoch; index-- {
 		previous := &e.grants[index]
-		if !previous.requiresIdle {
+		isSameBoot := previous.bootID == g.bootID
+		if isSameBoot && !previous.requiresIdle {
 			return previous
 		}
 		wasApplied := slices.ContainsFunc(e.listStates(interval{previous.time, previous.time + leaseDuration}), func(s state) bool { return s.key == previous.key })
-		if seen := e.findReportedState(g.getEchoedStatus()); wasApplied || seen != nil && seen.demandMaxAmps == 0 {
+		if seen := e.findReportedState(g.getEchoedStatus()); wasApplied || isSameBoot && seen != nil && seen.demandMaxAmps == 0 {
 			return previous
 		}
 	}
