@@ -25,6 +25,8 @@ type controller struct {
 	isStopping  bool
 	owned       []*ownedDepot
 	relays      []*relay
+	// frozenAt is 0, or the time from which the clock stood still until clock.startAt.
+	frozenAt time.Duration
 
 	session *session // nil between streams
 	// revision is that of the last applied update.

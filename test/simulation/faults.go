@@ -232,6 +232,9 @@ func (w *world) freezeControllerClock(until time.Duration) {
 }
 
 func (c *controller) freezeClock(until time.Duration) {
+	if c.clock.startAt <= c.now {
+		c.frozenAt = c.now
+	}
 	c.clock.freeze(c.now, until)
 	c.oracle.allowWithdrawal(until) // It cannot tell that from a jump of the store's clock.
 }

@@ -273,7 +273,7 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		}
 		if mayBeFixed {
 			addFixed(state.fallbackAmps)
-			if index == len(states)-1 || states[index+1].since > p.start-p.getLongestHold(d) {
+			if index == len(states)-1 || states[index+1].since > p.findOldestHeldLimit(d) {
 				addFixed(state.exposureAmps, state.limitAmps, state.grantedAmps)
 			}
 		}
@@ -290,6 +290,16 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 // mayLag reports whether an owner may see d follow a cut later than a prompt charger.
 func (o *oracle) mayLag(d *device) bool {
 	return d.observation.longestAnswerTime+d.slot.settle+o.maxRoundTrip > maxPromptResponse || o.tickPeriod > time.Second/2
+}
+
+// findOldestHeldLimit returns the time of the oldest limit that the owner of an unreachable device must still count.
+// No hold runs while that owner's clock is frozen, and under a total this affects the vehicles of other owners.
+func (p *pauseInputs) findOldestHeldLimit(d *device) time.Duration {
+	oldest := p.start - p.getLongestHold(d)
+	if owner := d.slot.owner; owner != nil && owner.frozenAt > 0 && owner.clock.startAt > oldest {
+		oldest -= max(min(owner.clock.startAt, p.start)-owner.frozenAt, 0)
+	}
+	return oldest
 }
 
 // getLongestHold returns for how long an owner must count a limit that an unreachable device no longer has.
