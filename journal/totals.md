@@ -47,10 +47,13 @@ rule: a budget stops a vehicle only if the division, knowing what the depot need
 | Cause | Schedules | Now |
 |---|---|---|
 | The owner did not wait for the next division while any safety cap was pending. A total's first division knows neither the base load below the root nor an arrival of 20 ms ago. | 9 | The whole planner runs again without the budget. Other safety caps pause what they must, and a safety total may take one more division. |
-| A silent charger counted at 32 A, the budget fell to 0 A, and that grant stopped it on its return although its 6 A fitted. | 4 | Outside the safety tier, only a division after its return stops it. |
+| A silent charger counted at 32 A, the budget fell to 0 A, and that grant stopped it on its return although its 6 A fitted. | 4 | It keeps its minimum if that fits its depot's share. Sparing it under every utility total was wrong: one whose uplink was dead kept 6 A under a total of 0 A. |
 | The store added up a depot's need from worst-case parts. It paused a vehicle for one that ran on a reading anyway, or for a stored target of 11 A whose limit was 10 A. | 3 | The owner reports the lowest budget that pauses nothing, within the stored ceiling of the sum. That replaced two uses of the stored target as a guess. |
 | No budget rose while its total was exceeded, even if only its own depot exceeded it. | 1 | It rises into what the others' holdings leave. |
 | Another depot's owner had a stopped clock, and counted a lease that had ended. | 1 | No owner can know better. |
+
+The demand had two more faults. It included the floor of the last vehicle to be admitted, which pauses nobody, and 1 A of that paused a
+vehicle in the other depot. And it added the targets beside a reading to the worst-case base load, so a depot kept 3 A that it could never draw.
 
 Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
 No step is kept above a budget now while a vehicle depends on a reading for it.

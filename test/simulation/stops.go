@@ -132,7 +132,7 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 		return true
 	}
 	p.isForSafetyCap = true
-	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && (p.mayCutBeforeWrite() || p.lacksRoom())
+	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && p.lacksRoom()
 }
 
 // mayEndWithReading reports whether the device has stopped by itself, as the last reading of a meter of its depot ended.
@@ -179,13 +179,6 @@ func (p *pauseInputs) getRuleWindow() (fromMicros, untilMicros int64) {
 	// A step is early by up to 3% of the time since it was sent.
 	lead := p.getStepLead() + (p.now-p.start)/32
 	return p.store.readWallClock() - (p.now - p.start).Microseconds(), p.store.readWallClock() + lead.Microseconds()
-}
-
-// mayCutBeforeWrite reports whether a safety cut may precede the division that knows the
-// depot's base load. No such cut waits for the store.
-func (p *pauseInputs) mayCutBeforeWrite() bool {
-	isSafetyTotal := func(t *total) bool { return t.rule.IsSafety() && t.coversSite[p.paused.slot.placement.depotIndex] }
-	return p.HasMeters && !p.isWaiting && slices.ContainsFunc(p.totals, isSafetyTotal)
 }
 
 func (p *pauseInputs) lacksRoom() bool {

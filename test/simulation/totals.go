@@ -241,7 +241,7 @@ func (w *world) findTotalMismatch() string {
 			demands.add(wires, amps)
 		}
 	}
-	// A depot also holds what its readings let it grant, on top of its worst-case base load.
+	// Beside its readings, a depot may draw more than beside its worst-case base load.
 	var granted circuitAmps
 	for _, d := range w.devices {
 		if d.isActive() && d.demand.MaxAmps > 0 && w.HasMeters {
@@ -250,7 +250,7 @@ func (w *world) findTotalMismatch() string {
 	}
 	var demandAmps, usableAmps, meteredAmps [maxDepotCount]int32
 	for index := range w.site.depots {
-		meteredAmps[index] = getRootLoad(index, &granted, baseLoad)
+		meteredAmps[index] = getRootLoad(index, &granted, w.computePresentBaseLoad())
 		demandAmps[index] = getRootLoad(index, &demands, baseLoad)
 		usableAmps[index] = demandAmps[index]
 		for _, budget := range w.listBudgets() {

@@ -144,6 +144,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.Daily = m.Daily.CloneVT()
 	r.Reason = m.Reason
 	r.FitsMinimums = m.FitsMinimums
+	r.FixedShareAmps = m.FixedShareAmps
 	if rhs := m.MaxAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MaxAmps = &tmpVal
@@ -532,6 +533,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		return false
 	}
 	if this.FitsMinimums != that.FitsMinimums {
+		return false
+	}
+	if this.FixedShareAmps != that.FixedShareAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1058,6 +1062,13 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FixedShareAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixedShareAmps))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.FitsMinimums {
 		i--
@@ -1619,6 +1630,9 @@ func (m *Rule) SizeVT() (n int) {
 	}
 	if m.FitsMinimums {
 		n += 3
+	}
+	if m.FixedShareAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FixedShareAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3248,6 +3262,25 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FitsMinimums = bool(v != 0)
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FixedShareAmps", wireType)
+			}
+			m.FixedShareAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FixedShareAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -97,7 +97,7 @@ type DepotDemand struct {
 	// The lowest budget that pauses no vehicle while the present readings last. Unlike
 	// the other currents, it includes the base load and the silent chargers.
 	LowestBudgetAmps int32 `protobuf:"varint,8,opt,name=lowest_budget_amps,json=lowestBudgetAmps,proto3" json:"lowest_budget_amps,omitempty"`
-	// No charger that answers has a running vehicle, so no budget can pause one.
+	// No charger that answers has a running vehicle.
 	HasNoRunningVehicle bool `protobuf:"varint,9,opt,name=has_no_running_vehicle,json=hasNoRunningVehicle,proto3" json:"has_no_running_vehicle,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -329,9 +329,11 @@ type Budget struct {
 	IsEstimate bool `protobuf:"varint,13,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
 	// By the depot's latest report, the division pauses none of its vehicles. If amps would
 	// pause one nevertheless, the owner keeps it at its minimum until the next division.
-	FitsMinimums  bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FitsMinimums bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
+	// If not 0, the depot's share, which only its base load and silent chargers may use. amps is then 0.
+	FixedShareAmps int32 `protobuf:"varint,15,opt,name=fixed_share_amps,json=fixedShareAmps,proto3" json:"fixed_share_amps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
@@ -460,6 +462,13 @@ func (x *Budget) GetFitsMinimums() bool {
 		return x.FitsMinimums
 	}
 	return false
+}
+
+func (x *Budget) GetFixedShareAmps() int32 {
+	if x != nil {
+		return x.FixedShareAmps
+	}
+	return 0
 }
 
 type StoredTotals struct {
@@ -750,7 +759,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
 	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12\x1f\n" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
-	"isEstimate\"\xf1\x03\n" +
+	"isEstimate\"\x9b\x04\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -768,7 +777,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	" \x01(\bR\visEnforcing\x12\x1f\n" +
 	"\vis_estimate\x18\r \x01(\bR\n" +
 	"isEstimate\x12#\n" +
-	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\"\x9d\x01\n" +
+	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12(\n" +
+	"\x10fixed_share_amps\x18\x0f \x01(\x05R\x0efixedShareAmps\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +

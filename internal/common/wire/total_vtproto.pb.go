@@ -111,6 +111,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.IsEnforcing = m.IsEnforcing
 	r.IsEstimate = m.IsEstimate
 	r.FitsMinimums = m.FitsMinimums
+	r.FixedShareAmps = m.FixedShareAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,6 +393,9 @@ func (this *Budget) EqualVT(that *Budget) bool {
 		return false
 	}
 	if this.FitsMinimums != that.FitsMinimums {
+		return false
+	}
+	if this.FixedShareAmps != that.FixedShareAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -816,6 +820,11 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FixedShareAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixedShareAmps))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.FitsMinimums {
 		i--
@@ -1310,6 +1319,9 @@ func (m *Budget) SizeVT() (n int) {
 	}
 	if m.FitsMinimums {
 		n += 2
+	}
+	if m.FixedShareAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FixedShareAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2284,6 +2296,25 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FitsMinimums = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FixedShareAmps", wireType)
+			}
+			m.FixedShareAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FixedShareAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

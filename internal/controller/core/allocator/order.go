@@ -41,3 +41,12 @@ func (a *Allocator) sortAdmissionOrder(limits []policy.Charger, demands []Demand
 		slices.Sort(a.order)
 	}
 }
+
+// IterateLastToFirst yields the chargers' indexes in the reverse admission order of the latest allocation.
+func (a *Allocator) IterateLastToFirst(yield func(index int) bool) {
+	for _, key := range slices.Backward(a.order) {
+		if !yield(key.getIndex()) {
+			return
+		}
+	}
+}

@@ -84,49 +84,69 @@ func (m demandModel) sumFixed(baseLoad layout.Counters) unit.Amps {
 
 // computeDemand allocates as if the depot had no budgets.
 func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
-	depot, limits, targets := m.layout, budgeted.Clone(), make([]unit.Amps, len(m.demands))
+	depot, limits := m.layout, budgeted.Clone()
 	limits.Apply(nil, budgetIDs)
-	scratch.Allocate(&limits.Limits, m.demands, m.fixed, targets)
+	p := planner{layout: depot, allocator: scratch, demands: m.demands, isFast: m.isFast, targets: make([]unit.Amps, len(m.demands))}
+	p.allocate(&limits.Limits, m.loads)
+	targets, worstCaseTargets, usesReadings := p.targets, p.getWorstCaseTargets(), limits.ExceedsWorstCase()
 
 	fixedAmps := m.sumFixed(limits.WorstBaseLoad)
-	// The store adds the demand to the worst-case base load. The depot could not use a budget above its cap.
 	capAmps, _ := limits.GetCaps(depot.GetFirstCounter(depot.Root))
-	usableAmps := max(capAmps-fixedAmps, 0)
-	sumBesideFixed := func(getAmps func(index int) unit.Amps) int32 {
-		return int32(min(m.sumChargers(limits.WorstBaseLoad, getAmps)-fixedAmps, usableAmps))
+	// A budget must suffice both beside the readings and after them, and the depot could not use one above its cap.
+	sumBesideFixed := func(getAmps func(index int, targetAmps unit.Amps) unit.Amps) int32 {
+		amps := m.sumChargers(limits.WorstBaseLoad, func(index int) unit.Amps { return getAmps(index, worstCaseTargets[index]) })
+		if usesReadings {
+			amps = max(amps, m.sumChargers(limits.BaseLoad, func(index int) unit.Amps { return getAmps(index, targets[index]) }))
+		}
+		return int32(max(min(amps, capAmps)-fixedAmps, 0))
+	}
+	minimums := m.listMinimums(scratch, &limits.Limits, targets)
+	for index, amps := range minimums {
+		targets[index] = max(targets[index], amps)
 	}
 	demand := &wire.DepotDemand{
-		StandbyAmps:  sumBesideFixed(func(index int) unit.Amps { return targets[index] }),
-		FallbackAmps: sumBesideFixed(func(index int) unit.Amps { return depot.Chargers[index].FallbackAmps }),
-
+		MinimumAmps: sumBesideFixed(func(index int, targetAmps unit.Amps) unit.Amps { return min(minimums[index], targetAmps) }),
+		VehicleAmps: sumBesideFixed(func(index int, targetAmps unit.Amps) unit.Amps {
+			if m.demands[index].MaxAmps == 0 && !depot.ReserveStandby {
+				return 0
+			}
+			return targetAmps
+		}),
+		StandbyAmps:         sumBesideFixed(func(_ int, targetAmps unit.Amps) unit.Amps { return targetAmps }),
+		FallbackAmps:        sumBesideFixed(func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }),
+		LowestBudgetAmps:    int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
 		HasNoRunningVehicle: true,
 	}
-	demand.VehicleAmps = sumBesideFixed(func(index int) unit.Amps {
-		if m.demands[index].MaxAmps == 0 && !depot.ReserveStandby {
-			return 0
-		}
-		return targets[index]
-	})
-	minimums := make([]unit.Amps, len(targets))
 	for index, vehicle := range m.demands {
-		// The planner also keeps vehicles that do not fit beside an inherited ceiling, or that use a paused neighbour's current.
-		targetAmps := max(targets[index], m.targets[index])
-		if vehicle.MaxAmps == 0 || targetAmps == 0 || m.fixed[index] != allocator.NotFixed {
+		if minimums[index] == 0 {
 			continue
 		}
-		lowerAmps := vehicle.GetLowerAmps(depot.Chargers[index].MinAmps)
-		demand.AddVehicle(int32(lowerAmps), vehicle.EnergyWh)
+		demand.AddVehicle(int32(vehicle.GetLowerAmps(depot.Chargers[index].MinAmps)), vehicle.EnergyWh)
 		demand.HasNoRunningVehicle = demand.HasNoRunningVehicle && m.targets[index] == 0
-		// Admission gives each vehicle its floor before it admits the next.
-		minimums[index] = min(max(lowerAmps, limits.Chargers[index].FloorAmps), targetAmps)
-	}
-	demand.MinimumAmps = sumBesideFixed(func(index int) unit.Amps { return minimums[index] })
-	demand.LowestBudgetAmps = int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps))
-	if limits.ExceedsWorstCase() && containsIndex(len(minimums), func(index int) bool { return minimums[index] > 0 && !m.isFast[index] }) {
-		// That charger may not use what a reading frees.
-		demand.LowestBudgetAmps = max(demand.LowestBudgetAmps, int32(fixedAmps)+demand.MinimumAmps)
+		if !m.isFast[index] && usesReadings { // It may not use what a reading frees.
+			demand.LowestBudgetAmps = max(demand.LowestBudgetAmps, int32(fixedAmps)+demand.MinimumAmps)
+		}
 	}
 	return demand
+}
+
+// listMinimums returns the vehicles' currents under the lowest budget that admits them all. scratch has just computed targets.
+func (m demandModel) listMinimums(scratch *allocator.Allocator, limits *policy.Limits, targets []unit.Amps) []unit.Amps {
+	minimums := make([]unit.Amps, len(targets))
+	var laterPhaseMask uint32
+	for index := range scratch.IterateLastToFirst {
+		// The planner also keeps vehicles that do not fit beside an inherited ceiling, or that use a paused neighbour's current.
+		config, targetAmps := &m.layout.Chargers[index], max(targets[index], m.targets[index])
+		if m.demands[index].MaxAmps == 0 || targetAmps == 0 || m.fixed[index] != allocator.NotFixed {
+			continue
+		}
+		// Admission gives each vehicle its floor before it admits the next, so only the last one's floor pauses nobody.
+		if minimums[index] = m.demands[index].GetLowerAmps(config.MinAmps); config.PhaseMask&laterPhaseMask != 0 {
+			minimums[index] = min(max(minimums[index], limits.Chargers[index].FloorAmps), targetAmps)
+		}
+		laterPhaseMask |= config.PhaseMask
+	}
+	return minimums
 }
 
 // sumPresentMinimums returns the root's highest current if the silent chargers keep theirs and the others draw minimums.

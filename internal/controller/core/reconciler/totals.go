@@ -36,9 +36,8 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 			if !rule.IsBudget() {
 				continue
 			}
-			if hasBudget = true; len(t.budgetIDs) == 0 {
-				t.nextReportAt = unit.DistantPast
-			}
+			// The store waits for this report to move current, and spaces its divisions itself.
+			hasBudget, t.nextReportAt = true, unit.DistantPast
 			if position, exists := slices.BinarySearch(t.budgetIDs, rule.Id); !exists {
 				t.budgetIDs = slices.Insert(t.budgetIDs, position, rule.Id)
 			}

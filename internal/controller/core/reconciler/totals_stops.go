@@ -1,8 +1,9 @@
 package reconciler
 
 import (
-	"slices"
+	"cmp"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
@@ -19,13 +20,13 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 	if len(r.totals.budgetIDs) == 0 {
 		return
 	}
-	// findKept returns the minimums that the vehicles keep without some budgets, or nil if that undoes no selected charger's stop.
-	findKept := func(isSelected func(index int) bool, isIgnored func(*wire.Rule) bool) *planner {
+	// findKept returns the minimums that the vehicles keep if getCap replaces the budgets, or nil if that undoes no selected charger's stop.
+	findKept := func(isSelected func(index int) bool, getCap func(*wire.Rule) int32) *planner {
 		isStopped := func(index int) bool { return p.targets[index] == 0 && r.isRunning(index) && isSelected(index) }
 		if !containsIndex(len(r.chargers), isStopped) {
 			return nil
 		}
-		kept := r.allocateMinimums(budgeted, isIgnored, allocate)
+		kept := r.allocateMinimums(budgeted, getCap, allocate)
 		if kept == nil || !containsIndex(len(r.chargers), func(index int) bool { return isStopped(index) && kept.targets[index] > 0 }) {
 			return nil
 		}
@@ -33,12 +34,11 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 		return kept
 	}
 	isSilent := func(index int) bool { return r.chargers[index].condition == silent }
-	if kept := findKept(func(index int) bool { return !isSilent(index) }, (*wire.Rule).GetFitsMinimums); kept != nil {
+	if kept := findKept(func(index int) bool { return !isSilent(index) }, getCapForMinimums); kept != nil {
 		p.targets, p.worstCaseTargets = kept.targets, kept.worstCaseTargets
 	}
-	// The division has counted a silent charger at its whole limit, which may not fit although its minimum does.
-	// A grant of 0 A would wait for it, and stop its vehicle when it is reachable again.
-	kept := findKept(isSilent, func(budget *wire.Rule) bool { return budget.FitsMinimums || !budget.IsSafety() })
+	// A grant of 0 A would wait for a silent charger, and stop its vehicle when it is reachable again.
+	kept := findKept(isSilent, func(budget *wire.Rule) int32 { return cmp.Or(budget.FixedShareAmps, getCapForMinimums(budget)) })
 	if kept == nil {
 		return
 	}
@@ -50,19 +50,30 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 	}
 }
 
-// allocateMinimums allocates without the ignored budgets, and then leaves only the minimums of
-// the running vehicles. It returns nil if no budget is ignored.
-func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, isIgnored func(*wire.Rule) bool, allocate func(*planner, *policy.Policy)) *planner {
-	ids := slices.DeleteFunc(slices.Clone(r.totals.budgetIDs), func(id string) bool {
-		budget := budgeted.GetRule(id)
-		return budget == nil || !isIgnored(budget)
-	})
-	if len(ids) == 0 {
+// getCapForMinimums returns the cap that a budget sets for the minimums of running vehicles.
+func getCapForMinimums(budget *wire.Rule) int32 {
+	if budget.FitsMinimums {
+		return topology.MaxCircuitAmps
+	}
+	return *budget.MaxAmps
+}
+
+// allocateMinimums allocates with getCap in place of each budget, and then leaves only the minimums
+// of the running vehicles. It returns nil if getCap raises no budget.
+func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire.Rule) int32, allocate func(*planner, *policy.Policy)) *planner {
+	var raised []*wire.Rule
+	for _, id := range r.totals.budgetIDs {
+		if budget := budgeted.GetRule(id); budget != nil && getCap(budget) > *budget.MaxAmps {
+			budget = budget.CloneVT()
+			budget.MaxAmps, raised = new(getCap(budget)), append(raised, budget)
+		}
+	}
+	if len(raised) == 0 {
 		return nil
 	}
-	unbudgeted, p := budgeted.Clone(), newPlanner(r.layout, r.demands, r.isFast)
-	unbudgeted.Apply(nil, ids)
-	allocate(p, unbudgeted)
+	relaxed, p := budgeted.Clone(), newPlanner(r.layout, r.demands, r.isFast)
+	relaxed.Apply(raised, nil)
+	allocate(p, relaxed)
 	for _, targets := range [...][]unit.Amps{p.targets, p.worstCaseTargets} {
 		for index, amps := range targets {
 			if targets[index] = min(amps, p.getLowerAmps(index)); !r.isRunning(index) {

@@ -23,7 +23,8 @@ func encodeRule(rule *wire.Rule) (encoded encodedRule, identityBytes int) {
 	value := wire.Rule{
 		Version: rule.Version, MaxAmps: rule.MaxAmps, MaxPercent: rule.MaxPercent, MaxWatts: rule.MaxWatts,
 		TotalMaxAmps: rule.TotalMaxAmps, TotalMaxWatts: rule.TotalMaxWatts,
-		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps, Reason: rule.Reason, FitsMinimums: rule.FitsMinimums,
+		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps, Reason: rule.Reason,
+		FitsMinimums: rule.FitsMinimums, FixedShareAmps: rule.FixedShareAmps,
 	}
 	identityBytes = identity.SizeVT()
 	var stackBuffer [256]byte

@@ -35,6 +35,8 @@ type budgetEntry struct {
 	claim *division.Claim
 	// goalAmps is the claim's share and a part of what no depot asks for.
 	goalAmps int32
+	// fixedShareAmps is as in a wire.Budget.
+	fixedShareAmps int32
 	// isJoining is set for the first budget of a depot whose current no other depot counts.
 	isJoining bool
 	// isVersion3 is unset while entries of format version 2 are replayed, which must give the same budgets as then.
@@ -102,9 +104,11 @@ func (p *budgetPlan) checkNearStart(nowMicros, startMicros int64) (isNear bool) 
 // setGoal adds a part of spareAmps to the share, so that an arriving vehicle rarely waits
 // for a division. Within a margin the budget stays, or each arrival would change all of them.
 func (e *budgetEntry) setGoal(spareAmps int32) {
-	// The fixed currents exceed the total, and a low reading would pass this share on to chargers.
+	// The fixed currents exceed the total, and a low reading would pass this share on to chargers. So the goal is 0 A.
 	if e.budget.MaxBaseLoadAmps > 0 && e.claim.ShareAmps < e.claim.StageAmps[division.StageFixed] {
-		e.goalAmps = 0
+		if e.isVersion3 {
+			e.fixedShareAmps = e.claim.ShareAmps
+		}
 		return
 	}
 	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, topology.MaxCircuitAmps) }
@@ -153,10 +157,10 @@ func (s *State) divideTotals() {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
 		fitsMinimums := entry.isVersion3 && entry.fitsMinimums(s.depots[budget.DepotId].demand)
-		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums {
+		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums && budget.FixedShareAmps == entry.fixedShareAmps {
 			continue
 		}
-		budget.FitsMinimums = fitsMinimums
+		budget.FitsMinimums, budget.FixedShareAmps = fitsMinimums, entry.fixedShareAmps
 		if budget.Amps > previousAmps[index] || budget.RaisedVersion == 0 {
 			budget.RaisedVersion = revision
 		}
@@ -169,9 +173,8 @@ func (s *State) divideTotals() {
 func (e *budgetEntry) fitsMinimums(demand *wire.DepotDemand) bool {
 	// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
 	isProvisional := e.budget.IsScheduled && e.budget.ReportedVersion == 0
-	// The next vehicle to run may be that of a silent charger which answers again, and which
-	// this division counts at its whole limit. A safety total does not wait for another one.
-	pausesNone := demand.GetHasNoRunningVehicle() && !e.total.rule.IsSafety()
+	// A silent charger that answers again is no longer fixed, so a goal of 0 A would stop it just before it is raised.
+	pausesNone := e.fixedShareAmps > 0 && demand.GetHasNoRunningVehicle()
 	return isProvisional || pausesNone || e.goalAmps >= e.claim.StageAmps[division.StageMinimum]
 }
 
