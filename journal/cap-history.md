@@ -74,6 +74,7 @@ A division sums the depots once more for each interval that a rise has touched: 
 A second million schedules found two more causes. An owner whose clock stood still noticed the end of a reading only at its next heartbeat, so
 confirmations now end readings by the store's clock. And the history counted shares in lost writes, which nobody had been granted. Making such an
 excess a gap was tried first, and also hid real excesses, because stored shares lag behind every cut. The history now counts no more than the chargers may draw at present.
+A scheduled rule that was replaced 34 ms after its start, before the store had activated it, read `enforced`. Such a window is now a gap.
 
 ## Shortfalls
 

@@ -19,7 +19,10 @@ var ErrTooManyIntervals = fmt.Errorf("the history of this period exceeds %d inte
 // maxReportDelay is the age of a depot's latest report up to which nothing is wrong.
 const maxReportDelay = 2*HeartbeatPeriod + MaxConfirmationInterval
 
-var unconfirmedLimitsGap = &wire.CapGap{Cause: wire.CapGap_CAUSE_UNCONFIRMED_LIMITS}
+var (
+	unconfirmedLimitsGap = &wire.CapGap{Cause: wire.CapGap_CAUSE_UNCONFIRMED_LIMITS}
+	unreportedGap        = &wire.CapGap{Cause: wire.CapGap_CAUSE_UNREPORTED}
+)
 
 // Interval is a time in which a rule was active in a depot, in one state. It was
 // enforced unless Excess or Gap is set.
@@ -131,7 +134,8 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 				next = min(end, change.UnixMicro())
 			}
 			if schedule.IsActiveAt(time.UnixMicro(start), location) {
-				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period})
+				startsBySchedule := start > period.Start && !schedule.IsActiveAt(time.UnixMicro(start-1), location)
+				b.addWindow(Interval{Start: start, End: next, DepotID: depotID, TimeZone: span.TimeZone, Period: period}, startsBySchedule)
 			}
 			start = next
 		}
@@ -139,7 +143,7 @@ func (b *timelineBuilder) addSpan(depotID string, span *wire.DepotSpan) {
 }
 
 // addWindow divides a time in which the rule was active.
-func (b *timelineBuilder) addWindow(window Interval) {
+func (b *timelineBuilder) addWindow(window Interval, startsBySchedule bool) {
 	parts := []Interval{window}
 	for _, gap := range b.displaced {
 		isRun := window.Period.IsRun()
@@ -158,11 +162,18 @@ func (b *timelineBuilder) addWindow(window Interval) {
 			parts = overwrite(parts, start, end, excess, nil)
 		}
 	}
+	// Owners judge a scheduled rule only once the store has activated it, which may be a second after its start.
+	// A window or an observation that ends sooner is no evidence that the cap held.
+	mayPrecedeActivation := func(end int64) bool {
+		return startsBySchedule && parts[0].Excess == nil && end-window.Start < MaxConfirmationInterval.Microseconds()
+	}
+	if window.End <= b.now && mayPrecedeActivation(window.End) {
+		parts[0].Gap = cmp.Or(parts[0].Gap, unreportedGap)
+	}
 	// An owner without confirmations judges no expiry, so its excess is no evidence.
 	for _, gap := range b.gaps[window.DepotID] {
-		start, rule := gap.Start, window.Period.Rule
-		// The owner's last report may be from after a scheduled start and before the rule's activation.
-		if (rule.StartUnixMicros != nil || rule.Daily != nil) && parts[0].Excess == nil && start-window.Start < MaxConfirmationInterval.Microseconds() {
+		start := gap.Start
+		if mayPrecedeActivation(start) {
 			start = min(start, window.Start)
 		}
 		parts = overwrite(parts, start, b.getEnd(gap.End), nil, gap)

@@ -154,3 +154,18 @@ func TestHistoryComparesALateRuleWithTheLoadBeforeACut(t *testing.T) {
 	f.dropsConfirmations = false
 	require.Equal(t, 22, f.getHighestExcess())
 }
+
+func TestWindowThatEndsBeforeItsActivationIsAGap(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.devices["a"].dropsDownlink = true
+	f.putRule(&wire.Rule{
+		Id: "cap", Tier: "utility", Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(10)), StartUnixMicros: new(int64(f.readStoreClock().Add(time.Second))),
+	})
+	f.run(time.Second - stepDuration)
+	f.now = f.now.Add(50 * time.Millisecond)
+	f.deleteRule("cap")
+	f.run(2 * caphistory.HeartbeatPeriod)
+	intervals := f.readHistory("cap")
+	require.Len(t, intervals, 1)
+	require.NotNil(t, intervals[0].Gap, "excess: %v", intervals[0].Excess)
+}
