@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
 
@@ -26,6 +27,8 @@ func (w *world) injectRace() {
 		{name: "race with an unanswered write", perform: (*world).raceUnansweredWrite},
 		{name: "race with a late write", perform: (*world).raceLateWrite},
 		{name: "race with a lost grant", perform: (*world).raceLostGrant},
+		{name: "race with a pending rating", perform: (*world).racePendingRating},
+		{name: "race with a late rule", perform: (*world).raceLateRule},
 		{name: "split chargers between owners", perform: (*world).splitChargersBetweenOwners},
 	}
 	if w.HasOCPP {
@@ -86,6 +89,31 @@ func (w *world) raceLostGrant(until time.Duration) {
 	w.drawDevice().downlink = impairment{until: w.now + charger.StatusPeriod, delayProbability: 1}
 	w.saveBindingCap("binding", w.drawBindingAmps(), 0)
 	w.runUntil(w.now + charger.StatusPeriod)
+}
+
+// racePendingRating lowers a rating to a secured cap, and prefers a charger that answers no more. Its cut
+// for the rating is above its step for the cap, while the others are cut off and keep their steps (S14).
+func (w *world) racePendingRating(until time.Duration) {
+	preferred, amps := w.devices[0], max(w.drawBindingAmps(), 1)
+	w.scheduleFleetCap("boundary", amps, 12*time.Second)
+	w.runUntil(w.now + 4*time.Second)
+	for _, d := range w.devices {
+		if d.uplink = (impairment{until: until, lossProbability: 1}); d != preferred {
+			d.downlink = d.uplink
+		}
+	}
+	w.saveRule(&wire.Rule{Id: "preferred", Tier: "operator", Scope: &wire.Scope{Charger: preferred.slot.id}, Priority: new(int32(1))})
+	w.editTopology(func(edited *wiring) { edited.depots[0].Circuits[0].RatingAmps = amps })
+}
+
+// raceLateRule lets a vehicle leave after a cap is saved, but before its owner has that cap. The history must have the excess.
+func (w *world) raceLateRule(time.Duration) {
+	d := w.drawDevice()
+	if owner := d.slot.owner; owner != nil {
+		w.blockPath(storeNode, owner.node, w.now+w.drawDuration(0, time.Second))
+	}
+	w.saveRule(&wire.Rule{Id: "binding", Tier: "utility", Scope: &wire.Scope{Depot: d.slot.depotID}, MaxAmps: new(w.drawBindingAmps())})
+	d.setPlugged(false)
 }
 
 // raceShorterLease shortens the lease of an OCPP charger that is cut off with a long one, before a takeover (O4).

@@ -124,7 +124,9 @@ func (o *oracle) pollTotal(t *total) {
 	if isReported || t.polledCommitCount == o.store.commitCount || o.mayAnyOwnerHaveMissedJump() || t.isScheduled() && !o.isStoreInPhase(&t.promise) {
 		return
 	}
-	if t.polledCommitCount = o.store.commitCount; o.mayHaveOutdatedReports() {
+	// The store knows that no owner has reported since such a start. With meters, a high reading may have outdated the reports too.
+	isStartedByJump := t.isActive && t.secured != nil && !o.HasMeters
+	if t.polledCommitCount = o.store.commitCount; !isStartedByJump && o.mayHaveOutdatedReports() {
 		return
 	}
 	switch status := o.store.readTotal(t.rule.Id); {
