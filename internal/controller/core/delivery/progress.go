@@ -300,6 +300,10 @@ func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profil
 	if limitAmps == 0 && (a.GetGoal().TargetAmps < a.GetAccount().GetExposure() || p.state == Silent) {
 		return false
 	}
+	// After a jump of the store's clock, the step that would make this cut comes late, and its ceiling stays until then.
+	if a.GetAccount().GetStepDelay() > 0 && a.IsUnderPendingCap() && limitAmps < a.GetAccount().GetExposure() {
+		return false
+	}
 	// A charger discards a grant whose lease was cut short for lack of steps, or that requires it to be idle.
 	// If only that grant were repeated, the charger could never answer and would stay silent.
 	mayDiscard := p.LacksSteps || p.frame.GetGrant().GetRequiresIdle()

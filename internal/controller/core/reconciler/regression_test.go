@@ -75,6 +75,30 @@ func TestChargerRecoversFromALeaseThatEndedBeforeItsStoredHold(t *testing.T) {
 	f.requireLimits(15, 15)
 }
 
+// The lease of a ends before the cap starts, so it has no step. The owner's clock misses that end.
+func TestOwnerWhoseClockHasStalledRevivesNoLeaseUnderASecuredCap(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.putRule(&wire.Rule{
+		Id: "night", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(12)), StartUnixMicros: new(int64(f.readStoreClock().Add(time.Minute))),
+	})
+	f.depot.Chargers[0].FallbackAmps = 0
+	f.putTopology()
+	f.run(7 * time.Second)
+	f.devices["a"].dropsUplink, f.devices["b"].dropsDownlink, f.isOwnerDead = true, true, true
+	f.stallDuration, f.storeClockError = time.Minute, time.Minute
+	f.run(stepDuration)
+	f.clearLogs()
+	f.isOwnerDead = false
+	f.run(time.Second)
+	var grantedAmps []int32
+	for _, sent := range f.deliveries {
+		if sent.ChargerID == "a" && !sent.IsRepetition {
+			grantedAmps = append(grantedAmps, sent.Frame.GetGrant().GetLimitAmps())
+		}
+	}
+	require.Equal(t, []int32{0}, grantedAmps)
+}
+
 func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a")
 	d := f.devices["a"]
