@@ -87,6 +87,8 @@ type outstanding struct {
 	awaitedSequence unit.Sequence
 	// awaitedSince is when the oldest unanswered frame was first sent, or unit.DistantFuture.
 	awaitedSince unit.Instant
+	// urgentSince is the same without the frames of the routine lane, whose answers a gateway may collect for a while.
+	urgentSince unit.Instant
 	// repeatedAt is when a frame was first repeated since the latest Status, or unit.DistantFuture.
 	repeatedAt  unit.Instant
 	lastSentAt  unit.Instant
@@ -106,7 +108,7 @@ func newProgress(depot *Depot, now unit.Instant, index int, charger *authority.C
 	if stored.IsResponsive {
 		// The charger keeps its share while it has time to reach this owner, so a takeover changes no target.
 		p.state = Awaiting
-		p.awaitedSince, p.repeatedAt = now, now
+		p.awaitedSince, p.urgentSince, p.repeatedAt = now, now, now
 	}
 	return p
 }
@@ -175,7 +177,10 @@ func (p *Progress) RequestProbe() (needsService bool) {
 }
 
 func (p *Progress) stopAwaiting() {
-	p.outstanding = outstanding{frame: p.frame, awaitedSequence: p.awaitedSequence, awaitedSince: unit.DistantFuture, repeatedAt: unit.DistantFuture, resendAt: unit.DistantFuture}
+	p.outstanding = outstanding{
+		frame: p.frame, awaitedSequence: p.awaitedSequence,
+		awaitedSince: unit.DistantFuture, urgentSince: unit.DistantFuture, repeatedAt: unit.DistantFuture, resendAt: unit.DistantFuture,
+	}
 }
 
 // endExchange gives up the outstanding frame, which can no longer be answered.
@@ -237,6 +242,7 @@ func (p *Progress) recordAcknowledgement(now unit.Instant, sequence, latestSeque
 		p.stopAwaiting()
 	} else {
 		p.state, p.awaitedSince, p.awaitedSequence = Awaiting, issuedAt, latestSequence
+		p.urgentSince = max(p.urgentSince, issuedAt)
 	}
 	return true
 }
@@ -246,7 +252,7 @@ func (p *Progress) checkLiveness(now unit.Instant) {
 	isUrgent := p.Authority.IsUnderPendingCap()
 	lateTimeout, silenceTimeout := p.getTimeouts(isUrgent)
 	switch {
-	case p.state == Awaiting && now.Sub(p.awaitedSince) >= lateTimeout:
+	case p.state == Awaiting && (now.Sub(p.urgentSince) >= lateTimeout || now.Sub(p.awaitedSince) >= p.depot.Config.AcknowledgementTimeout):
 		p.state = Late
 		if isUnusual := now.Sub(p.awaitedSince) > p.answerTime*3/2; isUnusual {
 			p.isResendDue = p.isResendDue || p.repeatedAt == unit.DistantFuture
@@ -277,7 +283,9 @@ func (p *Progress) queueFrame(now unit.Instant, lane wire.Lane, isRepetition boo
 	if p.state == Current {
 		p.state = Awaiting
 	}
-	p.awaitedSince = min(p.awaitedSince, now)
+	if p.awaitedSince = min(p.awaitedSince, now); lane != wire.Lane_LANE_ROUTINE || p.isProbe {
+		p.urgentSince = min(p.urgentSince, now)
+	}
 	p.lane, p.lastSentAt, p.isResendDue = lane, now, false
 	p.scheduleResend(now, isRepetition)
 	p.depot.Deliveries = append(p.depot.Deliveries, Delivery{p.route, p.depot.Layout.Chargers[p.Index].ID, lane, p.frame, isRepetition})
@@ -296,8 +304,9 @@ func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profil
 	if terms.LimitAmps > 0 || min(p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
 		return false
 	}
-	// If 0 A is the only limit allowed, it is needed to make a cut, or to get a silent charger's answer.
-	if limitAmps == 0 && (a.GetGoal().TargetAmps < a.GetAccount().GetExposure() || p.state == Silent) {
+	// If 0 A is the only limit allowed, it is needed to get a silent charger's answer, or to make
+	// a cut for which no acknowledgement is about to allow a higher limit.
+	if limitAmps == 0 && (p.state == Silent || p.state != Awaiting && a.GetGoal().TargetAmps < a.GetAccount().GetExposure()) {
 		return false
 	}
 	// After a jump of the store's clock, the step that would make this cut comes late, and its ceiling stays until then.

@@ -2,12 +2,17 @@ package reconciler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
+
+// maxAwaitedStepDelay is how late a clock jump may make a silent charger's step before vehicles are
+// paused for it. A cap outside the safety tier waits as long for a slow charger's cut (P8).
+const maxAwaitedStepDelay = 11 * time.Second
 
 // reallocate recomputes the targets for now and for each horizon, and marks the chargers that it affects.
 func (r *Reconciler) reallocate() {
@@ -138,9 +143,9 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 		}
 		if c.condition == silent {
 			l.exposureAmps = l.remainingAmps
-			// Current from which a vehicle is settling is certain to become free.
+			// Current from which a vehicle is settling, or which a slightly late step will end, is certain to become free.
 			standingAmps, _ := account.GetStanding(r.meters.staleHoldEnd)
-			if l.fixedAmps = l.exposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() == 0 {
+			if l.fixedAmps = l.exposureAmps; !c.progress.Authority.IsOverdrawing() && account.GetStepDelay() <= maxAwaitedStepDelay {
 				l.fixedAmps = min(l.fixedAmps, standingAmps)
 			}
 		}
