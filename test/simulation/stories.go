@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 )
@@ -151,8 +152,10 @@ func (w *world) runOutageAcrossStart() {
 	if w.HasOCPP { // Its stations would try to connect all day.
 		return
 	}
-	w.saveRule(w.drawScheduledCap(w.drawLogDuration(time.Minute, maxNotice)))
-	w.isSteady = true
+	rule := w.drawScheduledCap(w.drawLogDuration(time.Minute, maxNotice))
+	// A rule that replaces an active cap is secured at once by the ceilings from under that cap.
+	w.isSteady = !slices.ContainsFunc(w.site.rules, func(old *wire.Rule) bool { return old.Id == rule.Id && isActiveAt(old, w.store.readWallClock()) })
+	w.saveRule(rule)
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
 	w.isSteady = false
 	// No later change of the load may take the cap's current away again.
@@ -336,7 +339,7 @@ func (w *world) runRepeatedEditsOrTakeovers() {
 	if w.HasOCPP { // Its neighbour may have to wait for its min_increase_interval_seconds.
 		releaseTime += 30 * time.Second
 	}
-	silent, end := w.drawDevice(), w.now+releaseTime+slowAnswerCount*w.getSlowestResponse()
+	silent, end := w.drawDevice(), w.findTimeBetweenBoundaries(w.now+releaseTime+slowAnswerCount*w.getSlowestResponse())
 	silent.cutOff(end)
 	for w.now < end && w.oracle.violation == nil {
 		disturb()
@@ -345,12 +348,27 @@ func (w *world) runRepeatedEditsOrTakeovers() {
 			break
 		}
 	}
-	// A successor knows only the stored ceiling of the fallback.
+	// A successor raises limits only beside the stored ceiling of the fallback, and lowers none that fit beside the true one.
 	mismatch := w.findDeviceMismatch(map[*device]int32{silent: silent.getFallbackAmps()})
-	if mismatch != "" && w.findDeviceMismatch(map[*device]int32{silent: silent.slot.record.GetFallbackCeilingAmps()}) != "" {
+	for amps := silent.getFallbackAmps() + 1; mismatch != "" && amps <= silent.slot.record.GetFallbackCeilingAmps(); amps++ {
+		mismatch = w.findDeviceMismatch(map[*device]int32{silent: amps})
+	}
+	if mismatch != "" {
 		w.oracle.reportViolation(PropertyConvergence, "%v after %v went silent, %s", releaseTime, silent, mismatch)
 	}
 	w.runUntil(end)
+}
+
+// findTimeBetweenBoundaries returns earliest, unless a rule starts or ends so soon after it that limits
+// may have been lowered already. It then returns a time at which they have converged again.
+func (w *world) findTimeBetweenBoundaries(earliest time.Duration) time.Duration {
+	for _, rule := range w.site.rules {
+		next := findNextChange(rule, w.store.readWallClock()+(earliest-w.now).Microseconds())
+		if next != rules.Never && w.store.getTime(next)-earliest <= w.getStepLead() {
+			return w.findTimeBetweenBoundaries(w.store.getTime(next) + w.getConvergenceTimeout())
+		}
+	}
+	return earliest
 }
 
 // runCutAmidEdits requires that 40 edits a second do not delay a safety cut. Its second starts
