@@ -56,7 +56,7 @@ func (c *controller) deliver(sent paths.Transmission[*relay]) {
 	if c.isTracing() && frame.Close == nil {
 		c.logf(c, "sends %s to %v", formatFrame(frame), d)
 	}
-	if frame.Grant != nil {
+	if c.oracle.observeFrame(d, frame); frame.Grant != nil {
 		c.oracle.observeGrant(d, d.decodeGrant(frame.Grant))
 	}
 	c.sendDownlink(r, &wire.RelayDownlink{Deliveries: []*wire.Delivery{{ConnectionId: connectionID, Lane: sent.Lane, Frame: frame}}})
@@ -72,8 +72,9 @@ func (c *controller) handleUplink(r *relay, message *wire.RelayUplink) {
 	}
 	for _, relayed := range message.Statuses {
 		if target, isAttached := r.findAttachment(relayed.ConnectionId); isAttached {
-			if c.isTracing() {
-				c.logf(c, "receives %s from %v", formatStatus(relayed.Status), r.gateway.connections[relayed.ConnectionId-1].device)
+			d := r.gateway.connections[relayed.ConnectionId-1].device
+			if c.oracle.observeStatusReceipt(d); c.isTracing() {
+				c.logf(c, "receives %s from %v", formatStatus(relayed.Status), d)
 			}
 			target.getPaths().HandleStatus(r.getPath(relayed.ConnectionId), target.isStandby, relayed.Status)
 			target.depot.reconciler.HandleStatus(c.readClock(), target.charger, target.getRoute(), relayed.Status)

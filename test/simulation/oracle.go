@@ -93,6 +93,10 @@ type observation struct {
 	grants        []*chargerpb.Grant
 	latestGrant   *chargerpb.Grant
 	latestGrantAt time.Duration
+	// repeatedAt is 0, or when a latestFrame was first repeated since an owner last received a Status.
+	// stallEndedAt is the latest receipt that a gateway had delayed by more than maxGatewayDelay.
+	latestFrame              *chargerpb.Downlink
+	repeatedAt, stallEndedAt time.Duration
 	// reportedEpoch and reportedSequence are from the boot's newest Status.
 	reportedEpoch, reportedSequence uint64
 	// lastStatusAt is when the latest Status that was not lost was sent.

@@ -180,6 +180,11 @@ func (w *world) putTopology(edited wiring) bool {
 		return false
 	}
 	w.oracle.updateCaps(version)
+	if w.store.isUnconfirmed { // An added charger counts at its maximum, because the backup may lack it (S15).
+		for depotIndex := range edited.depots {
+			w.oracle.markSitePending(depotIndex)
+		}
+	}
 	return true
 }
 

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	maxRestartAnswerTime = 2 * time.Second
 	// maxPromptResponse is the response time up to which a charger's own cut enforces a cap as soon as a neighbour's pause.
 	maxPromptResponse = 50 * time.Millisecond
+	// maxGatewayDelay is the most that a gateway adds to a round trip without counting as a fault.
+	maxGatewayDelay = time.Second / 2
 )
 
 // observeCommand runs when a native device changes its command from previousAmps, other than at a boot.
@@ -32,13 +36,18 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 	}
 	// The frame that stops the vehicle can have left the owner this early.
 	sentAt := o.now - d.linkDelay - o.maxRoundTrip - o.tickPeriod
-	expiresAt := d.logic.GetLimit().ExpiresAt
+	// Without an apply delay, the stopping grant has replaced the lease already.
+	expiresAt := min(d.logic.GetLimit().ExpiresAt, cmp.Or(seen.limit.ExpiresAt, math.MaxInt64))
 	if isLeaseEnding := d.getTime(expiresAt) <= o.now+d.getAnswerTime()+time.Second; isLeaseEnding && o.mayLoseLease(d) {
 		return
 	}
 	// The owner may know of an earlier vehicle, which was paused or had a lower minimum.
 	explainsLimit := func(s *deviceState) bool {
 		return s.limitAmps > 0 && s.isPaused() || !s.isIdle() && getLowerAmps(s.demand) <= d.commandAmps
+	}
+	// Until a charger has answered after an outage, a cap that its current exceeds is reason to repeat its stop.
+	if o.wasPendingSince(&o.pendingAt, d.slot.placement, sentAt) && seen.hadState(d.findOldestInput(o.now), (*deviceState).hasUnansweredStop) {
+		return
 	}
 	if seen.hadState(sentAt, (*deviceState).isUnreachable) || seen.hadState(d.findOldestInput(o.now), explainsLimit) ||
 		o.mayPause(d, o.now, false) || (d.lacksSteps || o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, sentAt)) && o.observeStopOnArrival(d) {
@@ -123,7 +132,8 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	o.statistics.PauseCount++
 	p := pauseInputs{oracle: o, paused: d, decidedAt: decidedAt, start: d.findOldestInput(decidedAt), isWaiting: isWaiting}
 	// A grant that was under way can restart a vehicle before its owner learns that it had stopped.
-	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, (*deviceState).isPaused)
+	// And an owner cannot know that a stop has not reached an unreachable charger.
+	continuesPause := !isWaiting && d.slot.minPause > 0 && d.observation.hadState(p.start, func(s *deviceState) bool { return s.isPaused() || s.hasUnansweredStop() })
 	if continuesPause || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
 		return true
 	}
@@ -239,8 +249,10 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		start -= 2 * maxLease
 	}
 	mayBeFixed := d != p.paused && (d.observation.hadState(start, (*deviceState).isUnreachable) ||
-		p.countsLaggingDevices && p.mayLag(d))
+		p.countsLaggingDevices && p.mayLag(d) || p.wasBehindStalledGateway(d))
 	countsCeilings := mayBeFixed && p.mayCountCeilings(d, start)
+	// A successor can make a cap hold from its start only by the stored step ceilings (S14).
+	countsStepCeilings := mayBeFixed && len(d.observation.listTakeovers(start)) > 0 && p.isNearStart()
 	addChoice := func(l load) { choices = appendDistinct(choices, l) }
 	states := d.observation.states.listSince(start)
 	for index, entry := range states {
@@ -265,13 +277,18 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 			addFixed(state.uncontrolledAmps)
 		}
 		if mayBeFixed {
-			addFixed(state.fallbackAmps)
+			addFixed(state.fallbackAmps, state.grantedFallbackAmps)
 			if index == len(states)-1 || states[index+1].since > p.findOldestHeldLimit(d) {
 				addFixed(state.exposureAmps, state.limitAmps, state.grantedAmps)
 			}
 		}
 		if countsCeilings {
 			addFixed(state.limitCeilingAmps, state.fallbackCeilingAmps)
+		}
+		for _, step := range d.slot.record.GetStepCeilings() {
+			if countsStepCeilings {
+				addFixed(step.Amps)
+			}
 		}
 	}
 	if len(choices) == 0 {
@@ -295,6 +312,34 @@ func (p *pauseInputs) findOldestHeldLimit(d *device) time.Duration {
 	return oldest
 }
 
+// wasBehindStalledGateway reports whether a cap has waited for d while its gateway held a repeated frame or its answer.
+func (p *pauseInputs) wasBehindStalledGateway(d *device) bool {
+	return (d.observation.stallEndedAt > max(p.start, 0) || d.isBehindStalledGateway()) &&
+		p.wasPendingSince(&p.pendingAt, d.slot.placement, p.start)
+}
+
+// observeFrame runs when an owner sends a frame to d.
+func (o *oracle) observeFrame(d *device, frame *chargerpb.Downlink) {
+	if seen := &d.observation; frame != seen.latestFrame {
+		seen.latestFrame = frame
+	} else {
+		seen.repeatedAt = cmp.Or(seen.repeatedAt, o.now)
+	}
+}
+
+// observeStatusReceipt runs when an owner receives a Status of d.
+func (o *oracle) observeStatusReceipt(d *device) {
+	if d.isBehindStalledGateway() {
+		d.observation.stallEndedAt = o.now
+	}
+	d.observation.repeatedAt = 0
+}
+
+func (d *device) isBehindStalledGateway() bool {
+	repeatedAt, roundTrip := d.observation.repeatedAt, 2*(d.linkDelay+d.maxNodeLatency+d.maxChargerLatency)
+	return d.deferralProbability > 0 && repeatedAt != 0 && d.now-repeatedAt > roundTrip+maxGatewayDelay
+}
+
 // getLongestHold returns for how long an owner must count a limit that an unreachable device no longer has.
 func (o *oracle) getLongestHold(d *device) time.Duration {
 	if d.logic == nil { // The lease of an OCPP charger need not be trusted.
@@ -316,6 +361,10 @@ func (p *pauseInputs) mayCountCeilings(d *device, start time.Duration) bool {
 	}
 	if d.logic == nil || len(takeovers) == 0 { // An OCPP charger's refusals and reboots release nothing (O2).
 		return d.logic == nil
+	}
+	// A secured cap does not hold while the steps are late. Only a safety cap may not wait as long as for a slow charger.
+	if delay := time.Duration(d.slot.record.GetStepDelayMs()) * time.Millisecond; delay > maxTakeoverAnswerTime || delay > 0 && p.isForSafetyCap {
+		return true
 	}
 	return p.isWaiting || p.hasUnsecuredCap() || p.wasPendingSince(&p.pendingAt, p.paused.slot.placement, p.paused.findOldestInput(takeovers[0])) ||
 		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool {

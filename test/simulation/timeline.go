@@ -37,7 +37,7 @@ type deviceState struct {
 	placement                             placement
 	limitAmps, exposureAmps, fallbackAmps int32
 	// grantedAmps is what the latest grant allows. Its owner may not know that a reboot has voided it.
-	grantedAmps int32
+	grantedAmps, grantedFallbackAmps int32
 	// uncontrolledAmps is the hardware maximum of a device that does not follow its limit, and otherwise 0.
 	uncontrolledAmps                      int32
 	limitCeilingAmps, fallbackCeilingAmps int32
@@ -53,8 +53,9 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 		limitCeilingAmps: d.slot.record.GetLimitCeilingAmps(), fallbackCeilingAmps: d.slot.record.GetFallbackCeilingAmps(),
 		epoch: d.slot.epoch, isActive: d.isActive(), isDraining: d.slot.isDraining, isReachable: acceptsGrants && d.isReachable(),
 	}
+	state.grantedFallbackAmps = d.observation.latestGrant.GetFallbackAmps()
 	if state.grantedAmps = d.observation.latestGrant.GetLimitAmps(); o.now-d.observation.latestGrantAt > o.getLongestHold(d) {
-		state.grantedAmps = d.observation.latestGrant.GetFallbackAmps()
+		state.grantedAmps = state.grantedFallbackAmps
 	}
 	if d.isOverdrawing {
 		state.uncontrolledAmps = d.slot.maxAmps
@@ -92,6 +93,10 @@ func (s *deviceState) isIdle() bool {
 
 func (s *deviceState) isPaused() bool {
 	return s.demand.MaxAmps > 0 && s.limitAmps < getLowerAmps(s.demand)
+}
+
+func (s *deviceState) hasUnansweredStop() bool {
+	return !s.isReachable && !s.isIdle() && s.grantedAmps == 0 && s.limitAmps > 0
 }
 
 // isReachable reports whether no fault lies between the device, its depot's owner and the store.
