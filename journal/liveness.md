@@ -39,3 +39,26 @@ The 3.1 s were a cascade: each round of pauses met another silent charger. Now t
 
 The first version restarted a probed charger's timers when it then got a cut. It also made a new slow charger wait 20 s instead of 11 s for its first current,
 because it extended no lease while the previous extension was over 1 s old.
+
+## Needless stops in two million schedules
+
+Two runs of a million schedules had 32 failures of P8 or P4 without meters or totals. Most stops had one of two causes: a grant of 0 A was sent or
+repeated although the target was higher, or a healthy charger was taken for silent.
+
+| Fault | Fix |
+|---|---|
+| A stop that a silent charger had lost or discarded was sent again after its reason had gone. | The owner remembers the anchor of the lease that is still held, and takes the stop back from it. That extends no hold. |
+| Only 0 A was allowed until an acknowledgement or a stored ceiling arrived, and was sent. | The grant waits, unless a safety cap or a late cut needs it. |
+| After a stall of the owner's clock, a lease ended long before its stored hold. The next grant waited for a write that only its own answer causes. | Such a charger is offered its fallback, which it can answer. |
+| A deposed owner took the chargers of a gateway that had switched to its successor for disconnected, and paused vehicles through another gateway. | A gateway reports no detachment to a deposed owner. |
+| A charger that drained slowly in another depot counted as silent, because it cannot be sent a repetition. | It has 15 s, in which neighbours are lowered but not paused. |
+| A new owner applied the round trips of fast chargers to a link of 2.2 s. | Outside the safety tier, the first answer may take 3 s. |
+| An unanswered renewal made its charger late as soon as a safety cap arrived. | The short timeout runs only from a cut, a fence or a probe. |
+| A clock jump made a silent charger's step 90 ms late, and its neighbours were paused for that long. | Up to 11 s, the step counts like a slow cut. |
+| A vehicle that would have settled before a start kept its step ceiling. | Exposure at a later time leaves out what has settled by then. |
+
+The first fix for the first row covered only a discarded withdrawal, and a later seed had the same fault with an ordinary stop. The first fix for the
+fifth row also delayed the lowering of the neighbours by 15 s, which its own test showed.
+
+These remain. A link whose round trip is above 3 s still looks silent to a new owner. And a successor pauses a vehicle at the start
+of a cap if a silent charger's stored step ceiling leaves no room, although that charger may really draw less.

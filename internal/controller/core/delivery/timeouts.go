@@ -58,6 +58,8 @@ func (p *Progress) getTimeouts(isUrgent bool) (lateTimeout, silenceTimeout time.
 		return lateTimeout, lateTimeout
 	case p.getConfig().IsForeign: // It gets no repetition that would show whether it is only slow to drain.
 		return lateTimeout, maxAnswerTime + p.getConfig().Settle
+	case isUrgent && p.IsConnected && p.answerTime == 0: // Its link may be far slower than those that this owner has measured.
+		return lateTimeout, 3 * p.depot.Config.AcknowledgementTimeout
 	default:
 		return lateTimeout, max(2*lateTimeout, minSilenceTimeout)
 	}
