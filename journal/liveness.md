@@ -55,10 +55,13 @@ repeated although the target was higher, or a healthy charger was taken for sile
 | A new owner applied the round trips of fast chargers to a link of 2.2 s. | Outside the safety tier, the first answer may take 3 s. |
 | An unanswered renewal made its charger late as soon as a safety cap arrived. | The short timeout runs only from a cut, a fence or a probe. |
 | A clock jump made a silent charger's step 90 ms late, and its neighbours were paused for that long. | Up to 11 s, the step counts like a slow cut. |
-| A vehicle that would have settled before a start kept its step ceiling. | Exposure at a later time leaves out what has settled by then. |
 
 The first fix for the first row covered only a discarded withdrawal, and a later seed had the same fault with an ordinary stop. The first fix for the
 fifth row also delayed the lowering of the neighbours by 15 s, which its own test showed.
 
-These remain. A link whose round trip is above 3 s still looks silent to a new owner. And a successor pauses a vehicle at the start
+A vehicle that will have settled before a start keeps its step ceiling until it has, which can stop a neighbour at its earlier step. Leaving such
+reservations out of the later exposure broke a secured cap once in the next run, and withdrew six: the end of the settling is by the owner's clock, which may have
+stalled. That change was reverted, and the fault is a scenario in `needless_stops.txt`.
+
+These remain too. A link whose round trip is above 3 s still looks silent to a new owner. And a successor pauses a vehicle at the start
 of a cap if a silent charger's stored step ceiling leaves no room, although that charger may really draw less.
