@@ -59,7 +59,8 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.serveFence(now)
 		return
 	}
-	if !n.isLive(now, n.getHeldAnchor()) && !n.mayExtendLease(now, limitAmps) {
+	hasAnchor := n.isLive(now, n.getHeldAnchor()) || n.mayExtendLease(now, limitAmps)
+	if !hasAnchor {
 		// The charger would discard a repetition, and so could never answer. It is offered
 		// what it holds without a lease.
 		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure(), n.GrantedAmps))
@@ -68,7 +69,7 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, knownAmps))
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
-	n.lease.isHeldBack = n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
+	n.lease.isHeldBack = hasAnchor && n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
 	needsGrant := n.needsGrant || n.needsNewTerms(now, &terms) || n.isResendDue && !n.isLive(now, n.lease.anchor)
 	if needsGrant && !n.lease.isHeldBack && n.sendGrant(now, limitAmps, lane) {

@@ -99,6 +99,23 @@ func TestOwnerWhoseClockHasStalledRevivesNoLeaseUnderASecuredCap(t *testing.T) {
 	require.Equal(t, []int32{0}, grantedAmps)
 }
 
+func TestLateChargerIsOfferedAFallbackOfZeroOnceItsGrantHasExpired(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 40)
+	f.addCharger("a").FallbackAmps = 0
+	f.takeOver()
+	f.run(7 * time.Second)
+	d := f.devices["a"]
+	d.dropsDownlink = true
+	// Each new demand is a sign of life, so the charger does not become silent.
+	for index := range int32(17) {
+		f.setDemand("a", 16+index)
+		f.run(time.Second)
+	}
+	f.stallDuration, d.dropsDownlink = 30*time.Second, false
+	f.run(3 * time.Second)
+	f.requireLimits(32)
+}
+
 func TestChargerThatReconnectsLateInATakeoverIsRenewedAtOnce(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 40, "a")
 	d := f.devices["a"]
