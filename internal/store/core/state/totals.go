@@ -232,17 +232,21 @@ func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
 	if depot.summary == nil && len(s.totals.list) > 0 {
 		s.totals.scheduleDivision() // A removed depot counts at its ceilings.
 	}
+	// An owner that cannot measure its budgets yet reports only its demand.
+	hasBudget := report != nil && len(report.Usages) == 0 && s.IsVersionAtLeast(Version3)
 	for _, usage := range report.GetUsages() {
 		budget := s.totals.findTotal(usage.RuleId).findBudget(depot.id)
 		if budget == nil {
 			continue
 		}
-		s.recordUsageRise(depot.id, budget, usage)
-		hasNewDemand := !depot.demand.EqualVT(report.Demand)
-		depot.demand = report.Demand
-		if hasNewUsage := s.applyBudgetUsage(depot, budget, usage); hasNewUsage || hasNewDemand {
+		hasBudget = true
+		if s.recordUsageRise(depot.id, budget, usage); s.applyBudgetUsage(depot, budget, usage) {
 			s.totals.scheduleDivision()
 		}
+	}
+	if hasBudget && !depot.demand.EqualVT(report.Demand) {
+		depot.demand = report.Demand
+		s.totals.scheduleDivision()
 	}
 }
 
