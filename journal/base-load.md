@@ -69,6 +69,7 @@ With P8 checked in every schedule, about 20 of two million stopped a vehicle bec
 | Firmware without steps loses its lease up to 2 s before the reading ends, and was granted its share only 1 s before. A slow one passed for fast by its answer to the fence. | It gets its share as early as before a scheduled cap, and rises above it only after a prompt acknowledgement. |
 | After a restore, the presumption that the caps hold was made before the readings were applied. One above the maximum then stopped all vehicles. | It is made afterwards. |
 | After a restore, an allocation without the last charger to answer paused a vehicle that the full one kept. | Its circuits are frozen until it has answered, as beside a silent charger. |
+| A charger became slow, and so lost the readings, before its share was free. | It stays on them until then. |
 
 My first fix of the fourth gave that lead to a share of 0 A too. Such a charger was then not cut when one of two meters failed, and stopped (2 in 60,000
 schedules aimed at failing meters). For the third, letting only the planner count on the step was rejected on paper: the owner would renew the others

@@ -66,7 +66,7 @@ func (c *Charger) buildRecord(now unit.Instant) (r record, requiredAmps unit.Amp
 	r = record{Goal: c.goal, recordFlags: recordFlags{len(c.binding.deviceID) > 0, c.isConfigured, c.isOverdrawing}, isEstimate: c.account.IsEstimate()}
 	r.ceiling = ledger.Profile{
 		LimitAmps:    requiredAmps,
-		FallbackAmps: max(c.account.GetFallbackExposure(), min(c.getHighestFallback(), c.goal.TargetAmps)),
+		FallbackAmps: max(c.account.GetFallbackExposure(), min(c.getHighestFallback(), c.GetTargetAt(ledger.ReadingsEnd))),
 		HeldUntil:    unit.DistantFuture,
 	}
 	switch {

@@ -159,7 +159,8 @@ func (n *native) hasTruncatedLease() bool {
 // One that has only its fallback holds that in any case.
 func (n *native) getReadingsEnd() unit.Instant {
 	switch account := n.Authority.GetAccount(); {
-	case !n.IsFast():
+	// A charger that has become slow stays on the readings while its vehicle would stop without them.
+	case n.getConfig().Settle > 0, !n.IsFast() && (n.Reported.LimitAmps == 0 || n.getUsableShare() > 0):
 		return unit.DistantPast
 	case n.state != Silent || account.GetExposure() <= account.GetFallbackExposure():
 		return n.Authority.GetReadingsEnd()
@@ -167,6 +168,10 @@ func (n *native) getReadingsEnd() unit.Instant {
 		return min(n.Authority.GetReadingsEnd(), n.lease.readingsEnd)
 	}
 	return unit.DistantPast
+}
+
+func (n *native) getUsableShare() unit.Amps {
+	return n.Authority.RoundToMinimum(n.Authority.GetWorstCaseShare())
 }
 
 // mayBeMetered reports whether a grant may exceed the charger's worst-case share.
@@ -181,7 +186,7 @@ func (n *native) getReadingsLead() time.Duration {
 	if !n.LacksSteps {
 		return stepLead
 	}
-	switch shareAmps := n.Authority.RoundToMinimum(n.Authority.GetWorstCaseShare()); {
+	switch shareAmps := n.getUsableShare(); {
 	case shareAmps == 0:
 		return stepLead
 	case n.IsSlow(), n.acknowledgedSequence == 0 && n.Reported.LimitAmps <= shareAmps:
