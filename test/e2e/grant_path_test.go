@@ -227,6 +227,20 @@ func TestTakeoverStopsNoVehicleBesideASilentCharger(t *testing.T) {
 	}
 }
 
+func TestLostStopIsTakenBackWithItsCap(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutStops(t, removeFallbacks(newDepot("north", 32, "silent")))
+	c.plug("silent")
+	c.waitForLimits(limits{"silent": maxAmps})
+	c.setLinkLoss("silent", 1)
+	c.putRule("cap", newDepotCap("north", 0))
+	time.Sleep(3 * time.Second)
+	c.deleteRule("cap")
+	time.Sleep(time.Second)
+	c.setLinkLoss("silent", 0)
+	c.holdLimits(limits{"silent": maxAmps}, 5*time.Second)
+}
+
 func TestRestartOfAllServersStopsNoVehicle(t *testing.T) {
 	t.Parallel()
 	// Renewals are spread, so some of these leases are about to be renewed at the kill.
