@@ -63,7 +63,10 @@ func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	// After an outage or a restore its owner may not know its limit, and above a cap only 0 A is then sure to be no increase (O5).
 	isLimitUnknown := d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable) || len(o.restoreTimes) > 0 && grant.Sequence == 1
 	isOnlySafeLimit := isLimitUnknown && o.wasPendingSince(&o.pendingAt, d.slot.placement, d.findOldestInput(o.now))
-	if isNewStop && !isOnlySafeLimit && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
+	// Its lease may also have ended meanwhile, and begun a minimum pause.
+	outageStart := d.findOldestInput(o.now) + o.getMaxInputAge()
+	mayContinuePause := d.slot.minPause > 0 && state.fallbackAmps == 0 && o.now-outageStart >= shortestRemainingLease
+	if isNewStop && !isOnlySafeLimit && !mayContinuePause && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
 }
@@ -368,7 +371,9 @@ func (p *pauseInputs) mayCountCeilings(d *device, start time.Duration) bool {
 	}
 	return p.isWaiting || p.hasUnsecuredCap() || p.wasPendingSince(&p.pendingAt, p.paused.slot.placement, p.paused.findOldestInput(takeovers[0])) ||
 		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool {
-			return other != d && other.observation.hadState(p.start, func(s *deviceState) bool { return s.isActive && s.isReachable && s.isPaused() })
+			// Its owner finds a dead downlink only later.
+			seemsReachable := other.observation.hadState(p.start, func(s *deviceState) bool { return s.isReachable })
+			return other != d && seemsReachable && other.observation.hadState(p.start, func(s *deviceState) bool { return s.isActive && s.isPaused() })
 		})
 }
 

@@ -38,6 +38,8 @@ var stories = []story{
 const (
 	// storedStateDelay is the time within which an owner has stored its ceilings and enforced revision.
 	storedStateDelay = 5 * time.Second
+	// shortestRemainingLease is the least time from the start of an outage until a lease ends.
+	shortestRemainingLease = 10 * time.Second
 	// maxRestartDuration is the longest restart that may stop no vehicle.
 	maxRestartDuration = 10 * time.Second
 )
@@ -98,7 +100,6 @@ func (w *world) exemptVehiclesWithoutShare() {
 // protectVehiclesUntilRelease is protectVehicles for a story in which chargers go silent now. The
 // current that one gives up may admit a paused vehicle or fill a floor, which may then displace a running one.
 func (w *world) protectVehiclesUntilRelease() {
-	const shortestRemainingLease = 10 * time.Second
 	w.protectVehicles(maxTakeoverAnswerTime)
 	if w.hasPausedVehicle() ||
 		slices.ContainsFunc(w.site.rules, func(rule *wire.Rule) bool { return rule.FloorAmps != nil }) {
