@@ -267,3 +267,30 @@ func TestExcessKeepsNamingAChargerThatWasUnreachable(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"a": "unreachable", "b": "unreachable"}, reasons)
 }
+
+func TestSecuredCapSurvivesASlowConfirmationWhileAVehicleSettles(t *testing.T) {
+	f := newEmptyFixture(t, reconciler.DefaultConfig, 32)
+	f.addCharger("a").SettleSeconds = 10
+	f.takeOver()
+	f.setDemand("a", 32)
+	f.run(2 * time.Second)
+	scheduleCap := func(id string, amps int32, delay time.Duration) *wire.Rule {
+		return f.putRule(&wire.Rule{Id: id, Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: &amps, StartUnixMicros: new(int64(f.readStoreClock().Add(delay)))})
+	}
+	later := scheduleCap("later", 12, 36*time.Second)
+	f.run(12 * time.Second)
+	require.True(t, f.owner.Snapshot(f.now).GetEnforcement(later).Secured)
+
+	// The vehicle settles 100 ms before the earlier start, and the write of that step ceiling is lost.
+	scheduleCap("earlier", 10, 10*time.Second+120*time.Millisecond)
+	f.run(stepDuration)
+	f.dropsWrites = true
+	f.run(300 * time.Millisecond)
+	f.dropsConfirmations = true
+	requestedAt := f.now
+	f.run(500 * time.Millisecond)
+	f.owner.HandleConfirmation(f.now, requestedAt, f.readStoreClock())
+	f.dropsWrites = false
+	f.run(2 * time.Second)
+	require.True(t, f.owner.Snapshot(f.now).GetEnforcement(later).Secured)
+}
