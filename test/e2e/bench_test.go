@@ -102,7 +102,9 @@ func checkBenchSplitsTheLoad(t *testing.T) {
 }
 
 func checkBenchRunsWorkload(t *testing.T, name string) {
-	result := runForJSON[bench.Result](t, "bench", "--workload", name, "--scale=0.002", "--rate=100", "--duration=6s", "--warm-up=0s")
+	// The default connections allow for answers in 100 ms. With the race detector on a busy machine, the safety
+	// writes of flip and schedule would queue for seconds in the generator, and that would count against P4.
+	result := runForJSON[bench.Result](t, "bench", "--workload", name, "--scale=0.002", "--rate=100", "--duration=6s", "--warm-up=0s", "--connections=256")
 	assert.Equal(t, name != workload.Curtail, result.ConvergenceMs.Count > 0)
 	assert.Equal(t, name == workload.Curtail, result.TotalEnforcedMs.Count > 0)
 	assert.Zero(t, result.LeaseExpiryCount)

@@ -122,9 +122,23 @@ func (b *browser) getCenter(selector string) (x, y float64) {
 	return x, y
 }
 
+// click clicks the first match of selector with the mouse. A live update may move that element after its
+// position was read. A click on any other element is therefore hidden from the page, and repeated.
 func (b *browser) click(selector string) {
 	b.t.Helper()
-	b.runActions(chromedp.MouseClickXY(b.getCenter(selector)))
+	waitUntil(b.t, func() error {
+		b.evaluate(`window.wrongTarget = "", addEventListener("click", window.filterClick = (event) => {
+			if (event.target.closest(%q)) return;
+			window.wrongTarget = event.target.outerHTML.slice(0, 80);
+			event.preventDefault();
+			event.stopPropagation();
+		}, {capture: true, once: true})`, selector)
+		b.runActions(chromedp.MouseClickXY(b.getCenter(selector)))
+		if target := b.evaluate(`removeEventListener("click", window.filterClick, true), window.wrongTarget ?? ""`); target != "" {
+			return fmt.Errorf("the click for %s reached %s", selector, target)
+		}
+		return nil
+	})
 }
 
 // typeText replaces the text of the first input with name.
