@@ -55,6 +55,7 @@ repeated although the target was higher, or a healthy charger was taken for sile
 | A new owner applied the round trips of fast chargers to a link of 2.2 s. | Outside the safety tier, the first answer may take 3 s. |
 | An unanswered renewal made its charger late as soon as a safety cap arrived. | The short timeout runs only from a cut, a fence or a probe. |
 | A clock jump made a silent charger's step 90 ms late, and its neighbours were paused for that long. | Up to 11 s, the step counts like a slow cut. |
+| Slow firmware without steps answered a fence at once, so its cut left too late for the end of its shortened lease. | The first grant's answer time replaces that of the fence. |
 
 The first fix for the first row covered only a discarded withdrawal, and a later seed had the same fault with an ordinary stop. The first fix for the
 fifth row also delayed the lowering of the neighbours by 15 s, which its own test showed.

@@ -118,7 +118,7 @@ func (n *native) adoptReport(report authority.Report) {
 }
 
 func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence, limitAmps unit.Amps) (needsService bool) {
-	a := n.Authority
+	a, isFirstGrant := n.Authority, n.acknowledgedSequence == 0
 	if sequence > n.acknowledgedSequence {
 		n.acknowledgedSequence, needsService = sequence, true
 		a.Acknowledge(now, sequence)
@@ -128,6 +128,10 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	wasSilent := n.state == Silent
 	if !n.recordAcknowledgement(now, sequence, n.lease.sequence, n.lease.issuedAt) {
 		return needsService
+	}
+	// A fence needs no applying. Its answer time would make the cut before a truncated lease's end too late.
+	if n.LacksSteps && isFirstGrant && !wasSilent {
+		n.usualAnswerTime = n.answerTime
 	}
 	// After a silence the answer's time includes the outage, so it is measured again.
 	n.needsGrant = n.needsGrant || wasSilent
