@@ -925,8 +925,10 @@ type OcppDeviceState struct {
 	HasLostProfiles     bool          `protobuf:"varint,4,opt,name=has_lost_profiles,json=hasLostProfiles,proto3" json:"has_lost_profiles,omitempty"`
 	Handover            *OcppHandover `protobuf:"bytes,5,opt,name=handover,proto3" json:"handover,omitempty"`
 	RefusesTransactions bool          `protobuf:"varint,6,opt,name=refuses_transactions,json=refusesTransactions,proto3" json:"refuses_transactions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A renewal of the guard has failed, and no setup has been completed since.
+	HasLostGuard  bool `protobuf:"varint,7,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppDeviceState) Reset() {
@@ -997,6 +999,13 @@ func (x *OcppDeviceState) GetHandover() *OcppHandover {
 func (x *OcppDeviceState) GetRefusesTransactions() bool {
 	if x != nil {
 		return x.RefusesTransactions
+	}
+	return false
+}
+
+func (x *OcppDeviceState) GetHasLostGuard() bool {
+	if x != nil {
+		return x.HasLostGuard
 	}
 	return false
 }
@@ -1160,14 +1169,15 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
 	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xcc\x02\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xf2\x02\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
 	"\x0fconnector_count\x18\x03 \x01(\x05R\x0econnectorCount\x12*\n" +
 	"\x11has_lost_profiles\x18\x04 \x01(\bR\x0fhasLostProfiles\x12=\n" +
 	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x121\n" +
-	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\"\x88\x01\n" +
+	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\x12$\n" +
+	"\x0ehas_lost_guard\x18\a \x01(\bR\fhasLostGuard\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

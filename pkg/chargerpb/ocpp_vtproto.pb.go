@@ -234,6 +234,7 @@ func (m *OcppDeviceState) CloneVT() *OcppDeviceState {
 	r.HasLostProfiles = m.HasLostProfiles
 	r.Handover = m.Handover.CloneVT()
 	r.RefusesTransactions = m.RefusesTransactions
+	r.HasLostGuard = m.HasLostGuard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -630,6 +631,9 @@ func (this *OcppDeviceState) EqualVT(that *OcppDeviceState) bool {
 		return false
 	}
 	if this.RefusesTransactions != that.RefusesTransactions {
+		return false
+	}
+	if this.HasLostGuard != that.HasLostGuard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1447,6 +1451,16 @@ func (m *OcppDeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostGuard {
+		i--
+		if m.HasLostGuard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RefusesTransactions {
 		i--
 		if m.RefusesTransactions {
@@ -1865,6 +1879,9 @@ func (m *OcppDeviceState) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RefusesTransactions {
+		n += 2
+	}
+	if m.HasLostGuard {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3952,6 +3969,26 @@ func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesTransactions = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostGuard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostGuard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,6 +101,16 @@ func (c *Charger) CountAtHardwareMax(now unit.Instant) {
 	c.voidBounds()
 }
 
+// GetLowestCap returns the most that the charger could have if no other drew anything.
+func (c *Charger) GetLowestCap() unit.Amps {
+	limits := c.authority.policy
+	capAmps := limits.Chargers[c.index].CapAmps
+	for _, counter := range c.config.Counters {
+		capAmps = min(capAmps, limits.Caps[counter])
+	}
+	return capAmps
+}
+
 // RecordSetup records that the charger holds the guard, and no profile above its lease.
 func (c *Charger) RecordSetup() {
 	c.setConfigured(true)

@@ -41,6 +41,8 @@ type ocppTrust struct {
 
 	// needsGuard is set from a doubt about the profiles until a grant that renews the guard is accepted.
 	needsGuard bool
+	// roomDeadline ends the wait of awaitsRoomForMaximum, or is unit.DistantFuture.
+	roomDeadline unit.Instant
 	// limitMismatch ends with its connection, which may have been dead before the latest cut.
 	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
@@ -67,6 +69,7 @@ func (o *ocpp) loadDeviceState(now unit.Instant) {
 	}
 	o.handover, o.setupAllowedAt = o.deviceState.Handover, unit.DistantPast
 	o.admission.refusesTransactions = o.deviceState.RefusesTransactions
+	o.roomDeadline = unit.DistantFuture
 	o.applyDeviceState(now)
 }
 
@@ -155,12 +158,14 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	if reported.IsSetUp || reported.SetupFailure != "" || a.IsConfigured() {
 		o.setupFailure, o.abortedSetupCount = reported.SetupFailure, 0
 	}
-	if reported.HasLostGuard {
+	if reported.HasLostGuard && a.IsConfigured() {
 		o.requireSetup(now)
+		o.setGuardLost(true)
 	}
 	o.applyDeviceState(now)
 	if !a.IsConfigured() && !o.IsUncontrolled && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
 		a.RecordSetup()
+		o.setGuardLost(false)
 	}
 	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
 	o.checkProfiles(now)
@@ -169,6 +174,11 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	if reported.IsCharging && reported.LacksClock && o.hasUnsetClock() && !a.IsOverdrawing() {
 		a.RecordOverdraw(now)
 	}
+}
+
+func (o *ocpp) setGuardLost(isLost bool) {
+	o.deviceState.HasLostGuard, o.roomDeadline = isLost, unit.DistantFuture
+	o.storeDeviceState()
 }
 
 // recordAbortedSetup spares the flash of a charger that crashes at one of the setup's calls.

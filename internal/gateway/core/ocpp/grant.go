@@ -81,8 +81,17 @@ func (s *Session) isGrantDue(now time.Time) bool {
 	if s.grants.unsent.GetRequiresIdle() && s.station.hasVehicle() && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
 		return false
 	}
+	// A failed write would now delete the last profile. Only a setup's grant shows that the owner knows that (O6).
+	if s.grants.hasLostGuard() && !s.grants.unsent.GetOcpp().GetIsSetup() {
+		return false
+	}
 	blocking := s.grants.blockingCall
 	return s.grants.unsent != nil && (blocking == nil || !blocking.answeredAt.IsZero() || s.isDue(now, blocking.sentAt.Add(ReplyTimeout)))
+}
+
+// hasLostGuard reports whether a write of the guard has failed outside a setup.
+func (g *grantState) hasLostGuard() bool {
+	return g.guardFailure != "" && !g.accepted.GetOcpp().GetIsSetup()
 }
 
 // getGrantDelay returns how long the unsent grant waits for the reply to another call.

@@ -411,3 +411,22 @@ func TestStopWithAProvisionalIDIsCorrected(t *testing.T) {
 	h.advance(20 * time.Second)
 	h.requireDraw(0)
 }
+
+func TestLeaseIsKeptUntilTheOwnerKnowsOfALostGuard(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(20, 6)
+	renewal := h.newGrant(20, 6)
+	renewal.Ocpp.NeedsGuard = true
+	h.session.HandleGrant(h.now, renewal)
+	require.NoError(t, h.charger.HandleMessage(h.now, h.session.Step(h.now).ToCharger[0]))
+	h.charger.Fault = ocppcharger.FailsWrites
+	h.exchange()
+	require.True(t, h.status.Ocpp.HasLostGuard)
+	h.sendGrant(16, 6)
+	h.requireLimit(20)
+
+	h.charger.Fault, h.repeatsSetup = ocppcharger.NoFault, true
+	h.sendGrant(16, 6)
+	h.requireLimit(16)
+	require.True(t, h.status.Ocpp.IsSetUp)
+}

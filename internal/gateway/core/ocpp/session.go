@@ -209,7 +209,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			ExpiresAt:            accepted.GetExpiresAt(),
 			IsSetUp:              s.setup.isDone,
 			SetupFailure:         s.setup.failure,
-			HasLostGuard:         s.grants.guardFailure != "" && !accepted.GetOcpp().GetIsSetup(),
+			HasLostGuard:         s.grants.hasLostGuard(),
 			AwaitsBootAcceptance: s.boot.awaitsOwner,
 			HasRebooted:          s.boot.phase == bootRead,
 			IsReadingCurrent:     s.clock.acceptedBefore == accepted,
