@@ -717,7 +717,8 @@ type OcppHandover struct {
 	DisabledOutletIds []int32 `protobuf:"varint,7,rep,packed,name=disabled_outlet_ids,json=disabledOutletIds,proto3" json:"disabled_outlet_ids,omitempty"`
 	// A gateway may have stopped a transaction that these lists lack.
 	MayHaveStopped bool `protobuf:"varint,8,opt,name=may_have_stopped,json=mayHaveStopped,proto3" json:"may_have_stopped,omitempty"`
-	// A new owner lacks pause_start, and the limit may have been 0 A. The store does not get it.
+	// The limit may have been 0 A without a pause_start, after a takeover or an
+	// unanswered grant. The store does not get it.
 	MayBePaused bool `protobuf:"varint,9,opt,name=may_be_paused,json=mayBePaused,proto3" json:"may_be_paused,omitempty"`
 	// The outlets whose transaction has ended and must not be resumed. Its end may still be in the charger's queue.
 	VetoedOutletIds []int32 `protobuf:"varint,10,rep,packed,name=vetoed_outlet_ids,json=vetoedOutletIds,proto3" json:"vetoed_outlet_ids,omitempty"`

@@ -109,6 +109,8 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 	handover.MayHaveStopped = handover.MayHaveStopped || o.admission.refusesTransactions
 	if o.status == nil {
 		handover.MayBePaused = min(config.FallbackAmps, o.GrantedAmps) == 0
+	} else if o.GrantedAmps == 0 && !o.hasAcceptedLatest() && o.Demand.MaxAmps > 0 && o.hasTransaction() {
+		handover.MayBePaused = true // Only the reply may have been lost.
 	}
 	o.handover = handover
 }

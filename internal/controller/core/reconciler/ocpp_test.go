@@ -144,3 +144,23 @@ func TestLowerReadingProvesLostProfilesUnlessATransactionMayHaveStarted(t *testi
 		})
 	}
 }
+
+func TestUnansweredPauseIsHandedToTheNextConnection(t *testing.T) {
+	running := &chargerpb.OcppStatus{Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM, Activity: chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING}
+	f := newOCPPFixture(t, &wire.ChargerRecord{}, running)
+	f.dropsWrites = false
+	d := f.devices["a"]
+	awaitGrant := func() *chargerpb.Grant {
+		f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
+		return f.deliveries[len(f.deliveries)-1].Frame.Grant
+	}
+	grant, accepted := awaitGrant(), running.CloneVT()
+	accepted.Handover = &chargerpb.OcppHandover{}
+	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+		BootId: 1, Clock: startTime.UnixMicro() + 1, Epoch: grant.Epoch, Sequence: grant.Sequence, LimitAmps: grant.LimitAmps, Ocpp: accepted,
+	})
+	f.putRule(&wire.Rule{Id: "pause", Tier: "safety", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(0))})
+	require.Zero(t, awaitGrant().LimitAmps)
+	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: 2, Clock: startTime.UnixMicro() + 2, Ocpp: running})
+	require.True(t, awaitGrant().Ocpp.Handover.MayBePaused)
+}

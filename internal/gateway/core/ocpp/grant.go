@@ -31,7 +31,9 @@ type grantState struct {
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
 	pauseStart time.Time
-	// mayBePaused is set from a takeover until the charger has shown whether it accepts profiles.
+	// pauseRoundTrip is that of the latest call that began a pause. The charger may have applied it so much earlier.
+	pauseRoundTrip time.Duration
+	// mayBePaused is that of the handover, until the charger has shown whether it accepts profiles.
 	// If it does, its limit counts as 0 A for all the time before.
 	mayBePaused bool
 	// The latest pause that has ended ran from lastPauseStart to lastPauseEnd.
@@ -112,7 +114,7 @@ func (s *Session) takeGrantCall(now time.Time) *call {
 	sent.handleReply = func(now time.Time, reply Frame) {
 		switch {
 		case reply.IsAccepted(): // Nothing else acknowledges (O2).
-			s.recordAcceptance(now, grant, form)
+			s.recordAcceptance(now, sent.sentAt, grant, form)
 		case sent.overtaken != nil && s.grants.highest == grant:
 			// Some chargers answer with an error while they are busy with another call.
 			s.grants.unsent, s.grants.blockingCall = grant, sent.overtaken
@@ -149,7 +151,7 @@ func (s *Session) repeatDroppedGrant(now time.Time) {
 	}
 }
 
-func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form profileForm) {
+func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant, form profileForm) {
 	g := &s.grants
 	wasPaused := g.isPaused(now)
 	if g.mayBePaused {
@@ -157,6 +159,7 @@ func (s *Session) recordAcceptance(now time.Time, grant *chargerpb.Grant, form p
 	}
 	g.recordPause(now, form.newProfile(grant).findPauseStart())
 	if g.mayBePaused || !wasPaused && g.isPaused(now) {
+		g.pauseRoundTrip = now.Sub(sentAt)
 		s.judgeEndsAgain() // The charger may report an end before it replies.
 	}
 	g.mayBePaused = false
@@ -197,7 +200,7 @@ func (g *grantState) isPaused(now time.Time) bool {
 
 // findPauseStart returns the start of the pause that lasted until about instant, or the zero time.
 func (g *grantState) findPauseStart(instant time.Time) time.Time {
-	switch latest := instant.Add(maxClockOffset); {
+	switch latest := instant.Add(maxClockOffset + g.pauseRoundTrip); {
 	case g.isPaused(latest):
 		return g.pauseStart
 	case !latest.Before(g.lastPauseStart) && instant.Sub(g.lastPauseEnd) <= maxClockOffset:

@@ -100,3 +100,17 @@ func TestPauseIsNotTheCauseOfAnEndThatNoOwnerHasSeen(t *testing.T) {
 	h.sendGrant(0, 0)
 	require.Empty(t, h.handover.Interrupted)
 }
+
+func TestEndIsBlamedOnAPauseWhoseAcceptanceWasDelayed(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.plug()
+	h.sendGrant(20, 6)
+	h.isStalled = true
+	h.sendGrant(0, 0)
+	timestamp := ocpp.FormatTime(h.now)
+	h.advance(6 * time.Second)
+	h.isStalled = false
+	h.exchange()
+	h.receive(`[2,"a","StopTransaction",{"transactionId":1,"reason":"Other","timestamp":%q}]`, timestamp)
+	require.Len(t, h.handover.Interrupted, 1)
+}
