@@ -96,6 +96,11 @@ func (g *grantState) hasLostGuard() bool {
 	return g.guardFailure != "" && !g.accepted.GetOcpp().GetIsSetup()
 }
 
+// mayHoldOnlyGuard reports whether a failed write may have deleted the lease of a charger with a guard.
+func (g *grantState) mayHoldOnlyGuard() bool {
+	return g.refusal != nil && !g.highest.Ocpp.IsSetup
+}
+
 // getGrantDelay returns how long the unsent grant waits for the reply to another call.
 func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 	if g := &s.grants; g.accepted != nil && g.accepted.LimitAmps == g.unsent.LimitAmps {

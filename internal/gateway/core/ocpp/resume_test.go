@@ -114,3 +114,25 @@ func TestEndIsBlamedOnAPauseWhoseAcceptanceWasDelayed(t *testing.T) {
 	h.receive(`[2,"a","StopTransaction",{"transactionId":1,"reason":"Other","timestamp":%q}]`, timestamp)
 	require.Len(t, h.handover.Interrupted, 1)
 }
+
+func TestVehicleChargesAgainAfterFailedWrites(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, arrivalIndex := range []int{0, 2} {
+			h := newHarness(t, version, withQuirks(ocppcharger.EndsAtZero))
+			h.sendGrant(20, 6)
+			h.charger.Fault = ocppcharger.FailsWrites
+			for index := range 4 {
+				if index == arrivalIndex {
+					h.plug()
+				}
+				h.sendGrant(20, 6)
+				h.advance(4 * time.Second)
+			}
+			h.charger.Fault = ocppcharger.NoFault
+			h.sendGrant(20, 6)
+			h.advance(3 * time.Second)
+			h.requireDraw(20)
+			require.Equal(t, 1, h.countSent("RemoteStartTransaction")+h.countSent("RequestStartTransaction"))
+		}
+	})
+}

@@ -264,6 +264,9 @@ func (r *report) getStopReason() lenientString {
 // A doubt counts against it, because the driver pays for a resumed transaction.
 func (s *Session) isEndedByLimit(t *transaction) bool {
 	isOwnStop, pauseStart := t.endedAt.Sub(t.stopSentAt) <= maxStopDelay, s.grants.findPauseStart(t.endedAt)
+	if pauseStart.IsZero() && s.grants.mayHoldOnlyGuard() && t.endedAt.Sub(t.startedAt) <= maxEndDelay {
+		pauseStart = t.startedAt // It has probably begun under the guard's 0 A.
+	}
 	switch t.endReason {
 	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset":
 		return isOwnStop
@@ -313,7 +316,8 @@ func (s *Session) stepTransactions(now time.Time) {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, id)
 		case !o.awaitsResume():
-		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now):
+		case s.admission.refusesTransactions || s.grants.refusal == nil && s.grants.isPaused(now),
+			s.grants.mayHoldOnlyGuard() && t.stopSentAt.IsZero():
 			t.resumeAt, t.resumeCount = time.Time{}, 0
 		case t.resumeAt.IsZero():
 			t.resumeAt = now.Add(firstResumeDelay)
