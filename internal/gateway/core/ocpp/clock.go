@@ -203,6 +203,8 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 	if c.lacksClock && now.Add(-c.timestamps.confirmed).Before(guardStart) && c.timestamps.candidate > zoneStep {
 		// Only the timestamps of its messages show that the clock is unset.
 		c.offsetSeconds = -int64(c.timestamps.confirmed / time.Second)
+	} else if c.lacksClock && now.Add(-c.timestamps.candidate).Before(guardStart) {
+		s.requestStatuses() // That takes a second timestamp, which a charger without samples may never send.
 	}
 	s.correctClock(now)
 }

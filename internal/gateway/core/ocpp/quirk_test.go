@@ -430,3 +430,13 @@ func TestLeaseIsKeptUntilTheOwnerKnowsOfALostGuard(t *testing.T) {
 	h.requireLimit(16)
 	require.True(t, h.status.Ocpp.IsSetUp)
 }
+
+func TestOneTimestampOfAnUnsetHiddenClockRequestsAnother(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError))
+	h.sendGrant(20, 6)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging"}]`)
+	h.receive(`[2,"b","StartTransaction",{"connectorId":1,"timestamp":"1970-01-01T00:10:00Z"}]`)
+	h.sent = nil
+	h.advance(11 * time.Second)
+	require.Contains(t, joinPayloads(h.sent), "StatusNotification")
+}
