@@ -30,11 +30,17 @@ Firmware is reported only until the boot is accepted, so the acceptance waits fo
 The first check for lost profiles withdrew the setup after every boot whose reading was inconclusive. That caused violations in 12 of 2,000 schedules,
 because a charger whose current had gone to others was suddenly counted at its maximum and set up again. Now the guard is renewed silently, and only a limit that a rewrite corrects proves a loss.
 A model that loses its profiles and has no usable composite schedule therefore keeps its trust. Only `charger qualify` or its meter finds it.
+A model that shows its maximum while idle was then wrongly distrusted in 2 of 5 runs, when a vehicle arrived between the two readings. Comparing the transaction's state at both
+would not have helped, because the start was reported 30 ms after the second. So a vehicle without a known transaction now voids the proof, which can miss a real loss.
+
+Renewing the guard has its own risk. In one simulated schedule that write failed and deleted it, and the next failed write deleted the lease: 22 A on a rating of 18 A.
+Holding back all grants but cuts was not enough, since a cut from 9 A to 8 A did the same. Now only a cut that the neighbours cannot make up for goes ahead.
 
 ## Chargers without trust
 
 The ledger was left alone. A separate pass shares a cap among chargers without a guard, and admits the sessions of those that follow no limit. No trusted charger's limit depends on it.
 The single profile first reused the guard's id, so a failed write deleted the guard; it now has its own.
+Clearing the lease's level before trying the other forms left two chargers at 64 A for 0.1 s, so it is now cleared afterwards.
 
 A remote stop needs a transaction id, which may wait in the charger through an outage, or be outdated in the store. With that id alone, a 0 A cap never stopped such a vehicle.
 `UnlockConnector` or a `Reset` of the EVSE stops it after 10.1 s.
@@ -58,7 +64,10 @@ restart a driver who had badged out, and bill one driver for the next vehicle. E
 
 - `Finishing` makes the owner grant 0 A, so the `StopTransaction` 0.3 s later looked like the effect of a pause.
 - Vetoing every end that precedes the acceptance of a pause stranded vehicles in `chaos`, since a charger may report the end before it replies. The veto is now set when the pause is sent.
-- A transaction may also end offline, or under the guard after a failed write.
+- A transaction may also end offline, or under the guard after a failed write. A remote start before that write was repaired ended it again, and for good.
+- For an end during a takeover, a new owner assumed an earlier pause. That billed a driver at a charger that rejects profiles, where the assumed pause never ended.
+  It now needs an accepted profile, and a reading with current refutes it.
+- A pause counted from the arrival of its reply. Behind a link that stalled for 3 s, the end seemed to precede it.
 
 ## A cut behind a call of the CSMS
 
