@@ -286,6 +286,43 @@ The four kinds of schedule ran in blocks of 2,000 to 10,000 with new seeds for e
 A new counterexample came about every 170,000 schedules, so the last row does not show that none is left. All 94 mutations, those of OCPP
 included, were caught at `7510ca9`.
 
+## Grants that raised a load above a pending cap
+
+The `admission` check failed in 17 and 11 of two runs of 1,008,000 schedules at and after `118b9b2`. Almost all had one of two causes.
+
+**The ledger is an upper bound, and was also used as a lower one.** It counts grants that never arrived, and leases until they have
+certainly ended. A grant within that current passed for a cut, although the charger had reported its fallback or a step. There was already a special
+case for a successor's first grant. It became the rule for every grant: above a cap, the limit stays within what the charger is known to have.
+One case remains by the definition of exposure: a lost grant that has not expired counts as in force, so its replacement may raise the real draw.
+
+**A Status with a vehicle did not prove that a withdrawal was discarded.** If the vehicle left before the grant arrived, the charger applied it, and the
+owner then raised it again. The verifier had an exemption for this, seen in one of six `hub` runs. The charger now discards the grant after any vehicle
+that it has reported since the grant's `seen_clock`. That had been rejected on paper, because an owner that missed the vehicle would repeat the grant for ever. It
+does not: the charger repeats its Status until a newer grant echoes it.
+
+| Other fault | Fix |
+|---|---|
+| A step was timed from a Status that had been delayed, and came 15 s early. | Steps are timed from the newest Status that was not late. The lease keeps its own anchor. |
+| P7 failed in 3 and 4 of those runs. A slow charger replaced its standby session, and each cut on the old one waited 2 s for a resend. | A new path beside a silent gateway gets a grant at once. The first attempt had lengthened the check's deadline instead. |
+| An owner whose clock had stalled renewed a lease that was counted on to end before a secured cap. | The step ceiling stays after the start. Keeping it after every clock jump was wrong: it blocked renewals, and 13 leases expired in the next run. |
+
+### Mutations after the rewrite of the cap accounting
+
+At first 40 of 112 mutations survived 8,000 schedules. Many were hidden by a list of known failures, and others needed faults at the start of a binding cap.
+With both corrected, a minute on a separate machine for each left six uncaught. Two of those had seemed caught, at a seed that also failed
+without the mutation, so the test now replays each seed on the unchanged code.
+
+| Mutation | Why it was missed or slow | First failing seed afterwards |
+|---|---|---|
+| A total is enforced by a jump past its start, or without all reports | The oracle ignored the store's status after every jump. | 138 |
+| A grant undoes an unacknowledged cut | Two places enforce that now, and the mutation removed one. | 241 |
+| The limit on a dead OCPP connection passes for the one in force | It needs five faults in order. | 23 |
+| A pending rating replaces a secured cap | The cut for the rating usually equals the step. | 1,332 |
+| The history omits what ended before the rule arrived | A vehicle must leave while the rule is on its way. | 326 |
+| A lease outlasts the stored hold; the store accepts a lower write number; a write with an unknown outcome is disregarded | Each needs a write fault, a rise and a takeover without that charger. All three had survived 8,000 schedules. | 24, 254, 1,846 |
+
+The last four rows have scripted sequences with random timing in `races.go`, which take a tenth of the schedules.
+
 ## Open counterexamples
 
 At `f1cabf6`, about 930,000 new schedules of `TestSchedules`, from seed 120000001, found nine. None overdrew a rating, and none is fixed.

@@ -56,7 +56,8 @@
 //     takeover if the charger needs over 11 s to answer. In stories, a restart of up to 10 s expires
 //     none either if it answers within 2 s.
 //
-// -mutations removes one clause of a safety rule at a time, and each must cause a violation.
+// -mutations removes one clause of a safety rule at a time, and each must cause a violation in a schedule
+// that the unchanged code passes. A clause that random faults rarely need gets a sequence of its own in races.go.
 //
 // # Not simulated
 //
