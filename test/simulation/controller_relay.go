@@ -57,7 +57,7 @@ func (c *controller) deliver(sent paths.Transmission[*relay]) {
 		c.logf(c, "sends %s to %v", formatFrame(frame), d)
 	}
 	if c.oracle.observeFrame(d, frame); frame.Grant != nil {
-		c.oracle.observeGrant(d, d.decodeGrant(frame.Grant))
+		c.oracle.observeGrant(c, d, d.decodeGrant(frame.Grant))
 	}
 	c.sendDownlink(r, &wire.RelayDownlink{Deliveries: []*wire.Delivery{{ConnectionId: connectionID, Lane: sent.Lane, Frame: frame}}})
 }

@@ -107,9 +107,10 @@ type observation struct {
 	// mustKeepCharging and mustKeepLease are set while a story leaves no reason for a stop or an expiry.
 	mustKeepCharging, mustKeepLease bool
 	states                          timeline[deviceState]
-	// limit is the one in force, and loweredClock the device's clock when that last fell.
-	loweredClock int64
-	limit        charger.Limit
+	// limit is the one in force, and loweredClock the device's clock when that last fell from loweredFromAmps.
+	loweredFromAmps int32
+	loweredClock    int64
+	limit           charger.Limit
 	// longestAnswerTime covers earlier boots, which the owner's estimate may still include.
 	longestAnswerTime time.Duration
 	// pauseCheckedAt is the latest time at which the device was not paused, or was for a reason.
@@ -139,16 +140,10 @@ func (o *oracle) recordViolation(property Property, format string, arguments ...
 	}
 }
 
-func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
+func (o *oracle) observeGrant(owner *controller, d *device, grant *chargerpb.Grant) {
 	o.statistics.GrantCount++
 	seen := &d.observation
-	// No Status that the owner has seen shows the expiry or the step which this grant may undo.
-	loweredClock := seen.loweredClock
-	// A step of an unacknowledged grant lowers the exposure too, and no Status can show that yet.
-	if steps := seen.latestGrant.GetSteps(); len(steps) > 0 && d.logic != nil && steps[0].Clock <= d.readClock() && slices.Contains(seen.grants, seen.latestGrant) {
-		loweredClock = max(loweredClock, steps[0].Clock)
-	}
-	isRenewal := grant.LimitAmps <= seen.latestGrant.GetLimitAmps() && grant.SeenClock < loweredClock
+	isRenewal := seen.isRenewal(grant)
 	if seen.latestGrant != grant {
 		seen.latestGrant, seen.latestGrantAt = grant, o.now
 	}
@@ -160,7 +155,7 @@ func (o *oracle) observeGrant(d *device, grant *chargerpb.Grant) {
 		previousAmps := seen.exposureAmps
 		seen.grants = append(seen.grants, grant)
 		if o.updateExposure(d); seen.exposureAmps > previousAmps && !isRenewal {
-			o.checkRaise(d, grant)
+			o.checkRaise(d, grant, owner.getKnownTime(d.slot.depotID))
 		}
 	}
 	if grant.Epoch < o.restoreRevision { // Its owner has not learnt of the restore.
@@ -198,7 +193,8 @@ func (o *oracle) observeLimit(d *device, limit charger.Limit) {
 	}
 	d.observation.ruleVersion = max(d.observation.ruleVersion, limit.RuleVersion)
 	if previous := d.observation.limit; limit.ActiveAmps < previous.ActiveAmps {
-		if d.observation.loweredClock = d.readClock(); previous.ExpiresAt != 0 && limit.ExpiresAt == 0 {
+		d.observation.loweredClock, d.observation.loweredFromAmps = d.readClock(), previous.ActiveAmps
+		if previous.ExpiresAt != 0 && limit.ExpiresAt == 0 {
 			o.checkExpiry(d)
 		}
 	}
@@ -268,13 +264,7 @@ func (o *oracle) updateExposure(d *device) {
 			return isSuperseded || g.BootId != d.stored.BootID || g.ExpiresAt <= clock
 		})
 		for _, grant := range seen.grants {
-			amps := max(grant.LimitAmps, grant.FallbackAmps)
-			for _, step := range grant.Steps {
-				if step.Clock <= clock {
-					amps = min(amps, step.MaxAmps)
-				}
-			}
-			seen.exposureAmps = max(seen.exposureAmps, amps)
+			seen.exposureAmps = max(seen.exposureAmps, getSteppedAmps(grant, clock))
 		}
 	}
 	if seen.exposureAmps == 0 || seen.placement == (placement{}) || o.site.differsOnlyInOmittedFuses(seen.placement, d.slot.placement) {

@@ -1,12 +1,46 @@
 package simulation
 
 import (
+	"time"
+
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
+// isRenewal reports whether grant is within what the device had as of the newest Status that its owner has
+// seen. A step or an expiry since that Status may be unknown to it.
+func (o *observation) isRenewal(grant *chargerpb.Grant) bool {
+	latest := o.latestGrant
+	wasInForce := grant.SeenClock < o.loweredClock && grant.LimitAmps <= o.loweredFromAmps
+	if latest.GetEpoch() != grant.Epoch { // The fence has voided a predecessor's grants that were not in force.
+		return wasInForce
+	}
+	wasLive := latest.BootId == grant.BootId && grant.SeenClock < latest.ExpiresAt
+	return wasInForce && grant.LimitAmps <= latest.LimitAmps || wasLive && grant.LimitAmps <= getSteppedAmps(latest, grant.SeenClock)
+}
+
+// getSteppedAmps returns what an unexpired grant allows when the device's clock shows clock.
+func getSteppedAmps(grant *chargerpb.Grant, clock int64) int32 {
+	amps := max(grant.LimitAmps, grant.FallbackAmps)
+	for _, step := range grant.Steps {
+		if step.Clock <= clock {
+			amps = min(amps, step.MaxAmps)
+		}
+	}
+	return amps
+}
+
+// getKnownTime returns the present, or the depot's latest confirmation if the controller's clock has been frozen since.
+func (c *controller) getKnownTime(depotID string) time.Duration {
+	if depot := c.findDepot(depotID); depot != nil && depot.isConfirmed && depot.confirmedAt < c.clock.startAt {
+		return depot.confirmedAt
+	}
+	return c.now
+}
+
 // checkRaise runs for a grant that has raised the true exposure of d. No rating or
 // cap that the grant's rule version includes may then be exceeded, enforced or not.
-func (o *oracle) checkRaise(d *device, grant *chargerpb.Grant) {
+// A reading counts as valid if it was so at knownAt.
+func (o *oracle) checkRaise(d *device, grant *chargerpb.Grant, knownAt time.Duration) {
 	var sums circuitAmps
 	for _, other := range o.listAllDevices() {
 		if other.logic != nil {
@@ -14,7 +48,7 @@ func (o *oracle) checkRaise(d *device, grant *chargerpb.Grant) {
 		}
 		sums.add(other.observation.placement, other.observation.exposureAmps)
 	}
-	wires, baseLoad := d.observation.placement, o.computeBaseLoad(func(m *circuitMeter) meterState { return m.getLowestSinceRevision(grant.RuleVersion, o.now) })
+	wires, baseLoad := d.observation.placement, o.computeBaseLoad(func(m *circuitMeter) meterState { return m.getLowestSinceRevision(grant.RuleVersion, knownAt) })
 	for _, c := range o.caps {
 		if !c.isActive || c.revision == 0 || grant.RuleVersion < c.revision || c.isScheduled() && o.store.hasClockJumped {
 			continue
