@@ -90,3 +90,8 @@ These are `ampgrant bench` at full size on an idle machine with 32 cores, altern
 The differences in `peak` are about as large as the noise, and the first attempt gained nothing that could be measured. Its median convergence rose
 from 5.7 to 6.0 ms, and the controllers' memory from 399 to 450 MiB. With `--meters`, the store also takes 2.09 cores instead of 1.79. Slack in
 the stored shares might win some of that back, but was not tried. No cut was undone in two runs of `storm`.
+
+## A grant that revises a cut
+
+A test on real processes sent a charger 12 A and then 14 A, while its earlier 32 A still counted and the circuit stood at 76 A against a cap of 70 A.
+That looked like a cut undone, and S5 was worded as if it were. It is not: the others held at most 44 A, so the cap already held when the charger saw its limit rise.

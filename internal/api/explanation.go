@@ -79,6 +79,8 @@ func describeConstraint(status *client.ChargerStatus) string {
 		return "no vehicle is asking for current"
 	case "draining":
 		return "it is being removed, moved or replaced"
+	case "uncontrolled":
+		return "it does not follow its limits, so it gets no increase"
 	case "unresponsive":
 		if status.Connected {
 			return "it does not answer, so it gets no increase"

@@ -185,7 +185,7 @@ type ChargerStatus struct {
 
 // Constraint is what keeps a charger's target from being higher.
 type Constraint struct {
-	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,worst_case,idle,unresponsive,draining,min_pause,increase_interval,usage"`
+	Kind    string `json:"kind" enum:"vehicle,charger,charger_rule,circuit,worst_case,idle,unresponsive,uncontrolled,draining,min_pause,increase_interval,usage"`
 	Amps    int32  `json:"amps"`
 	Circuit string `json:"circuit,omitempty"`
 	// RemainingMS is the time until a "min_pause" or an "increase_interval" ends.

@@ -104,7 +104,7 @@ func TestFaultsOfATrustedChargerAreReportedAndReleaseNothing(t *testing.T) {
 
 	c.patchCharger("ocpp", object{"profile_fault": "reject"})
 	c.plug("native")
-	c.waitForOutput("explain ocpp", `rejects profiles \(SetChargingProfile: Rejected\)`)
+	c.waitForOutput("explain ocpp", `rejects profiles \(SetChargingProfile: Rejected\).* because it does not follow its limits`)
 	c.waitForOutput("status north", `ocpp rejects profiles`)
 	c.waitForLimits(limits{"ocpp": 32, "native": 8})
 	c.patchCharger("ocpp", object{"profile_fault": "none"})

@@ -44,7 +44,7 @@ func (e *explainer) findConstraint(index int) *wire.Constraint {
 	switch {
 	case config.Draining:
 		return &wire.Constraint{Kind: "draining"}
-	case e.loads[index].condition == silent && !e.chargers[index].isResponsive:
+	case e.loads[index].condition == silent && !e.chargers[index].isResponsive && !e.chargers[index].isRefusing:
 		return &wire.Constraint{Kind: "unresponsive", Amps: int32(e.loads[index].exposureAmps)}
 	case e.loads[index].condition == silent && demand.MaxAmps > 0:
 		return &wire.Constraint{Kind: "uncontrolled", Amps: int32(e.loads[index].exposureAmps)}

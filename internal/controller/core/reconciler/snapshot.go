@@ -49,7 +49,7 @@ type chargerView struct {
 	description             delivery.Description
 	blockerReason           string
 
-	isConnected, isResponsive, isFenced, isSlow, lacksSteps, isWaitingForStore bool
+	isConnected, isResponsive, isRefusing, isFenced, isSlow, lacksSteps, isWaitingForStore bool
 }
 
 // Snapshot returns the state after the latest Step.
@@ -85,6 +85,7 @@ func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 			description:       r.describeCharger(index),
 			blockerReason:     r.getBlockerReason(now, index),
 			isResponsive:      progress.GetState() != delivery.Silent,
+			isRefusing:        progress.IsConnected && progress.IsRefusing,
 			isConnected:       progress.IsConnected,
 			isFenced:          progress.Authority.IsFenced(),
 			isSlow:            progress.IsSlow(),
