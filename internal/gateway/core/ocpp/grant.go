@@ -166,6 +166,8 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	if g.mayBePaused || !wasPaused && g.isPaused(now) {
 		g.pauseRoundTrip = now.Sub(sentAt)
 		s.judgeEndsAgain() // The charger may report an end before it replies.
+	} else if !wasPaused {
+		g.pauseRoundTrip = 0 // The next pause may come from the end of a lease.
 	}
 	g.mayBePaused = false
 	g.accepted = grant
