@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
@@ -14,11 +15,9 @@ const (
 	simulatorPortOffset = 50
 	maxPort             = 65535
 
-	// Reserved ranges lie below Linux's ephemeral ports (32768 and above), so
-	// that no outgoing connection takes the port of a node that is down.
 	firstRangePort = 12000
 	rangeSize      = 400
-	rangeCount     = 50
+	rangeCount     = (maxPort - firstRangePort) / rangeSize
 )
 
 // portAllocator hands out the ports of one cluster, counting from a base port.
@@ -33,13 +32,35 @@ type portAllocator struct {
 // process, returns until reservation is closed. The reservation is a listener on
 // the range's last port, so it also ends with its process.
 func ReservePorts() (basePort int, reservation io.Closer, err error) {
-	for _, index := range rand.Perm(rangeCount) {
-		basePort = firstRangePort + index*rangeSize
+	for _, basePort = range listBasePorts(readEphemeralPorts()) {
 		if reservation, err = net.Listen("tcp", formatAddress(basePort+rangeSize-1)); err == nil {
 			return basePort, reservation, nil
 		}
 	}
 	return 0, nil, fmt.Errorf("no range of loopback ports is free: %w", err)
+}
+
+// listBasePorts shuffles the ranges, and puts those with ephemeral ports last. An outgoing
+// connection may take such a port while its node is down, and the node then cannot start.
+func listBasePorts(firstEphemeralPort, lastEphemeralPort int) []int {
+	var preferred, ephemeral []int
+	for _, index := range rand.Perm(rangeCount) {
+		if basePort := firstRangePort + index*rangeSize; basePort+rangeSize <= firstEphemeralPort || basePort > lastEphemeralPort {
+			preferred = append(preferred, basePort)
+		} else {
+			ephemeral = append(ephemeral, basePort)
+		}
+	}
+	return append(preferred, ephemeral...)
+}
+
+// readEphemeralPorts returns Linux's setting, or elsewhere a range that covers the usual defaults.
+func readEphemeralPorts() (firstPort, lastPort int) {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &firstPort, &lastPort); err != nil {
+		return 32768, maxPort
+	}
+	return firstPort, lastPort
 }
 
 // newPortAllocator reserves a range if basePort is 0.
