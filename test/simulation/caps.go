@@ -60,7 +60,7 @@ func (o *oracle) updateCaps(revision uint64) {
 				promise:    promise{name: "the rating of " + depot.Id + "/" + circuit.Id, savedAmps: circuit.RatingAmps, enforcedAmps: circuit.RatingAmps},
 				depotIndex: depotIndex, circuitIndex: circuitIndex, depotID: ids.depot, circuitID: ids.circuits[circuitIndex], minEpoch: revision,
 			}
-			if previous != nil { // A fuse that the topology omitted may be overdrawn already.
+			if len(o.versions) > 1 { // A fuse that the topology omitted may be overdrawn already.
 				rating.enforcedAmps = unlimitedAmps
 			}
 			o.caps = append(o.caps, rating)
