@@ -68,12 +68,13 @@ With P8 checked in every schedule, about 20 of two million stopped a vehicle bec
 | A takeover in those 2.5 s took the rating for exceeded, and paused a vehicle beside a charger that was about to step down by itself. | The reading is `Outdated`: stale for grants and targets, ended for status and history. |
 | Firmware without steps loses its lease up to 2 s before the reading ends, and was granted its share only 1 s before. A slow one passed for fast by its answer to the fence. | It gets its share as early as before a scheduled cap, and rises above it only after a prompt acknowledgement. |
 | After a restore, the presumption that the caps hold was made before the readings were applied. One above the maximum then stopped all vehicles. | It is made afterwards. |
-| After a restore, an allocation without the last charger to answer paused a vehicle that the full one kept. | Its circuits are frozen until it has answered, as beside a silent charger. |
+| After a restore, an allocation without the last charger to answer paused a vehicle that the full one kept. | All circuits are frozen until it has answered, as beside a silent charger. Freezing only its own phases was not enough. |
 | A charger became slow, and so lost the readings, before its share was free. | It stays on them until then. |
 
 My first fix of the fourth gave that lead to a share of 0 A too. Such a charger was then not cut when one of two meters failed, and stopped (2 in 60,000
 schedules aimed at failing meters). For the third, letting only the planner count on the step was rejected on paper: the owner would renew the others
-under the live reading, and after a second takeover the silent charger might not step at all.
+under the live reading, and after a second takeover the silent charger might not step at all. Ending an outdated reading at an age of 12.5 s
+was wrong too, because each takeover starts the hold of the steps again.
 
 Two stops remain, because P1 needs them. If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
 And a safety cut just after a restore goes down to the fallback, since anything more could raise a share that nobody knows.

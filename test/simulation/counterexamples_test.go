@@ -9,6 +9,7 @@ import (
 // fixedSeeds once had a violation. Each occurs in fewer than one of 10,000 schedules, so the default run
 // would miss its return. They lose their meaning when the simulation's random draws change.
 var fixedSeeds = []uint64{
+	11445312, 11864420, 13330004, 13428120, 13542568, 20621182, 21229112, 32236573, 36806650,
 	11089409, 11327213, 11493256, 11916416, 770016060, 13842585, 13899332,
 	20648912, 21220991, 21429239, 22097372, 34603616,
 	11945611, 11194860, 11187906, 11636864, 11662997, 11677013, 11776106, 11779383,

@@ -124,8 +124,8 @@ func (r *Reading) getPeakAmps() [3]int32 {
 }
 
 // MarkInherited follows Add for the readings of an assignment. The store's clock is not known
-// yet, so their ages count from the latest of them.
-func (s *Readings) MarkInherited(now unit.Instant) {
+// yet, so their ages count from the latest of them. fitsCaps says whether the caps hold beside all of them.
+func (s *Readings) MarkInherited(now unit.Instant, fitsCaps bool) {
 	var latest unit.StoreTime
 	for _, r := range s.byCircuit {
 		latest = max(latest, unit.StoreTime(r.GetUnixMicros()))
@@ -134,10 +134,11 @@ func (s *Readings) MarkInherited(now unit.Instant) {
 		r := &s.byCircuit[circuit]
 		switch age := latest.Sub(unit.StoreTime(r.GetUnixMicros())); {
 		case r.Reading == nil:
-		case age > wire.ReadingDuration+renewalLead: // The predecessor has had time to store the sums without it.
-			r.State = Ended
 		case age > wire.ReadingDuration-renewalLead:
-			r.State = max(r.State, Outdated)
+			// An excess that this reading cannot explain needs cuts, which must not wait for the chargers' steps.
+			if r.State = max(r.State, Outdated); !fitsCaps || age > retention {
+				r.State = Ended
+			}
 		case age <= renewalLead && r.EndsAt < now.Add(takeoverGrace):
 			// A controller that has just returned from a partition dates even a fresh reading by its
 			// last confirmation before that. Such a reading gets the grace of one of unknown age.

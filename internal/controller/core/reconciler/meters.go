@@ -30,7 +30,7 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
 	if r.meters.hasNewReading && !r.clock.IsKnown() {
-		r.meters.readings.MarkInherited(now)
+		r.meters.readings.MarkInherited(now, r.fitsCapsBeside(r.meters.readings.SumBaseLoad(meter.Ended)))
 		r.applyBaseLoad(unit.DistantPast)
 		r.authority.InheritReadings()
 	}
@@ -39,6 +39,13 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 // isAdvanceDue goes by the store's clock, because no timer ends a reading while the owner's clock stands still.
 func (m *meters) isAdvanceDue(storeTime unit.StoreTime) bool {
 	return m.hasNewReading || m.nextStaleTime != 0 && storeTime >= m.nextStaleTime
+}
+
+func (r *Reconciler) fitsCapsBeside(baseLoad []unit.Amps) bool {
+	return !containsIndex(len(baseLoad), func(counter int) bool {
+		capAmps, _ := r.policy.GetCaps(int32(counter))
+		return r.ledger.GetBound(int32(counter)) > policy.SubtractBaseLoad(capAmps, baseLoad[counter])
+	})
 }
 
 // advanceReadings applies all readings since the last Step at once, and reports whether

@@ -75,9 +75,12 @@ func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, fro
 	a := r.authority
 	grantable = allowed
 	var frozenCounters []int32
+	// After a restore, an allocation without the chargers that have yet to answer may pause a vehicle that the full one keeps.
+	awaitsAnswers := a.IsUnconfirmed() && containsIndex(len(r.loads), func(index int) bool {
+		return r.loads[index].condition != silent && !a.GetCharger(index).IsFenced()
+	})
 	for index, l := range r.loads {
-		// After a restore, an allocation without the chargers that have yet to answer may pause a vehicle that the full one keeps.
-		if isAwaited := a.IsUnconfirmed() && !a.GetCharger(index).IsFenced(); l.condition != silent && !isAwaited {
+		if l.condition != silent && !awaitsAnswers {
 			continue
 		}
 		// A step that has passed is released only later, and never if it was inherited.
