@@ -37,17 +37,22 @@ func (a *Authority) RequestHeadroom(counter int32, neededAmps unit.Amps) unit.Am
 // ClampLimit returns the highest limit up to amps that may be granted now. grantedAmps
 // is the limit of this owner's latest grant that the charger has not discarded, if there is one.
 func (c *Charger) ClampLimit(amps, grantedAmps unit.Amps) unit.Amps {
-	a, keptAmps := c.authority, c.account.GetStandingLimit()
+	keptAmps := c.account.GetStandingLimit()
 	// Firmware may apply a grant that it should discard, so no safety cap relies on a discard.
 	if latestAmps := c.account.GetLatestLimit(); latestAmps < grantedAmps && c.ExceedsSafetyCap() {
 		grantedAmps = latestAmps
 	}
 	// That grant may be in force although it is not acknowledged, and a higher one would undo its cut.
-	isExceeded := func(counter int32) bool { return a.ledger.GetReserved(counter) > a.policy.Caps[counter] }
-	if amps > grantedAmps && c.sequence > 0 && slices.ContainsFunc(c.config.Counters, isExceeded) {
+	if amps > grantedAmps && c.sequence > 0 && c.isAboveCap() {
 		keptAmps = min(keptAmps, grantedAmps)
 	}
 	return c.ClampIncrease(min(amps, c.GetCeiling()), keptAmps)
+}
+
+// isAboveCap reports whether more is reserved on one of the charger's circuits than its cap allows.
+func (c *Charger) isAboveCap() bool {
+	a := c.authority
+	return slices.ContainsFunc(c.config.Counters, func(counter int32) bool { return a.ledger.GetReserved(counter) > a.policy.Caps[counter] })
 }
 
 // ClampIncrease returns the highest limit up to amps for a charger that may have as little as

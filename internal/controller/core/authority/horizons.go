@@ -170,6 +170,13 @@ func (c *Charger) needsPassedStep(now unit.Instant, step ledger.Step) bool {
 	})
 }
 
+// HasDelayedStop reports whether a jump of the store's clock has passed a step ceiling that stops the vehicle and that
+// needsPassedStep keeps. If the stop were held back, the cap would wait until the lease expires for lack of renewals.
+func (c *Charger) HasDelayedStop() bool {
+	passed := ledger.Breakpoint{Nominal: c.authority.clock.GetPassedTime()}
+	return c.account.GetStepDelay() > 0 && c.isAboveCap() && c.RoundToMinimum(c.written.ceiling.GetAmpsAt(passed, unit.DistantPast)) == 0
+}
+
 // GetTargetAt returns the charger's target from a breakpoint on.
 func (c *Charger) GetTargetAt(at ledger.Breakpoint) unit.Amps {
 	amps := c.goal.TargetAmps

@@ -309,8 +309,7 @@ func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profil
 	if limitAmps == 0 && (p.state == Silent || p.state != Awaiting && a.GetGoal().TargetAmps < a.GetAccount().GetExposure()) {
 		return false
 	}
-	// After a jump of the store's clock, the step that would make this cut comes late, and its ceiling stays until then.
-	if a.GetAccount().GetStepDelay() > 0 && a.IsUnderPendingCap() && limitAmps < a.GetAccount().GetExposure() {
+	if a.HasDelayedStop() {
 		return false
 	}
 	// A charger discards a grant whose lease was cut short for lack of steps, or that requires it to be idle.
