@@ -125,7 +125,9 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 	}
 	steps := candidates[:0]
 	for _, step := range candidates {
-		amps, h := c.account.GetExposureAt(step.From), c.findHorizon(step.From)
+		// After a slow confirmation, a lease may seem to end only after the start again. Raising the
+		// written step for that would withdraw the later caps that it secures.
+		amps, h := c.account.GetExposureUnder(written, step.From), c.findHorizon(step.From)
 		switch {
 		// A charger's rules follow it to its new id or depot, while its grants still come from here. It must keep their steps.
 		case c.config.Draining && step.From.Nominal > a.clock.GetLatestStoreTime(now):

@@ -83,6 +83,13 @@ func (a *Account) GetExposureAt(at Breakpoint) unit.Amps {
 	return a.computeExposure(at, a.clock.GetEarliest(at.Nominal), false)
 }
 
+// GetExposureUnder is GetExposureAt, bounded also by the steps of a ceiling that the reservations have fitted.
+func (a *Account) GetExposureUnder(ceiling *Profile, at Breakpoint) unit.Amps {
+	bounded := *a
+	bounded.ceiling = *ceiling
+	return min(a.GetExposureAt(at), bounded.GetExposureAt(at))
+}
+
 // GetExposureAfter returns the exposure less the steps that have passed, and less all that is released by instant.
 func (a *Account) GetExposureAfter(instant unit.Instant) unit.Amps {
 	return a.computeExposure(Breakpoint{Nominal: a.clock.GetSteadyTime()}, max(instant, a.clock.GetConfirmedAt()), true)
