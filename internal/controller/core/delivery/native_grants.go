@@ -59,7 +59,8 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.serveFence(now)
 		return
 	}
-	hasAnchor := n.isLive(now, n.getHeldAnchor()) || n.mayExtendLease(now, limitAmps)
+	held := n.getHeldAnchor()
+	hasAnchor := n.isLive(now, held) && (n.state != Silent || a.AllowsLease(limitAmps, n.getHoldEnd(held))) || n.mayExtendLease(now, limitAmps)
 	if !hasAnchor {
 		// The charger would discard a repetition, and so could never answer. It is offered
 		// what it holds without a lease.

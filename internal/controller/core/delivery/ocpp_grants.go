@@ -69,7 +69,8 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	if o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) {
+	// awaitsHeadroom has already decided on an allowed limit of 0 A, with a timeout.
+	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) {
 		return
 	}
 	lane := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now))
@@ -96,7 +97,9 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 func (o *ocpp) awaitsHeadroom(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, timeout := o.Authority, o.depot.Config.AcknowledgementTimeout
 	wouldStop := allowedAmps == 0 && o.GrantedAmps > 0
-	if wouldStop && a.GetGoal().TargetAmps >= a.GetAccount().GetExposure() && !a.ExceedsSafetyCap() && now.Sub(o.unacceptedSince) <= getLeaseDuration(o.getConfig()) {
+	// The wait ends with the charger's lease, because only an accepted grant may free the headroom.
+	waitStart := min(o.unacceptedSince, max(o.connectedAt, o.lease.issuedAt))
+	if wouldStop && a.GetGoal().TargetAmps >= a.GetAccount().GetExposure() && !a.ExceedsSafetyCap() && now.Sub(waitStart) <= getLeaseDuration(o.getConfig()) {
 		return true
 	}
 	if a.IsUnderPendingCap() {

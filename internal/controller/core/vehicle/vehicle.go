@@ -26,7 +26,7 @@ type Vehicle struct {
 	// isStopGranted is set from a grant of 0 A until all grants are answered.
 	isStopGranted bool
 	// isWithdrawing is set until an idle charger has answered a grant of 0 A. A vehicle that
-	// arrives meanwhile has not really started, so its stop begins no pause.
+	// arrives meanwhile has not really started, so neither a pause nor an increase interval delays it.
 	isWithdrawing bool
 	usage         usageWindow
 	overdraw      overdrawDetector
@@ -56,6 +56,9 @@ func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand a
 	// A charger that takes longer than the pause to apply a limit reports its stop after the restart was granted.
 	if v.isOn && isPlugged && limitAmps == 0 && (!v.isStopGranted || v.GrantedAmps == 0) {
 		v.PausedUntil = now.Add(config.MinPause)
+	}
+	if v.isWithdrawing && isPlugged {
+		v.PacedUntil = unit.DistantPast
 	}
 	v.isStopGranted = v.isStopGranted && isAwaiting
 	v.isWithdrawing = v.isWithdrawing && isAwaiting
