@@ -62,13 +62,36 @@ func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && !slices.Contains(d.observation.grants, grant)
 	// After an outage or a restore its owner may not know its limit, and above a cap only 0 A is then sure to be no increase (O5).
 	isLimitUnknown := d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable) || len(o.restoreTimes) > 0 && grant.Sequence == 1
-	isOnlySafeLimit := isLimitUnknown && o.wasPendingSince(&o.pendingAt, d.slot.placement, d.findOldestInput(o.now))
+	isOnlySafeLimit := isNewStop && isLimitUnknown && (o.wasPendingSince(&o.pendingAt, d.slot.placement, d.findOldestInput(o.now)) || o.lacksHeadroom(d))
 	// Its lease may also have ended meanwhile, and begun a minimum pause.
 	outageStart := d.findOldestInput(o.now) + o.getMaxInputAge()
 	mayContinuePause := d.slot.minPause > 0 && state.fallbackAmps == 0 && o.now-outageStart >= shortestRemainingLease
 	if isNewStop && !isOnlySafeLimit && !mayContinuePause && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
+}
+
+// lacksHeadroom reports whether d's minimum does not fit if each neighbour whose limit no owner knows counts at its stored ceiling (S5).
+func (o *oracle) lacksHeadroom(d *device) bool {
+	p := pauseInputs{oracle: o, paused: d, start: d.findOldestInput(o.now)}
+	reserved := *o.computeHighestBaseLoad(p.start)
+	for _, other := range o.listAllDevices() {
+		seen := &other.observation
+		amps := seen.exposureAmps
+		isUnknown := seen.hadState(p.start, func(s *deviceState) bool { return !s.isReachable || s.uncontrolledAmps > 0 || s.isDraining })
+		if other == d {
+			amps = getLowerAmps(d.demand)
+		} else if isUnknown || other.logic == nil && len(seen.listTakeovers(p.start-2*maxLease)) > 0 {
+			amps = max(amps, other.slot.record.GetLimitCeilingAmps())
+		}
+		reserved.add(other.slot.placement, amps)
+	}
+	for installed, activeRules := range p.listRuleChoices {
+		if allowed := o.site.computeLimits(installed, activeRules, &reserved); allowed.headroom.getLowest(d.slot.placement) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // observeStopOnArrival reports whether the vehicle may have arrived while its standby current was being
@@ -256,6 +279,9 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 	countsCeilings := mayBeFixed && p.mayCountCeilings(d, start)
 	// A successor can make a cap hold from its start only by the stored step ceilings (S14).
 	countsStepCeilings := mayBeFixed && len(d.observation.listTakeovers(start)) > 0 && p.isNearStart()
+	// Beside an unreachable device, a waiting vehicle need not displace a running one.
+	keepsMinimum := p.isWaiting && d != p.paused &&
+		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool { return other.isActive() && !other.isReachable() })
 	addChoice := func(l load) { choices = appendDistinct(choices, l) }
 	states := d.observation.states.listSince(start)
 	for index, entry := range states {
@@ -275,6 +301,9 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		}
 		if d != p.paused && (!state.isActive || d.slot.minPause > 0 && (state.limitAmps == 0 || mayBeFixed)) {
 			addChoice(load{})
+		}
+		if keepsMinimum && !state.isIdle() && !state.isPaused() {
+			addFixed(getLowerAmps(state.demand))
 		}
 		if state.uncontrolledAmps > 0 {
 			addFixed(state.uncontrolledAmps)
