@@ -82,7 +82,7 @@ func (w *world) checkConvergence(timeout, holdDuration time.Duration) {
 		w.runUntil(w.now + pollPeriod)
 		if w.resetOverdrawingChargers(); w.isNearBoundary(w.getStepLead()) {
 			w.runUntil(w.boundaryAt)
-			start, convergedAt = w.now, w.now
+			start, convergedAt, w.isSteady = w.now, w.now, false
 			continue
 		}
 		mismatch := w.findMismatch()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -66,7 +67,9 @@ func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	// Its lease may also have ended meanwhile, and begun a minimum pause.
 	outageStart := d.findOldestInput(o.now) + o.getMaxInputAge()
 	mayContinuePause := d.slot.minPause > 0 && state.fallbackAmps == 0 && o.now-outageStart >= shortestRemainingLease
-	if isNewStop && !isOnlySafeLimit && !mayContinuePause && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
+	// A stop that it has refused may be in force all the same, and its increase interval then delays the restart.
+	isRepeatedStop := d.observation.hadState(d.findOldestInput(o.now), (*deviceState).hasUnansweredStop) && state.grantedAmps == 0
+	if isNewStop && !isRepeatedStop && !isOnlySafeLimit && !mayContinuePause && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
 }
@@ -113,6 +116,9 @@ func (o *oracle) checkPause(d *device) {
 	timeout := 2*charger.StatusPeriod + slowAnswerCount*(o.longestResponse+o.maxRoundTrip)
 	if !seen.isStoppedOnArrival {
 		timeout += d.slot.minPause
+	}
+	if d.logic == nil {
+		timeout += topology.DefaultOCPPMinIncreaseIntervalSeconds * time.Second
 	}
 	if o.now-seen.pauseCheckedAt < timeout {
 		return
