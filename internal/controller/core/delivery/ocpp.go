@@ -39,6 +39,8 @@ type ocpp struct {
 	acceptedUntil unit.Instant
 	// unacceptedSince is when the oldest grant since then was issued, or unit.DistantFuture.
 	unacceptedSince unit.Instant
+	// stopHeldUntil is when holdsBackStop gives up, or unit.DistantFuture.
+	stopHeldUntil unit.Instant
 	// unansweredCount counts the connections in a row that have ended without an answer to any grant.
 	unansweredCount int
 
@@ -57,6 +59,7 @@ type ocpp struct {
 
 func newOCPP(progress Progress, now unit.Instant) *ocpp {
 	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
+	o.stopHeldUntil = unit.DistantFuture
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{

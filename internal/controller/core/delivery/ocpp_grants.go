@@ -65,11 +65,10 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	allowedAmps := o.clampLimit(now, limitAmps)
-	if allowedAmps < limitAmps && o.awaitsHeadroom(now, allowedAmps) || o.awaitsFallbackCeiling(now) {
+	if o.holdsBackStop(now, allowedAmps) || allowedAmps < limitAmps && o.awaitsHeadroom(now) || o.awaitsFallbackCeiling(now) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	// awaitsHeadroom has already decided on an allowed limit of 0 A, with a timeout.
 	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) {
 		return
 	}
@@ -92,43 +91,40 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	}
 }
 
+// holdsBackStop reports whether a running vehicle keeps its profile although only 0 A may be granted now.
+// Its target then waits for headroom or a write (P8). The wait ends after one lease, because two chargers may
+// each wait for the current that only the other's accepted grant frees.
+func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
+	a, targetAmps := o.Authority, o.Authority.GetGoal().TargetAmps
+	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 || a.ExceedsSafetyCap() {
+		o.stopHeldUntil = unit.DistantFuture
+		return false
+	}
+	// A pending cap needs the cut, and a charger without a setup counts at its maximum until it accepts a grant.
+	if targetAmps < a.GetAccount().GetExposure() && (a.IsUnderPendingCap() || !a.IsConfigured() && !a.IsUnconfirmed()) {
+		return false
+	}
+	o.needsGrant, o.stopHeldUntil = true, min(o.stopHeldUntil, now.Add(getLeaseDuration(o.getConfig())))
+	// Until a restore is confirmed, a limit that the charger is not known to have cannot be renewed (S15).
+	return now < o.stopHeldUntil || a.IsUnconfirmed()
+}
+
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut
-// until the other chargers' answers have freed their ceilings. A pending cap never waits for a cut that it needs.
-func (o *ocpp) awaitsHeadroom(now unit.Instant, allowedAmps unit.Amps) bool {
+// until the other chargers' answers have freed their ceilings. A pending cap never waits for a cut.
+func (o *ocpp) awaitsHeadroom(now unit.Instant) bool {
 	a, timeout := o.Authority, o.depot.Config.AcknowledgementTimeout
-	wouldStop := allowedAmps == 0 && o.GrantedAmps > 0
-	// The wait ends with the charger's lease, because only an accepted grant may free the headroom.
-	waitStart := min(o.unacceptedSince, max(o.connectedAt, o.lease.issuedAt))
-	if wouldStop && a.GetGoal().TargetAmps >= a.GetAccount().GetExposure() && !a.ExceedsSafetyCap() && now.Sub(waitStart) <= getLeaseDuration(o.getConfig()) {
-		return true
-	}
-	if a.IsUnderPendingCap() {
-		return false
-	}
-	// Until a restore is confirmed, a limit that the charger is not known to have cannot be renewed (S15). It keeps its lease instead.
-	if wouldStop && a.IsUnconfirmed() && !a.ExceedsSafetyCap() {
-		return true
-	}
-	if o.frame != nil {
-		return false
-	}
 	if o.accepted == nil && a.IsConfigured() {
 		// The gateway has changed too, so the others may still be reconnecting.
 		timeout += reconnectSpread
 	}
-	if wouldStop && a.IsConfigured() {
-		// The grant would stop the vehicle, so it also waits for slow and settling neighbours (P8).
-		timeout += maxAnswerTime
-	}
-	return now.Sub(o.connectedAt) < timeout
+	return o.frame == nil && now.Sub(o.connectedAt) < timeout && !a.IsUnderPendingCap()
 }
 
-// awaitsFallbackCeiling holds back the first grant after a charger's clock is lost or no longer trusted. Its limit
-// is also its fallback, so it would be a needless cut until the store has that ceiling. A stop waits for as long as that takes (P8).
+// awaitsFallbackCeiling holds back a leased charger's first grant without a clock. Its limit
+// is also its fallback, so it would be a needless cut until the store has that ceiling.
 func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 	a := o.Authority
-	isWaiting := a.GetCeiling() < min(a.GetGoal().TargetAmps, o.GrantedAmps) &&
-		(now < o.clockMissingAt.Add(maxCeilingDelay) || a.RoundToMinimum(a.GetCeiling()) == 0 && !a.ExceedsSafetyCap())
+	isWaiting := now < o.clockMissingAt.Add(maxCeilingDelay) && a.GetCeiling() < min(a.GetGoal().TargetAmps, o.GrantedAmps)
 	o.needsGrant = o.needsGrant || isWaiting
 	return isWaiting
 }
