@@ -150,6 +150,10 @@ func (p *Progress) IsAwaiting() bool {
 // A safety cap makes a charger Silent after one late answer, and one whose grants expire before
 // it can apply them stays Silent although it answers each.
 func (p *Progress) IsUnreachable(now unit.Instant) bool {
+	// After a takeover, or an edit that replaces the charger, its gateway needs time to attach it.
+	if p.route == (Route{}) {
+		return now.Sub(p.heardAt) >= 2*p.depot.Config.AcknowledgementTimeout
+	}
 	if !p.IsConnected || p.GetState() != Silent || !p.IsAwaiting() {
 		return !p.IsConnected
 	}

@@ -100,7 +100,7 @@ func (r *Reconciler) getBlockerReason(now unit.Instant, index int) string {
 		return "uncontrolled"
 	case c.progress.IsUnreachable(now):
 		return "unreachable"
-	case c.progress.IsUncontrolled || c.condition == silent && !c.progress.IsAwaiting():
+	case c.progress.IsUncontrolled || c.condition == silent && c.progress.IsConnected && !c.progress.IsAwaiting():
 		return "uncontrolled"
 	case r.layout.Chargers[index].Settle > 0 && r.ledger.GetAccount(index).GetStandingLimit() <= r.targets[index]:
 		return "settling"
