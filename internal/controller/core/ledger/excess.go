@@ -51,9 +51,8 @@ type Constraint struct {
 	Counter int32
 	From    Breakpoint
 	Amps    unit.Amps
-	// IsForHistory counts no more after the readings than the chargers may draw now. A stored share that
-	// was never granted keeps a cap from being enforced, because a successor may grant it, but exceeds nothing.
-	IsForHistory bool
+	// LaterBound, unless it is nil, is the most that the chargers count for at a later breakpoint.
+	LaterBound *unit.Amps
 }
 
 // Excess says how far a constraint is exceeded. It is the zero value if it holds.
@@ -89,8 +88,11 @@ func (v *View) ComputeExcess(c Constraint) Excess {
 		lacksShares = lacksShares || !a.isShareStored && a.ceiling.LimitAmps > a.ceiling.FallbackAmps
 	}
 	// Until the shares of a depot's first reading are stored, the limit ceilings stand in for them.
-	if c.From == ReadingsEnd && (lacksShares || c.IsForHistory) {
-		later.chargerAmps, later.isEstimate = min(later.chargerAmps, present.chargerAmps), lacksShares || present.isEstimate
+	if c.From == ReadingsEnd && lacksShares {
+		later.chargerAmps, later.isEstimate = min(later.chargerAmps, present.chargerAmps), true
+	}
+	if c.LaterBound != nil {
+		later.chargerAmps, later.isEstimate = min(later.chargerAmps, *c.LaterBound), later.isEstimate || present.isEstimate
 	}
 	return later.subtractCap(c.Amps)
 }
@@ -108,6 +110,17 @@ func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
 		}
 	}
 	return highest
+}
+
+// GetPeakBound returns the highest GetBound from since on.
+func (v *View) GetPeakBound(counter int32, since unit.Instant) unit.Amps {
+	amps := v.GetBound(counter)
+	for _, p := range v.counters[counter].peaks {
+		if p.until >= since {
+			amps = max(amps, p.chargerAmps)
+		}
+	}
+	return amps
 }
 
 func (v *View) getLoad(counter int32) load {

@@ -26,7 +26,8 @@ type period struct {
 	from unit.StoreTime
 	// since, unless it is unit.DistantFuture, extends now into the recent past.
 	since unit.Instant
-	// isForHistory is as in a ledger.Constraint.
+	// isForHistory counts no more after the readings than the chargers could draw. A stored share that was
+	// never granted keeps a cap from being enforced, because a successor may grant it, but exceeds nothing.
 	isForHistory bool
 }
 
@@ -39,13 +40,19 @@ func newHistoryPeriod(since unit.Instant) period {
 // measureCap returns the excess over one cap. On a metered circuit a cap must hold both beside
 // the reading and after its end, because a charger that is cut off cannot be told of that.
 func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledger.Excess {
-	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps, IsForHistory: p.isForHistory}
+	constraint := ledger.Constraint{Counter: counter, From: ledger.Breakpoint{Nominal: p.from}, Amps: capAmps}
 	excess := v.ledger.ComputePeakExcess(constraint, p.since)
 	baseLoadAmps := v.ledger.GetBaseLoad(counter)
 	// While the reading is valid, the excess beside it is the one that is really possible.
 	isStale := baseLoadAmps < v.policy.BaseLoad.Get(counter)
 	if isStale || excess.ChargerAmps == 0 && baseLoadAmps < v.policy.WorstBaseLoad.Get(counter) {
 		constraint.From.IsAfterReadings = true
+		switch {
+		case p.isForHistory && isStale: // The reading may have ended before a recent cut.
+			constraint.LaterBound = new(v.ledger.GetPeakBound(counter, p.since))
+		case p.isForHistory:
+			constraint.LaterBound = new(v.ledger.GetBound(counter))
+		}
 		if later := v.ledger.ComputeExcess(constraint); later.Amps > excess.Amps && (isStale || later.ChargerAmps > 0) {
 			later.ChargerAmps = max(later.ChargerAmps, excess.ChargerAmps)
 			return later
