@@ -36,11 +36,14 @@ func (o *oracle) mayLackEvidence(c *capacity) bool {
 	if c.slot != nil {
 		depotIndex = c.slot.placement.depotIndex
 	}
+	var takeovers []time.Duration
+	for _, d := range o.devices {
+		if d.slot.placement.depotIndex == depotIndex {
+			takeovers = append(takeovers, d.observation.listTakeovers(0)...)
+		}
+	}
 	hasTakeover := func(start, end time.Duration) bool {
-		return slices.ContainsFunc(o.devices, func(d *device) bool {
-			takeovers := d.observation.listTakeovers(start)
-			return d.slot.placement.depotIndex == depotIndex && len(takeovers) > 0 && takeovers[0] < end
-		})
+		return slices.ContainsFunc(takeovers, func(at time.Duration) bool { return at > start && at < end })
 	}
 	// Beside a live meter, the cuts for a stopped one come before the end of its reading, and the grants then outlast that end.
 	var savedTimes []time.Duration
@@ -50,7 +53,14 @@ func (o *oracle) mayLackEvidence(c *capacity) bool {
 		}
 	}
 	return hasTakeover(c.enforcedAt, c.enforcedAt+maxStoreDelay) || slices.ContainsFunc(savedTimes, func(savedAt time.Duration) bool {
-		return slices.Max(savedTimes) > savedAt+minStaleAge && hasTakeover(savedAt+minStaleAge, savedAt+maxReadingAge)
+		// An owner that inherits a valid reading counts the limits on it for a whole reading's duration.
+		heldUntil := savedAt + maxReadingAge
+		for _, at := range takeovers {
+			if at < savedAt+maxReadingAge {
+				heldUntil = max(heldUntil, at+maxReadingAge)
+			}
+		}
+		return slices.Max(savedTimes) > savedAt+minStaleAge && hasTakeover(savedAt+minStaleAge, heldUntil+maxStoreDelay)
 	})
 }
 
