@@ -76,6 +76,15 @@ confirmations now end readings by the store's clock. And the history counted sha
 excess a gap was tried first, and also hid real excesses, because stored shares lag behind every cut. The history now counts no more than the chargers may draw at present.
 A scheduled rule that was replaced 34 ms after its start, before the store had activated it, read `enforced`. Such a window is now a gap.
 
+## Status
+
+`unreachable` first meant the delivery state `Silent`, which a safety cap reaches after one late answer. It now needs a second without a reply. Removing the
+simulation's exemption for edits then showed that a replaced charger was unreachable until its gateway had attached it.
+
+About twice in a million schedules a successor reported an enforced cap as `blocked`, because the takeover preceded the write of the lower ceilings. That stays.
+Reporting `enforced` only after that write would add a write to every cut. Beside a stopped and a live meter the time is up to 22 s, and closing it
+would need a stored record of the reading on which the limits rest.
+
 ## Shortfalls
 
 Deltas for each charger would cost the store thousands of lookups a second. Owners instead send the epoch's

@@ -71,7 +71,11 @@ func BuildTimeline(filter *wire.CapHistoryFilter, records [][]byte, now int64) (
 	// Starts are rounded down and ends up, so records may overlap. The higher one then counts.
 	for _, excesses := range b.excesses {
 		slices.SortStableFunc(excesses, func(a, b *wire.CapExcess) int {
-			return cmp.Or(cmp.Compare(a.ExcessAmps, b.ExcessAmps), cmp.Compare(a.Total.GetExcess(), b.Total.GetExcess()))
+			if a.Total == nil || b.Total == nil {
+				return cmp.Compare(a.ExcessAmps, b.ExcessAmps)
+			}
+			// The versions of a total may have different units. Each one's records end exactly with it, so the earlier counts.
+			return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Total.Excess, b.Total.Excess))
 		})
 	}
 	for _, depotID := range slices.Sorted(maps.Keys(b.spans)) {
