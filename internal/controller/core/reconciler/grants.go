@@ -2,6 +2,7 @@ package reconciler
 
 import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -84,7 +85,10 @@ func (r *Reconciler) serveCharger(now unit.Instant, index int, headroomAmps unit
 func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	progress, targetAmps := r.chargers[index].progress, r.targets[index]
 	limitAmps := progress.Authority.ClampLimit(min(targetAmps, r.ledger.GetAccount(index).GetExposure()+headroomAmps), progress.GrantedAmps)
-	if limitAmps == targetAmps {
+	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
+	// An increase is partial too if the worst-case share, which bounds the grant, is still rising to the target.
+	awaitsShare := isPaced && progress.Authority.GetWorstCaseShare() < targetAmps && progress.Authority.GetTargetAt(ledger.ReadingsEnd) == targetAmps
+	if limitAmps == targetAmps && !awaitsShare {
 		return limitAmps
 	}
 	// While a grant is in flight a partial increase waits, or each acknowledged 1 A cut would
@@ -92,7 +96,6 @@ func (r *Reconciler) chooseLimit(index int, headroomAmps unit.Amps) unit.Amps {
 	// that would use up the charger's increase for a whole interval. A vehicle whose minimum
 	// has risen above the latest grant cannot wait at that limit.
 	currentAmps := progress.Authority.RoundToMinimum(min(progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit()))
-	isPaced := r.layout.Chargers[index].MinIncreaseInterval > 0
 	if currentAmps > 0 && (progress.IsAwaiting() || targetAmps > progress.Authority.GetCeiling() || isPaced) {
 		limitAmps = min(limitAmps, currentAmps)
 	}
