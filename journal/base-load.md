@@ -70,6 +70,8 @@ With P8 checked in every schedule, about 20 of two million stopped a vehicle bec
 | After a restore, the presumption that the caps hold was made before the readings were applied. One above the maximum then stopped all vehicles. | It is made afterwards. |
 | After a restore, an allocation without the last charger to answer paused a vehicle that the full one kept. | All circuits are frozen until it has answered, as beside a silent charger. Freezing only its own phases was not enough. |
 | A charger became slow, and so lost the readings, before its share was free. | It stays on them until then. |
+| A silent charger without a share was sent 0 A as soon as a reading was stale, and received that when its link returned. | It keeps its minimum until it stops by itself. |
+| After a restore, a circuit above its cap could not use new readings, so nobody was cut and all fell to their old shares. | That holds only while a meter has not reported again. |
 
 My first fix of the fourth gave that lead to a share of 0 A too. Such a charger was then not cut when one of two meters failed, and stopped (2 in 60,000
 schedules aimed at failing meters). For the third, letting only the planner count on the step was rejected on paper: the owner would renew the others
@@ -78,6 +80,10 @@ was wrong too, because each takeover starts the hold of the steps again.
 
 Two stops remain, because P1 needs them. If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
 And a safety cut just after a restore goes down to the fallback, since anything more could raise a share that nobody knows.
+
+Two kinds are open, each about once in 600,000 schedules. Both need a dead meter, and an owner that cannot tell when the inherited grants end:
+after a restore (seed 546504691), or as a new controller that cannot date the reading (seed 1626309329). It leaves all those grants in place,
+and so a vehicle stops whose share a neighbour still holds.
 
 ## Cost at peak
 

@@ -16,6 +16,8 @@ type readingState struct {
 	// a reading, and otherwise has what the chargers may hold from then on, by counter.
 	staleEnd  unit.Instant
 	staleSums []unit.Amps
+	// lacksReading is as in meter.Progress.
+	lacksReading bool
 }
 
 // shareState says what is known of the part of a charger's limit that outlasts the readings.
@@ -36,8 +38,8 @@ func hasShare(ceiling *ledger.Profile) bool {
 
 // SetReadingsEnd records that the policy's base load is valid until end. staleEnd is the
 // end of a reading that only the ledger still counts, or unit.DistantFuture.
-func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant) {
-	if a.readings = (readingState{end: end, staleEnd: staleEnd}); staleEnd >= end {
+func (a *Authority) SetReadingsEnd(end, staleEnd unit.Instant, lacksReading bool) {
+	if a.readings = (readingState{end: end, staleEnd: staleEnd, lacksReading: lacksReading}); staleEnd >= end {
 		return
 	}
 	a.readings.staleSums = make([]unit.Amps, a.layout.GetCounterCount())
@@ -81,14 +83,16 @@ func (a *Authority) GetStaleSum(counter int32) unit.Amps {
 func (c *Charger) GetReadingsEnd() unit.Instant {
 	a, s := c.authority, &c.authority.readings
 	end, own := s.end, a.layout.GetChargerCounter(c.index)
-	if s.staleSums == nil && c.share != shareUnknown {
+	// Once every meter has reported again, no limit needs a reading that a restore has lost.
+	mayUseLostReading := c.share == shareUnknown && s.lacksReading
+	if s.staleSums == nil && !mayUseLostReading {
 		return end
 	}
 	for _, counter := range c.config.Counters {
 		switch capAmps := a.policy.Caps[counter]; {
 		case a.ledger.GetBound(counter) <= capAmps:
-		case c.share == shareUnknown:
-			return unit.DistantPast // Its limit may rest on a reading that a restore has lost.
+		case mayUseLostReading:
+			return unit.DistantPast
 		case s.staleSums[counter] > capAmps || s.staleSums[own] < c.account.GetExposure():
 			end = s.staleEnd
 		}

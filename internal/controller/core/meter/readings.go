@@ -204,6 +204,8 @@ type Progress struct {
 	StaleEnd, StaleHoldEnd unit.Instant
 	// NextStaleTime is when the first of the valid readings is stale by the store's clock, or 0 without any.
 	NextStaleTime unit.StoreTime
+	// LacksReading is set if a circuit with a base load has no valid reading.
+	LacksReading bool
 	// HasChanged is set if a reading has changed its state, and HasExpired if the store may delete one.
 	HasChanged, HasExpired bool
 	// NeedsConfirmation is set if a confirmation of the epoch would move End to a later reading.
@@ -251,6 +253,10 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		if r.State != Valid && !r.GetIsStale() && r.EndsAt > unit.DistantPast/2 && clock.GetConfirmedAt() < staleAt && now >= staleAt {
 			unconfirmedEnd = min(unconfirmedEnd, end)
 		}
+	}
+	for circuit := range s.layout.Circuits {
+		r := &s.byCircuit[circuit]
+		p.LacksReading = p.LacksReading || s.layout.Circuits[circuit].MaxBaseLoadAmps > 0 && (r.Reading == nil || r.State != Valid)
 	}
 	if p.End == unit.DistantFuture {
 		p.End = unit.DistantPast

@@ -68,7 +68,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	}
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
 	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
-	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd)
+	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading)
 	if m.readings.IsEmpty() == (m.horizon == nil) {
 		return false
 	}

@@ -66,6 +66,21 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads, p.targets) || r.dependsOnExposure
 	r.dependsOnExposure = p.lowerPromptShares(limits, r.loads) || r.dependsOnExposure
 	r.isFrozen = frozen != nil || r.isFrozen
+	r.keepSilentVehicles(p, limits)
+}
+
+// keepSilentVehicles leaves a silent charger its minimum until it stops by itself with a stale reading.
+// The others' targets count on that stop, but the charger may answer before it and then needs none.
+func (r *Reconciler) keepSilentVehicles(p *planner, limits *policy.Limits) {
+	for index, l := range r.loads {
+		if l.condition != silent || !l.isRunning || r.authority.GetCharger(index).IsUnderPendingCap() {
+			continue
+		}
+		presentAmps := min(r.ledger.GetAccount(index).GetSteppedExposure(), limits.Chargers[index].CapAmps)
+		if amps := p.getLowerAmps(index); l.remainingAmps < amps && amps <= presentAmps {
+			p.targets[index] = amps
+		}
+	}
 }
 
 // findGrantableLimits returns the limits within which the authority grants every increase once the
