@@ -45,8 +45,7 @@ func (a *Authority) SetHorizons(horizons []*Horizon) {
 			h.at.Nominal = a.clock.GetSteadyTime()
 		}
 		for index := range a.chargers {
-			ceiling := a.chargers[index].account.GetCeiling()
-			amps := ceiling.GetAmpsAt(h.at, unit.DistantPast)
+			amps := h.getCeilingAmps(a.chargers[index].account)
 			for _, counter := range a.layout.Chargers[index].AllCounters {
 				h.sums[counter] += amps
 				h.isCovered[index] = h.isCovered[index] || h.Caps == nil || h.Caps[counter] != unit.Unlimited
@@ -56,12 +55,20 @@ func (a *Authority) SetHorizons(horizons []*Horizon) {
 	}
 }
 
+// getCeilingAmps returns an account's part of the sums. A step that only a jump of the store's clock has
+// passed frees no worst-case share, because a silent charger still takes it at its original time.
+func (h *horizon) getCeilingAmps(account *ledger.Account) unit.Amps {
+	ceiling, at := account.GetCeiling(), h.at
+	at.Nominal = max(at.Nominal.Add(-account.GetStepDelay()), h.From.Nominal)
+	return ceiling.GetAmpsAt(at, unit.DistantPast)
+}
+
 func (c *Charger) setHighestCeiling(now unit.Instant, ceiling ledger.Profile) {
 	a := c.authority
 	a.ledger.SetCeiling(now, c.index, ceiling, c.share == shareStored)
 	for index := range a.horizons {
 		h := &a.horizons[index]
-		addedAmps := ceiling.GetAmpsAt(h.at, unit.DistantPast) - h.sums[a.layout.GetChargerCounter(c.index)]
+		addedAmps := h.getCeilingAmps(c.account) - h.sums[a.layout.GetChargerCounter(c.index)]
 		for _, counter := range c.config.AllCounters {
 			h.sums[counter] += addedAmps
 		}
