@@ -121,11 +121,6 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 	a, written := c.authority, &c.written.ceiling
 	var buffer [2 * wire.MaxStepCeilingCount]ledger.Step
 	candidates := append(buffer[:0], written.Steps...)
-	// An unresolved write may have merged a later step into an earlier one. If a slow confirmation
-	// raises that one again, the later step must return, or its cap would no longer be secured.
-	if stored := c.account.GetCeiling().Steps; !slices.Equal(stored, written.Steps) {
-		candidates = append(candidates, stored...)
-	}
 	for _, h := range a.horizons {
 		candidates = append(candidates, ledger.NewStep(h.From, unit.Unlimited))
 	}
