@@ -179,8 +179,9 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 
 // mayEndWithReading reports whether the device has stopped by itself, as the last reading of a meter of its depot ended.
 func (p *pauseInputs) mayEndWithReading() bool {
-	d := p.paused
-	return !p.isWaiting && d.observation.latestGrant.GetLimitAmps() > 0 && slices.ContainsFunc(p.meters, func(m *circuitMeter) bool {
+	d, grant := p.paused, p.paused.observation.latestGrant
+	hasStoppedItself := grant.GetLimitAmps() > 0 || grant.GetRequiresIdle() && !d.lacksSteps
+	return !p.isWaiting && hasStoppedItself && slices.ContainsFunc(p.meters, func(m *circuitMeter) bool {
 		age := p.now - m.getLatestRun().lastSavedAt
 		return m.depotIndex == d.slot.placement.depotIndex && minStaleAge <= age && age <= maxReadingAge
 	})
