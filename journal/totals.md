@@ -55,6 +55,18 @@ rule: a budget stops a vehicle only if the division, knowing what the depot need
 The demand had two more faults. It included the floor of the last vehicle to be admitted, which pauses nobody, and 1 A of that paused a
 vehicle in the other depot. And it added the targets beside a reading to the worst-case base load, so a depot kept 3 A that it could never draw.
 
+A further run found faults in that rewrite, and some older ones:
+
+| Fault | Now |
+|---|---|
+| A restore loses the readings, so the lowest budgets changed, and current moved to a depot that could not use it. | Until the confirmation, each depot is first served what it has. |
+| A silent charger moved 1 A of a worst-case share to the other depot, which left 5 A where 6 had been. | Worst-case minimums that a depot has are served first. |
+| A vehicle that ran only because the budget excluded a larger one counted in the demand, and budgets oscillated. | Present targets count only beside an inherited ceiling. |
+| A budget whose goal was out of reach kept a vehicle for ever. | No budget fits its minimums while fixed currents exceed the total. |
+| A scheduled budget had no room for a vehicle beside a ceiling of 32 A, although that ceiling steps down. | The demand is no longer clipped at the depot's cap. |
+| A removed depot's answering chargers counted as fixed. | They count as held, which delays increases but pauses nothing. |
+| An owner with a stopped clock never planned again, and kept its scheduled budget. | The interval between plans also runs on the store's clock. |
+
 Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
 No step is kept above a budget now while a vehicle depends on a reading for it.
 

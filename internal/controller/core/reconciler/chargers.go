@@ -107,6 +107,8 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 	r.observeVehicle(now, index)
 	r.readMeasurement(now, index, status)
 	r.observeProgress(index)
+	// A fence or a discard may show that a vehicle runs which the planner took for paused, and so did not protect.
+	r.needsAllocation = r.needsAllocation || r.targets[index] == 0 && r.isRunning(index)
 	amps := r.ledger.GetAccount(index).GetExposure()
 	if amps != previousAmps || !wasFenced {
 		r.handleExposureChange(index)

@@ -21,12 +21,13 @@ type demandModel struct {
 	loads           []load
 	isFast          []bool
 	targets, bounds []unit.Amps
+	isFrozen        bool
 }
 
 func (r *Reconciler) newDemandModel() demandModel {
 	m := demandModel{
 		layout: r.layout, demands: slices.Clone(r.demands), fixed: r.listSilentAmps((*ledger.Account).GetSteppedExposure),
-		loads: r.appendLoads(make([]load, 0, len(r.chargers))), isFast: slices.Clone(r.isFast), targets: slices.Clone(r.targets),
+		loads: r.appendLoads(make([]load, 0, len(r.chargers))), isFast: slices.Clone(r.isFast), targets: slices.Clone(r.targets), isFrozen: r.isFrozen,
 	}
 	if r.layout.Root != layout.NoCircuit {
 		for counter := range r.layout.IterateCounters(r.layout.Root) {
@@ -92,13 +93,13 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 
 	fixedAmps := m.sumFixed(limits.WorstBaseLoad)
 	capAmps, _ := limits.GetCaps(depot.GetFirstCounter(depot.Root))
-	// A budget must suffice both beside the readings and after them, and the depot could not use one above its cap.
+	// A budget must suffice both beside the readings and after them.
 	sumBesideFixed := func(getAmps func(index int, targetAmps unit.Amps) unit.Amps) int32 {
 		amps := m.sumChargers(limits.WorstBaseLoad, func(index int) unit.Amps { return getAmps(index, worstCaseTargets[index]) })
 		if usesReadings {
 			amps = max(amps, m.sumChargers(limits.BaseLoad, func(index int) unit.Amps { return getAmps(index, targets[index]) }))
 		}
-		return int32(max(min(amps, capAmps)-fixedAmps, 0))
+		return int32(max(amps-fixedAmps, 0))
 	}
 	minimums := m.listMinimums(scratch, &limits.Limits, targets)
 	for index, amps := range minimums {
@@ -117,12 +118,15 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 		LowestBudgetAmps:    int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
 		HasNoRunningVehicle: true,
 	}
+	demand.FallbackAmps = min(demand.FallbackAmps, int32(max(capAmps-fixedAmps, 0)))
 	for index, vehicle := range m.demands {
+		if vehicle.MaxAmps > 0 && m.targets[index] > 0 && m.fixed[index] == allocator.NotFixed {
+			demand.HasNoRunningVehicle = false
+		}
 		if minimums[index] == 0 {
 			continue
 		}
 		demand.AddVehicle(int32(vehicle.GetLowerAmps(depot.Chargers[index].MinAmps)), vehicle.EnergyWh)
-		demand.HasNoRunningVehicle = demand.HasNoRunningVehicle && m.targets[index] == 0
 		if !m.isFast[index] && usesReadings { // It may not use what a reading frees.
 			demand.LowestBudgetAmps = max(demand.LowestBudgetAmps, int32(fixedAmps)+demand.MinimumAmps)
 		}
@@ -135,8 +139,10 @@ func (m demandModel) listMinimums(scratch *allocator.Allocator, limits *policy.L
 	minimums := make([]unit.Amps, len(targets))
 	var laterPhaseMask uint32
 	for index := range scratch.IterateLastToFirst {
-		// The planner also keeps vehicles that do not fit beside an inherited ceiling, or that use a paused neighbour's current.
-		config, targetAmps := &m.layout.Chargers[index], max(targets[index], m.targets[index])
+		config, targetAmps := &m.layout.Chargers[index], targets[index]
+		if m.isFrozen { // Vehicles keep running although they do not fit beside an inherited ceiling.
+			targetAmps = max(targetAmps, m.targets[index])
+		}
 		if m.demands[index].MaxAmps == 0 || targetAmps == 0 || m.fixed[index] != allocator.NotFixed {
 			continue
 		}

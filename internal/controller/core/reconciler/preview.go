@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/meter"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
 // Preview returns the targets that a change would alter. wide is nil unless the change
@@ -36,7 +35,7 @@ func (s *Snapshot) PreviewDemand(change *wire.DepotPreview, wide *policy.WideRul
 	preview := &wire.DemandPreview{DepotId: s.summary.DepotId}
 	if s.layout.Root != layout.NoCircuit {
 		model, limits := s.demandModel, s.previewPolicy(change, wide)
-		model.targets = make([]unit.Amps, len(model.targets)) // The change may stop vehicles that have a target now.
+		model.isFrozen = false // The change may stop vehicles that have a target now.
 		preview.Demand, preview.FixedAmps = model.computeDemand(allocator.New(s.layout), limits, s.budgetIDs), int32(model.sumFixed(limits.WorstBaseLoad))
 	}
 	return preview

@@ -31,6 +31,9 @@ type scheduleState struct {
 	// Before nextSharedPlanAt, only the passage of time or a scheduled safety rule causes a plan.
 	nextSharedPlanAt unit.Instant
 	hasNewSafetyRule bool
+	// plannedAt and plannedTime are the owner's and the store's clock at the latest plan.
+	plannedAt   unit.Instant
+	plannedTime unit.StoreTime
 }
 
 func newScheduleState(timeZone string, scheduled schedule.Rules) scheduleState {
@@ -103,12 +106,18 @@ func (r *Reconciler) updatePlan(now unit.Instant) (hasNewHorizons bool) {
 	}
 	storeTime := clock.GetPassedTime()
 	isOutdated := s.plan != nil && (storeTime >= s.plan.ValidUntil || storeTime < s.plan.ValidFrom)
-	if !s.isStale && !isOutdated || now < s.nextPlanAt {
+	if !s.isStale && !isOutdated {
 		return false
 	}
-	if !isOutdated && !s.hasNewSafetyRule && now < s.nextSharedPlanAt {
+	// The intervals run on both clocks. Otherwise an owner whose clock has stopped would never release a scheduled budget.
+	latest := now
+	if s.plan != nil {
+		latest = max(now, s.plannedAt.Add(storeTime.Sub(s.plannedTime)))
+	}
+	if latest < s.nextPlanAt || !isOutdated && !s.hasNewSafetyRule && latest < s.nextSharedPlanAt {
 		return false
 	}
+	s.plannedAt, s.plannedTime = now, clock.GetStoreTime(now)
 	s.nextSharedPlanAt, s.hasNewSafetyRule = now.Add(r.getSharedPlanInterval()), false
 	hadHorizons := s.hasHorizons() || s.plan == nil
 	s.plan = schedule.NewPlan(r.layout, r.policy, s.rules, s.calendar, storeTime)

@@ -50,7 +50,8 @@ func (t *totals) addBudgets(update *wire.DepotUpdate) (hasBudget bool) {
 // has risen other than by a grant, which a total's status must show at once.
 func (r *Reconciler) reportBudgets(now unit.Instant, hasRisen bool) {
 	t := &r.totals
-	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit {
+	// Without the store's clock, a new owner would count a silent charger as if none of its steps had passed.
+	if len(t.budgetIDs) == 0 || r.layout.Root == layout.NoCircuit || !r.clock.IsKnown() {
 		return
 	}
 	if now < t.nextReportAt && !hasRisen {
@@ -89,7 +90,7 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 		budget = r.schedule.rules.GetRule(budgetID)
 		startsAt, _, isPlanned := r.findHorizon(budget, r.schedule.listHorizons(), r.schedule.calendar, r.clock.GetPassedTime())
 		switch {
-		case startsAt == 0 && r.clock.IsKnown():
+		case startsAt == 0:
 			return &wire.BudgetUsage{Version: budget.Version, HeldAmps: *budget.MaxAmps, HeldFromUnixMicros: rules.Never}
 		case !isPlanned:
 			return nil

@@ -46,13 +46,28 @@ type Claim struct {
 	// PreviousAmps breaks ties of Rank, or each change of demand would pause a vehicle
 	// in one depot to start one in another.
 	PreviousAmps int32
+	// CannotRise is set while no limit may rise, because a restore is not confirmed (S15).
+	CannotRise bool
 
 	// AlwaysTakesFixed takes all of StageFixed from each limit, even if another limit keeps the share
 	// below it. The depot draws that current anyway, so no other claim can have it.
 	AlwaysTakesFixed bool
 
-	// ShareAmps is the result.
-	ShareAmps int32
+	// ShareAmps is the result. IsOverloaded says that the fixed currents alone exceed one of the limits.
+	ShareAmps    int32
+	IsOverloaded bool
+}
+
+// getKeptAmps returns the part of a stage that is served first, because the claim has it already.
+// Moving that current could pause a vehicle, and would start none in another depot.
+func (c *Claim) getKeptAmps(stage int) int32 {
+	switch {
+	case stage == StageWorstCaseMinimum, stage == StageMinimum && c.CannotRise:
+		return min(c.StageAmps[stage], c.PreviousAmps)
+	case stage == StageVehicles && c.CannotRise:
+		return c.PreviousAmps
+	}
+	return 0
 }
 
 // Free has what is left of each limit.
@@ -81,17 +96,15 @@ func (f Free) Take(weights []Weight, amps int32) {
 // that lacks anything has headroom that it could use.
 func Divide(free Free, claims []*Claim) {
 	for stage := range stageCount {
-		s := stageDivision{free: free, stage: stage, claims: slices.Clone(claims)}
-		for range maxRoundCount {
-			if !s.divideInProportion() {
-				break
-			}
-		}
-		s.divideRemainder()
+		divideStage(free, claims, stage, func(claim *Claim) int32 { return claim.getKeptAmps(stage) })
+		divideStage(free, claims, stage, func(claim *Claim) int32 { return claim.StageAmps[stage] })
 		for _, claim := range claims {
 			if stage == StageFixed && claim.AlwaysTakesFixed {
-				free.Take(claim.Weights, s.getLackingAmps(claim))
+				free.Take(claim.Weights, claim.StageAmps[stage]-claim.ShareAmps)
 			}
+		}
+		for _, claim := range claims {
+			claim.IsOverloaded = claim.IsOverloaded || free.GetHeadroom(claim.Weights) < 0
 		}
 		for index := range free {
 			free[index] = max(free[index], 0)
@@ -100,13 +113,25 @@ func Divide(free Free, claims []*Claim) {
 }
 
 type stageDivision struct {
-	free   Free
-	stage  int
-	claims []*Claim
+	free    Free
+	stage   int
+	claims  []*Claim
+	getAmps func(*Claim) int32
+}
+
+// divideStage raises each claim's share towards getAmps.
+func divideStage(free Free, claims []*Claim, stage int, getAmps func(*Claim) int32) {
+	s := stageDivision{free, stage, slices.Clone(claims), getAmps}
+	for range maxRoundCount {
+		if !s.divideInProportion() {
+			break
+		}
+	}
+	s.divideRemainder()
 }
 
 func (s *stageDivision) getLackingAmps(claim *Claim) int32 {
-	return claim.StageAmps[s.stage] - claim.ShareAmps
+	return s.getAmps(claim) - claim.ShareAmps
 }
 
 // getStepAmps keeps 400 depots from getting 2 A each, at which no vehicle charges.

@@ -27,6 +27,9 @@ func TestDivide(t *testing.T) {
 	running.PreviousAmps = 6
 	metered := newClaim(20, 1, 0)
 	metered.Rank, metered.StageAmps[division.StageMinimum] = -1, 10
+	meteredRunning, restored, restoredWaiting, meteredWaiting := newClaim(20, 1, 0), newClaim(0, 1, 0), new(*waiting), new(*metered)
+	meteredRunning.PreviousAmps, meteredRunning.StageAmps[division.StageMinimum] = 26, 10
+	restored.PreviousAmps, restored.CannotRise, restoredWaiting.CannotRise = 6, true, true
 	for name, test := range map[string]struct {
 		limits       division.Free
 		claims       []*division.Claim
@@ -39,6 +42,8 @@ func TestDivide(t *testing.T) {
 		"no share below a van's minimum": {division.Free{14}, []*division.Claim{newClaim(0, 1, 0), newClaim(0, 1, 0), waiting}, []int32{7, 0, 7}},
 		"running van keeps running":      {division.Free{6}, []*division.Claim{newClaim(0, 1, 0), running}, []int32{0, 6}},
 		"a van on a reading comes last":  {division.Free{26}, []*division.Claim{metered, newClaim(0, 1, 0)}, []int32{20, 6}},
+		"a worst-case share stays":       {division.Free{46}, []*division.Claim{meteredWaiting, meteredRunning}, []int32{20, 26}},
+		"nothing moves after a restore":  {division.Free{6}, []*division.Claim{restoredWaiting, restored}, []int32{0, 6}},
 		"inner limit frees current":      {division.Free{50, 20}, []*division.Claim{newClaim(0, 2, 0, 1), newClaim(0, 1, 0)}, []int32{20, 30}},
 		"watts at two voltages":          {division.Free{21_000}, []*division.Claim{lowVoltage, highVoltage}, []int32{20, 20}},
 	} {

@@ -89,6 +89,9 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	}
 	s.revision++
 	s.recovery = nil
+	if len(s.totals.list) > 0 && s.IsVersionAtLeast(Version3) {
+		s.totals.scheduleDivision() // Budgets follow demand again.
+	}
 	s.effects.DirectoryChanged = true
 	for _, depot := range s.sortedDepots {
 		s.startEpoch(depot, depot.owner)

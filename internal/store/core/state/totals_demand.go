@@ -90,7 +90,7 @@ func newDepotEstimate(d *depot) *depotEstimate {
 
 // estimateBudget counts a depot at its stored ceilings (S7) while its owner cannot report:
 // before it has applied the budget, and after the depot was removed.
-func (d *depotEstimate) estimateBudget(budget *wire.Budget, usesReportedBaseLoad bool) {
+func (d *depotEstimate) estimateBudget(budget *wire.Budget, isVersion3 bool) {
 	switch {
 	case d.summary == nil:
 		// All its chargers drain, so no ceiling rises.
@@ -100,9 +100,12 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget, usesReportedBaseLoad
 		}
 		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
 		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
+		if isVersion3 { // The others are about to stop, so no vehicle elsewhere is paused for them.
+			budget.FixedAmps = min(heldAmps, d.getSilentAmps())
+		}
 	case budget.ReportedVersion == 0:
 		baseLoadAmps := d.loads.baseLoadAmps
-		if usesReportedBaseLoad { // After a restore, the backup's report still includes that of the circuits below the root.
+		if isVersion3 { // After a restore, the backup's report still includes that of the circuits below the root.
 			baseLoadAmps = max(baseLoadAmps, budget.MaxBaseLoadAmps)
 		}
 		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())

@@ -70,7 +70,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				claim.StageAmps = depot.newClaim(budget, true).StageAmps
 			}
 			if len(claim.Weights) == 0 {
-				claims, claim.AlwaysTakesFixed = append(claims, claim), isVersion3
+				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.recovery != nil
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
@@ -175,7 +175,8 @@ func (e *budgetEntry) fitsMinimums(demand *wire.DepotDemand) bool {
 	isProvisional := e.budget.IsScheduled && e.budget.ReportedVersion == 0
 	// A silent charger that answers again is no longer fixed, so a goal of 0 A would stop it just before it is raised.
 	pausesNone := e.fixedShareAmps > 0 && demand.GetHasNoRunningVehicle()
-	return isProvisional || pausesNone || e.goalAmps >= e.claim.StageAmps[division.StageMinimum]
+	// Beside fixed currents that exceed the total, the budget may never reach its goal.
+	return isProvisional || pausesNone || e.goalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
 }
 
 // raiseBudget raises the budget towards amps, within what the depot holds and what is free.
