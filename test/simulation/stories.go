@@ -95,6 +95,27 @@ func (w *world) exemptVehiclesWithoutShare() {
 	if w.HasTotals && w.hasPausedVehicle() {
 		w.allowStops()
 	}
+	// The same holds once a vehicle that needs a reading has lost it.
+	for d, amps := range w.computeReference(w.computeWorstCaseBaseLoad(), nil) {
+		if w.HasTotals && d.demand.MaxAmps > 0 && amps == 0 {
+			w.allowStopsAfterStaleReading()
+			break
+		}
+	}
+}
+
+// allowStopsAfterStaleReading ends the protection if a valid reading turns stale before its meter saves another.
+func (w *world) allowStopsAfterStaleReading() {
+	for _, m := range w.meters {
+		if run := m.getLatestRun(); run.getState(w.now).isValid {
+			savedAt := run.lastSavedAt
+			w.schedule(max(savedAt+minStaleAge, w.now), nil, func() {
+				if m.getLatestRun().lastSavedAt == savedAt {
+					w.allowStops()
+				}
+			})
+		}
+	}
 }
 
 // protectVehiclesUntilRelease is protectVehicles for a story in which chargers go silent now. The
