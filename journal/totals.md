@@ -68,7 +68,7 @@ A further run found faults in that rewrite, and some older ones:
 | An owner with a stopped clock never planned again, and kept its scheduled budget. | The interval between plans also runs on the store's clock. |
 
 Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
-No step is kept above a budget now while a vehicle depends on a reading for it.
+Such a step is now never kept above a budget. Keeping no vehicle at all in such a depot stopped an OCPP neighbour.
 
 Two designs were rejected on paper. Confirming every pause by a second division is simpler, but adds 200 ms to every deep total and to each
 arrival under it. Serving running vehicles before waiting ones would let a depot that was empty when a total began starve.

@@ -17,7 +17,8 @@ type demandModel struct {
 	demands []allocator.Demand
 	// fixed has the current of each silent charger after the readings, and allocator.NotFixed for the others.
 	fixed []unit.Amps
-	// These describe the present. targets is within the budgets, and bounds is by phase of the root circuit.
+	// These describe the present. targets is within the budgets. bounds is by phase
+	// of the root circuit, and empty unless a charger counts at an inherited ceiling.
 	loads           []load
 	isFast          []bool
 	targets, bounds []unit.Amps
@@ -29,7 +30,7 @@ func (r *Reconciler) newDemandModel() demandModel {
 		layout: r.layout, demands: slices.Clone(r.demands), fixed: r.listSilentAmps((*ledger.Account).GetSteppedExposure),
 		loads: r.appendLoads(make([]load, 0, len(r.chargers))), isFast: slices.Clone(r.isFast), targets: slices.Clone(r.targets), isFrozen: r.isFrozen,
 	}
-	if r.layout.Root != layout.NoCircuit {
+	if containsIndex(len(r.chargers), func(index int) bool { return r.ledger.GetAccount(index).IsEstimate() }) && r.layout.Root != layout.NoCircuit {
 		for counter := range r.layout.IterateCounters(r.layout.Root) {
 			m.bounds = append(m.bounds, r.ledger.GetBound(counter))
 		}
@@ -166,8 +167,8 @@ func (m demandModel) sumPresentMinimums(baseLoad layout.Counters, minimums []uni
 	})
 	// After a takeover a silent charger counts at its ceiling, say 32 A for a limit of 10 A. The depot needs
 	// no budget for the part of that which the stored ceiling of the sum rules out.
-	for phase := range sums {
-		sums[phase] -= max(inForce[phase]-m.bounds[phase], 0)
+	for phase, boundAmps := range m.bounds {
+		sums[phase] -= max(inForce[phase]-boundAmps, 0)
 	}
 	return slices.Max(sums)
 }

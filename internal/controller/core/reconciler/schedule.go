@@ -173,10 +173,10 @@ func (r *Reconciler) updateStepTargets() {
 				s.planner = newPlanner(r.layout, r.demands, r.isFast)
 			}
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
-			allocate := func(p *planner, rules *policy.Policy) { p.allocate(s.plan.GetLimits(h, rules), loads) }
-			if allocate(s.planner, h.Policy); !r.dependsOnReadingAt(h) {
-				r.keepVehiclesUntilDivision(s.planner, h.Policy, allocate)
-			}
+			s.planner.allocate(s.plan.GetLimits(h, h.Policy), loads)
+			r.keepVehiclesUntilDivision(s.planner, h.Policy, func(p *planner, relaxed *policy.Policy) {
+				p.allocate(r.excludeVehiclesOnReadings(s.plan.GetLimits(h, relaxed), h), loads)
+			})
 			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
 			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)
 		} else {

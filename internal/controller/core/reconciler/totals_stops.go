@@ -84,13 +84,16 @@ func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire
 	return p
 }
 
-// dependsOnReadingAt reports whether only a reading lets some running vehicle charge beyond the horizon. The store does
-// not count that current as held once the reading ends, so keeping the vehicle above a budget could break a secured total.
-func (r *Reconciler) dependsOnReadingAt(h *schedule.Horizon) bool {
-	return len(r.totals.budgetIDs) > 0 && containsIndex(len(r.chargers), func(index int) bool {
-		ceiling, lowerAmps := r.ledger.GetAccount(index).GetCeiling(), r.planner.getLowerAmps(index)
-		return r.isRunning(index) && ceiling.GetAmpsAt(h.From, unit.DistantPast) >= lowerAmps && ceiling.GetAmpsAt(h.AfterReadings.From, unit.DistantPast) < lowerAmps
-	})
+// excludeVehiclesOnReadings caps at 0 A the vehicles that only a reading lets charge beyond the horizon. The store does not
+// count their current as held once the reading ends, so keeping them above a budget could break a secured total.
+func (r *Reconciler) excludeVehiclesOnReadings(limits *policy.Limits, h *schedule.Horizon) *policy.Limits {
+	for index := range r.chargers {
+		ceiling := r.ledger.GetAccount(index).GetCeiling()
+		if r.meters.horizon != nil && ceiling.GetAmpsAt(h.AfterReadings.From, unit.DistantPast) < r.planner.getLowerAmps(index) {
+			limits.LowerChargerCap(index, 0)
+		}
+	}
+	return limits
 }
 
 func containsIndex(count int, isSelected func(index int) bool) bool {
