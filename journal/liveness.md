@@ -56,6 +56,9 @@ repeated although the target was higher, or a healthy charger was taken for sile
 | An unanswered renewal made its charger late as soon as a safety cap arrived. | The short timeout runs only from a cut, a fence or a probe. |
 | A clock jump made a silent charger's step 90 ms late, and its neighbours were paused for that long. | Up to 11 s, the step counts like a slow cut. |
 | Slow firmware without steps answered a fence at once, so its cut left too late for the end of its shortened lease. | The first grant's answer time replaces that of the fence. |
+| An OCPP charger's stop was held back by four conditions, of which one never ended and none covered a retry after refusals. | One wait of one lease. |
+| An increase interval held an arriving vehicle at the 0 A of a withdrawal. | That arrival ends the interval. |
+| The gateway took the end of a transaction that it had stopped for the driver's, after a late status, a repeated report or a stalled link. | A start proves a vehicle, an end keeps its first time, and a stop dates from its acceptance. |
 
 The first fix for the first row covered only a discarded withdrawal, and a later seed had the same fault with an ordinary stop. The first fix for the
 fifth row also delayed the lowering of the neighbours by 15 s, which its own test showed.

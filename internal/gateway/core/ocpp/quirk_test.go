@@ -440,3 +440,18 @@ func TestOneTimestampOfAnUnsetHiddenClockRequestsAnother(t *testing.T) {
 	h.advance(11 * time.Second)
 	require.Contains(t, joinPayloads(h.sent), "StatusNotification")
 }
+
+func TestStopThatAStalledLinkDelaysIsStillTheSessionsOwn(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.encoding.ReadingPeriodSeconds = 30 })
+	h.plug()
+	h.refusesTransactions = true
+	h.sendGrant(20, 6)
+	h.isStalled = true
+	h.advance(2 * time.Second)
+	h.refusesTransactions = false
+	h.sendGrant(20, 6)
+	h.advance(16 * time.Second)
+	h.isStalled = false
+	h.exchange()
+	require.Len(t, h.handover.Interrupted, 1)
+}
