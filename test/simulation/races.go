@@ -125,6 +125,7 @@ func (w *world) raceShorterLease(time.Duration) {
 			_, config := findCharger(edited.depots, s.slot.id)
 			config.Ocpp.LeaseSeconds = int32(lease.Seconds())
 		})
+		w.oracle.markSitePending(s.slot.placement.depotIndex) // The edit voids the stored sum ceilings.
 	}
 	w.longestOCPPLease = longLease
 	setLease(longLease)

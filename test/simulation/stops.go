@@ -195,7 +195,9 @@ func (p *pauseInputs) mayTakeOutdatedStep() bool {
 		return false
 	}
 	hasArrived := d.observation.hadState(p.start, func(s *deviceState) bool { return s.demand.MaxAmps < getLowerAmps(d.demand) || !s.isReachable })
-	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || hasArrived && p.isNearStart()
+	// An owner cannot tell a stall of its own clock from a jump.
+	hasStalled := d.slot.owner != nil && d.slot.owner.frozenAt > 0 && d.slot.owner.clock.startAt >= p.start
+	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || (hasStalled || hasArrived) && p.isNearStart()
 }
 
 // isNearStart reports whether a cap or a total on the paused device or its depot starts between p.start and the earliest step.

@@ -176,7 +176,8 @@ func (w *world) runOutageAcrossStart() {
 	}
 	rule := w.drawScheduledCap(w.drawLogDuration(time.Minute, maxNotice))
 	// A rule that replaces an active cap is secured at once by the ceilings from under that cap.
-	w.isSteady = !slices.ContainsFunc(w.site.rules, func(old *wire.Rule) bool { return old.Id == rule.Id && isActiveAt(old, w.store.readWallClock()) })
+	w.isSteady = !w.isNearBoundary(pollPeriod) &&
+		!slices.ContainsFunc(w.site.rules, func(old *wire.Rule) bool { return old.Id == rule.Id && isActiveAt(old, w.store.readWallClock()) })
 	w.saveRule(rule)
 	w.checkConvergence(w.getConvergenceTimeout(), 0)
 	w.isSteady = false
@@ -381,13 +382,13 @@ func (w *world) runRepeatedEditsOrTakeovers() {
 	w.runUntil(end)
 }
 
-// findTimeBetweenBoundaries returns earliest, unless a rule starts or ends so soon after it that limits
-// may have been lowered already. It then returns a time at which they have converged again.
+// findTimeBetweenBoundaries returns earliest, unless a rule starts or ends so near it that limits
+// may be changing. It then returns a time at which they have converged again.
 func (w *world) findTimeBetweenBoundaries(earliest time.Duration) time.Duration {
 	for _, rule := range w.site.rules {
-		next := findNextChange(rule, w.store.readWallClock()+(earliest-w.now).Microseconds())
+		next := findNextChange(rule, w.store.readWallClock()+(earliest-w.getStepLead()-w.now).Microseconds())
 		if next != rules.Never && w.store.getTime(next)-earliest <= w.getStepLead() {
-			return w.findTimeBetweenBoundaries(w.store.getTime(next) + w.getConvergenceTimeout())
+			return w.findTimeBetweenBoundaries(w.store.getTime(next) + w.getStepLead() + w.getConvergenceTimeout())
 		}
 	}
 	return earliest
