@@ -132,13 +132,16 @@ func (n *native) chooseAnchor(now unit.Instant, limitAmps unit.Amps) anchor {
 	return n.getHeldAnchor()
 }
 
-// getHeldAnchor returns the latest anchor from which current above the fallback is reserved. A grant
+// getHeldAnchor returns the latest anchor from which current above the fallback is reserved, if any. A grant
 // from it extends no hold, so it can take back a stop that a silent charger has not answered.
 func (n *native) getHeldAnchor() anchor {
-	if n.lease.terms.LimitAmps > n.Authority.GetAccount().GetFallbackExposure() {
+	switch account := n.Authority.GetAccount(); {
+	case n.lease.terms.LimitAmps > account.GetFallbackExposure():
 		return n.lease.anchor
+	case account.GetStandingLimit() > account.GetFallbackExposure():
+		return n.lease.earlierHeldAnchor
 	}
-	return n.lease.earlierHeldAnchor
+	return anchor{}
 }
 
 // sendGrant reports false if no anchor can carry limitAmps yet.
