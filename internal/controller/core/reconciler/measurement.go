@@ -18,6 +18,9 @@ type depotView struct {
 	policy   *policy.Policy
 	ledger   *ledger.View
 	readings *meter.Readings
+	// outlastingLoads has the most that chargers and base load may draw from the end of a stale reading until that
+	// of another meter's. It is nil without a stale reading, and is replaced, never modified.
+	outlastingLoads layout.Counters
 }
 
 // period is the time about which a measurement is.
@@ -45,6 +48,14 @@ func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledge
 	baseLoadAmps := v.ledger.GetBaseLoad(counter)
 	// While the reading is valid, the excess beside it is the one that is really possible.
 	isStale := baseLoadAmps < v.policy.BaseLoad.Get(counter)
+	// Limits that fitted the earlier caps without the stale reading no longer end with it, and may exceed a new cap then.
+	if outlastingAmps := v.outlastingLoads.Get(counter) - capAmps; isStale && outlastingAmps > excess.Amps {
+		addedAmps := v.policy.BaseLoad.Get(counter) - baseLoadAmps
+		later := v.ledger.ComputeExcess(ledger.Constraint{Counter: counter, From: constraint.From, Amps: capAmps - addedAmps})
+		if amps := min(later.Amps, outlastingAmps); amps > excess.Amps {
+			excess = ledger.Excess{Amps: amps, ChargerAmps: min(later.ChargerAmps, amps), BaseLoadAmps: baseLoadAmps + addedAmps, IsEstimate: later.IsEstimate}
+		}
+	}
 	if isStale || excess.ChargerAmps == 0 && baseLoadAmps < v.policy.WorstBaseLoad.Get(counter) {
 		constraint.From.IsAfterReadings = true
 		switch {

@@ -69,6 +69,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
 	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
 	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading)
+	r.updateOutlastingLoads(progress)
 	if m.readings.IsEmpty() == (m.horizon == nil) {
 		return false
 	}
@@ -76,6 +77,24 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 		m.horizon = &authority.Horizon{From: ledger.ReadingsEnd, Targets: make([]unit.Amps, len(r.chargers))}
 	}
 	return true
+}
+
+// updateOutlastingLoads precedes the grants that may run past the end of a stale reading. They do once their sum fits the caps.
+func (r *Reconciler) updateOutlastingLoads(progress meter.Progress) {
+	if progress.StaleEnd == unit.DistantFuture {
+		r.outlastingLoads = nil
+	}
+	if progress.StaleEnd >= progress.End {
+		return
+	}
+	loads := r.layout.NewCounters()
+	for counter := range int32(len(loads)) {
+		loads[counter] = r.outlastingLoads.Get(counter)
+		if amps := min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter)); amps > 0 && amps <= r.policy.Caps[counter] {
+			loads[counter] = max(loads[counter], amps+r.policy.BaseLoad.Get(counter))
+		}
+	}
+	r.outlastingLoads = loads
 }
 
 func (r *Reconciler) applyBaseLoad(now unit.Instant) {
