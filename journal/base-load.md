@@ -81,9 +81,11 @@ was wrong too, because each takeover starts the hold of the steps again.
 Two stops remain, because P1 needs them. If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
 And a safety cut just after a restore goes down to the fallback, since anything more could raise a share that nobody knows.
 
-Two kinds are open, each about once in 600,000 schedules. Both need a dead meter, and an owner that cannot tell when the inherited grants end:
+Three kinds are open, each seen once in about a million schedules. Two need a dead meter, and an owner that cannot tell when the inherited grants end:
 after a restore (seed 546504691), or as a new controller that cannot date the reading (seed 1626309329). It leaves all those grants in place,
-and so a vehicle stops whose share a neighbour still holds.
+and so a vehicle stops whose share a neighbour still holds. In the third (seed 546304834), an idle charger that takes 10 s to apply a grant still
+passes for fast, and takes a step to 0 A just as its vehicle arrives. Denying the readings to idle chargers after one slow answer fixed that, but
+about 20 of 300,000 schedules then did not converge.
 
 ## Cost at peak
 
