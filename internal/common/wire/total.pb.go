@@ -97,10 +97,8 @@ type DepotDemand struct {
 	// The lowest budget that pauses no vehicle while the present readings last. Unlike
 	// the other currents, it includes the base load and the silent chargers.
 	LowestBudgetAmps int32 `protobuf:"varint,8,opt,name=lowest_budget_amps,json=lowestBudgetAmps,proto3" json:"lowest_budget_amps,omitempty"`
-	// No charger that answers has a running vehicle.
-	HasNoRunningVehicle bool `protobuf:"varint,9,opt,name=has_no_running_vehicle,json=hasNoRunningVehicle,proto3" json:"has_no_running_vehicle,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DepotDemand) Reset() {
@@ -187,13 +185,6 @@ func (x *DepotDemand) GetLowestBudgetAmps() int32 {
 		return x.LowestBudgetAmps
 	}
 	return 0
-}
-
-func (x *DepotDemand) GetHasNoRunningVehicle() bool {
-	if x != nil {
-		return x.HasNoRunningVehicle
-	}
-	return false
 }
 
 type BudgetUsage struct {
@@ -738,7 +729,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\x86\x03\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xd1\x02\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -747,8 +738,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
 	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\x12,\n" +
-	"\x12lowest_budget_amps\x18\b \x01(\x05R\x10lowestBudgetAmps\x123\n" +
-	"\x16has_no_running_vehicle\x18\t \x01(\bR\x13hasNoRunningVehicle\"\xa3\x02\n" +
+	"\x12lowest_budget_amps\x18\b \x01(\x05R\x10lowestBudgetAmps\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +

@@ -56,7 +56,6 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.HighestStartAmps = m.HighestStartAmps
 	r.LowestEnergyStep = m.LowestEnergyStep
 	r.LowestBudgetAmps = m.LowestBudgetAmps
-	r.HasNoRunningVehicle = m.HasNoRunningVehicle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -292,9 +291,6 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 		return false
 	}
 	if this.LowestBudgetAmps != that.LowestBudgetAmps {
-		return false
-	}
-	if this.HasNoRunningVehicle != that.HasNoRunningVehicle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -657,16 +653,6 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasNoRunningVehicle {
-		i--
-		if m.HasNoRunningVehicle {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.LowestBudgetAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestBudgetAmps))
@@ -1229,9 +1215,6 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.LowestBudgetAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestBudgetAmps))
 	}
-	if m.HasNoRunningVehicle {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1725,26 +1708,6 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasNoRunningVehicle", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasNoRunningVehicle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

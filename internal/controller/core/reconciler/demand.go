@@ -114,16 +114,12 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 			}
 			return targetAmps
 		}),
-		StandbyAmps:         sumBesideFixed(func(_ int, targetAmps unit.Amps) unit.Amps { return targetAmps }),
-		FallbackAmps:        sumBesideFixed(func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }),
-		LowestBudgetAmps:    int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
-		HasNoRunningVehicle: true,
+		StandbyAmps:      sumBesideFixed(func(_ int, targetAmps unit.Amps) unit.Amps { return targetAmps }),
+		FallbackAmps:     sumBesideFixed(func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }),
+		LowestBudgetAmps: int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
 	}
 	demand.FallbackAmps = min(demand.FallbackAmps, int32(max(capAmps-fixedAmps, 0)))
 	for index, vehicle := range m.demands {
-		if vehicle.MaxAmps > 0 && m.targets[index] > 0 && m.fixed[index] == allocator.NotFixed {
-			demand.HasNoRunningVehicle = false
-		}
 		if minimums[index] == 0 {
 			continue
 		}

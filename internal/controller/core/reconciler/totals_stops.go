@@ -34,11 +34,11 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 		return kept
 	}
 	isSilent := func(index int) bool { return r.chargers[index].condition == silent }
-	if kept := findKept(func(index int) bool { return !isSilent(index) }, getCapForMinimums); kept != nil {
+	if kept := findKept(func(index int) bool { return !isSilent(index) }, r.getCapForMinimums); kept != nil {
 		p.targets, p.worstCaseTargets = kept.targets, kept.worstCaseTargets
 	}
 	// A grant of 0 A would wait for a silent charger, and stop its vehicle when it is reachable again.
-	kept := findKept(isSilent, func(budget *wire.Rule) int32 { return cmp.Or(budget.FixedShareAmps, getCapForMinimums(budget)) })
+	kept := findKept(isSilent, func(budget *wire.Rule) int32 { return cmp.Or(budget.FixedShareAmps, r.getCapForMinimums(budget)) })
 	if kept == nil {
 		return
 	}
@@ -51,8 +51,10 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 }
 
 // getCapForMinimums returns the cap that a budget sets for the minimums of running vehicles.
-func getCapForMinimums(budget *wire.Rule) int32 {
-	if budget.FitsMinimums {
+func (r *Reconciler) getCapForMinimums(budget *wire.Rule) int32 {
+	// The budget is 0 A because the fixed current exceeded the share, but a silent charger has answered since.
+	isOutdated := budget.FixedShareAmps > 0 && int32(r.newDemandModel().sumFixed(r.policy.WorstBaseLoad)) <= budget.FixedShareAmps
+	if budget.FitsMinimums || isOutdated {
 		return topology.MaxCircuitAmps
 	}
 	return *budget.MaxAmps

@@ -156,7 +156,7 @@ func (s *State) divideTotals() {
 	for index, entry := range plan.entries {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
-		fitsMinimums := entry.isVersion3 && entry.fitsMinimums(s.depots[budget.DepotId].demand)
+		fitsMinimums := entry.isVersion3 && entry.fitsMinimums()
 		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums && budget.FixedShareAmps == entry.fixedShareAmps {
 			continue
 		}
@@ -169,14 +169,12 @@ func (s *State) divideTotals() {
 	}
 }
 
-// fitsMinimums reports whether the division means to pause none of the depot's vehicles. demand may be nil.
-func (e *budgetEntry) fitsMinimums(demand *wire.DepotDemand) bool {
+// fitsMinimums reports whether the division means to pause none of the depot's vehicles.
+func (e *budgetEntry) fitsMinimums() bool {
 	// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
 	isProvisional := e.budget.IsScheduled && e.budget.ReportedVersion == 0
-	// A silent charger that answers again is no longer fixed, so a goal of 0 A would stop it just before it is raised.
-	pausesNone := e.fixedShareAmps > 0 && demand.GetHasNoRunningVehicle()
 	// Beside fixed currents that exceed the total, the budget may never reach its goal.
-	return isProvisional || pausesNone || e.goalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
+	return isProvisional || e.goalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
 }
 
 // raiseBudget raises the budget towards amps, within what the depot holds and what is free.
