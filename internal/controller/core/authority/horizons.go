@@ -98,12 +98,16 @@ func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
 func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	at.Nominal = max(at.Nominal, h.at.Nominal)
 	// Once a reading is stale or dropped, only the ceilings for after the readings are known to fit together.
-	at.IsAfterReadings = at.IsAfterReadings || c.authority.readings.staleSums != nil || c.authority.horizons[0].From != ledger.ReadingsEnd
+	at.IsAfterReadings = at.IsAfterReadings || c.authority.readings.staleSums != nil || !c.authority.hasReadings()
 	keptAmps := c.usable.GetAmpsAt(at, unit.DistantPast)
 	if h.From == ledger.ReadingsEnd && c.share != shareStored {
 		keptAmps = min(keptAmps, c.getKnownShare())
 	}
 	return max(keptAmps, c.getFreeAmps(h))
+}
+
+func (a *Authority) hasReadings() bool {
+	return len(a.horizons) > 0 && a.horizons[0].From == ledger.ReadingsEnd
 }
 
 // findHorizon returns the latest horizon up to a breakpoint if it covers the charger, and otherwise nil.
@@ -146,11 +150,13 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 			// A cut may be acknowledged 5 ms after a start, and before the rule's activation arrives.
 			// The history finds that excess only if the ceiling at the start has not fallen meanwhile.
 			if !h.From.IsAfterReadings && step.From.Nominal <= a.clock.GetLatestStoreTime(now) {
-				heldAmps := written.GetAmpsAt(step.From, unit.DistantPast)
+				heldAmps := written.GetAmpsAt(ledger.Breakpoint{Nominal: step.From.Nominal, IsAfterReadings: !a.hasReadings()}, unit.DistantPast)
 				amps, ceiling.LimitAmps = max(amps, heldAmps), max(ceiling.LimitAmps, heldAmps)
 			}
 		case h != nil || !c.needsPassedStep(now, step):
 			continue
+		default: // It had headroom, and cannot rise again without its horizon. Lowering it to the exposure could stop a vehicle.
+			amps = max(amps, step.Amps)
 		}
 		steps = append(steps, ledger.NewStep(step.From, amps))
 	}

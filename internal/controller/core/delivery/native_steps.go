@@ -76,7 +76,7 @@ func (n *native) needsNewTerms(now unit.Instant, offered *ledger.Profile) bool {
 		slices.ContainsFunc(offered.Steps, differs) || slices.ContainsFunc(granted.Steps, differs) {
 		return true
 	}
-	if len(granted.Steps) == 0 {
+	if len(n.lease.terms.Steps) == 0 {
 		return false
 	}
 	// A jump of the store's clock has made the steps late.
