@@ -305,6 +305,7 @@ does not: the charger repeats its Status until a newer grant echoes it.
 | A step was timed from a Status that had been delayed, and came 15 s early. | Steps are timed from the newest Status that was not late. The lease keeps its own anchor. |
 | P7 failed in 3 and 4 of those runs. A slow charger replaced its standby session, and each cut on the old one waited 2 s for a resend. | A new path beside a silent gateway gets a grant at once. The first attempt had lengthened the check's deadline instead. |
 | An owner whose clock had stalled renewed a lease that was counted on to end before a secured cap. | The step ceiling stays after the start. Keeping it after every clock jump was wrong: it blocked renewals, and 13 leases expired in the next run. |
+| After a clock jump past a step, the cut waited for the next renewal, or was held back as a needless stop until the lease expired. | It is sent at once, and a passed step ceiling is not lowered any further. |
 
 ### Mutations after the rewrite of the cap accounting
 
@@ -321,7 +322,8 @@ without the mutation, so the test now replays each seed on the unchanged code.
 | The history omits what ended before the rule arrived | A vehicle must leave while the rule is on its way. | 326 |
 | A lease outlasts the stored hold; the store accepts a lower write number; a write with an unknown outcome is disregarded | Each needs a write fault, a rise and a takeover without that charger. All three had survived 8,000 schedules. | 24, 254, 1,846 |
 
-The last four rows have scripted sequences with random timing in `races.go`, which take a tenth of the schedules.
+The last four rows have scripted sequences with random timing in `races.go`, which take a tenth of the schedules. In the next run all 113 mutations were caught, 105 of them
+within 3,000 seeds. The slowest was a late budget report, at seed 26,109.
 
 ## Open counterexamples
 
