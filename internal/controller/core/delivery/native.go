@@ -156,7 +156,7 @@ func (n *native) Advance(now unit.Instant) (needsService bool) {
 	if now >= n.lease.renewAt && n.canRenew(now) {
 		n.needsGrant, needsService = true, true
 	}
-	return n.advance(now) || needsService || n.hasTruncatedLease() || n.lease.isHeldBack || now >= n.getMeteredRenewalTime()
+	return n.advance(now) || needsService || n.hasTruncatedLease() || n.lease.isHeldBack || now >= min(n.getMeteredRenewalTime(), n.getRetimingTime())
 }
 
 func (n *native) getProbeTime() unit.Instant {
@@ -174,7 +174,7 @@ func (n *native) getProbeTime() unit.Instant {
 func (n *native) updateDeadline() {
 	n.Deadline = n.getDeadline()
 	if n.IsConnected {
-		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt, n.getMeteredRenewalTime())
+		n.Deadline = min(n.Deadline, n.getProbeTime(), n.lease.renewAt, n.getMeteredRenewalTime(), n.getRetimingTime())
 	}
 	if n.hasTruncatedLease() || n.lease.isHeldBack && n.IsConnected {
 		n.Deadline = unit.DistantPast

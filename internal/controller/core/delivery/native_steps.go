@@ -79,8 +79,7 @@ func (n *native) needsNewTerms(now unit.Instant, offered *ledger.Profile) bool {
 	if len(n.lease.terms.Steps) == 0 {
 		return false
 	}
-	// A jump of the store's clock has made the steps late.
-	if n.lease.jumpSum != n.depot.Clock.GetJumpSum() && n.lease.sequence == n.acknowledgedSequence && now.Sub(n.lease.issuedAt) >= stepLead {
+	if now >= n.getRetimingTime() {
 		return true
 	}
 	if now < n.getMeteredRenewalTime() {
@@ -89,6 +88,15 @@ func (n *native) needsNewTerms(now unit.Instant, offered *ledger.Profile) bool {
 	// The end of one reading varies a little with each confirmation and anchor.
 	from := n.getStepAnchor()
 	return !offered.IsMetered() || from.clock+(n.getReadingsDelay(from)-stepLead).Microseconds() > n.lease.readingsClock
+}
+
+// getRetimingTime returns when a grant is due because a jump of the store's clock has made the steps late.
+// A clock that is being slewed jumps at every confirmation, so such grants are at least stepLead apart.
+func (n *native) getRetimingTime() unit.Instant {
+	if len(n.lease.terms.Steps) == 0 || n.lease.jumpSum == n.depot.Clock.GetJumpSum() || n.lease.sequence != n.acknowledgedSequence {
+		return unit.DistantFuture
+	}
+	return n.lease.issuedAt.Add(stepLead)
 }
 
 // getStepAnchor returns the anchor from which steps are timed. It need not be that of their lease.
