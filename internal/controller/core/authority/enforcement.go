@@ -165,6 +165,11 @@ func (a *Authority) exceedsCap(counter int32, capAmps unit.Amps) bool {
 	return a.ledger.ComputeExcess(ledger.Constraint{Counter: counter, Amps: capAmps}).ChargerAmps > 0
 }
 
+// PresumesSums reports whether NeedsCuts still goes by the sums from before a restore or an upgrade.
+func (a *Authority) PresumesSums() bool {
+	return a.caps.presumedSums != nil
+}
+
 // HasPendingCap reports whether any cap is not yet enforced.
 func (a *Authority) HasPendingCap() bool {
 	return len(a.caps.pending) > 0

@@ -253,7 +253,10 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 	r.shared.Deliveries = r.shared.Deliveries[:0]
 
 	hasNewHorizons := r.advanceReadings(now)
+	presumedSums := r.authority.PresumesSums()
 	lowered, expiryCount := r.authority.Advance(now)
+	// A cap that was only presumed to hold may now need cuts, although no exposure has changed.
+	r.needsAllocation = r.needsAllocation || presumedSums != r.authority.PresumesSums()
 	for _, index := range lowered {
 		r.observeVehicle(now, index)
 		r.observeProgress(index)
