@@ -105,7 +105,11 @@ func (n *native) acceptFence(now unit.Instant) {
 	// from the takeover, so one that reconnects later does not wait.
 	renewAt := n.startedAt.Add(n.depot.GetJitter(firstRenewalSpread))
 	n.needsGrant = n.state == Silent || now >= renewAt
-	n.recordAnswer(now)
+	// The cut before a shortened lease's end is timed by grants' answers only. That to a fence
+	// would make it too late for slow firmware, and too early after an outage.
+	if n.recordAnswer(now); n.LacksSteps {
+		n.answerTime, n.usualAnswerTime = 0, 0
+	}
 	n.adoptReport(n.Authority.AcceptFence(now, n.Reported))
 	n.lease.renewAt, n.fenceAnchor = renewAt, n.anchors.newest
 }
@@ -118,7 +122,7 @@ func (n *native) adoptReport(report authority.Report) {
 }
 
 func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence, limitAmps unit.Amps) (needsService bool) {
-	a, isFirstGrant := n.Authority, n.acknowledgedSequence == 0
+	a := n.Authority
 	if sequence > n.acknowledgedSequence {
 		n.acknowledgedSequence, needsService = sequence, true
 		a.Acknowledge(now, sequence)
@@ -128,10 +132,6 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	wasSilent := n.state == Silent
 	if !n.recordAcknowledgement(now, sequence, n.lease.sequence, n.lease.issuedAt) {
 		return needsService
-	}
-	// A fence needs no applying. Its answer time would make the cut before a truncated lease's end too late.
-	if n.LacksSteps && isFirstGrant && !wasSilent {
-		n.usualAnswerTime = n.answerTime
 	}
 	// After a silence the answer's time includes the outage, so it is measured again.
 	n.needsGrant = n.needsGrant || wasSilent

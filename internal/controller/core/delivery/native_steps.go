@@ -210,10 +210,10 @@ func (n *native) getReadingsDelay(from anchor) time.Duration {
 }
 
 // needsNewerAnchor reports whether terms should wait for the confirmation of the newest Status, because their
-// steps would be early. A cut waits only if its step would be due at once.
+// steps would be early. A safety cut waits only if its reading's step would be due at once.
 func (n *native) needsNewerAnchor(terms *ledger.Profile, from anchor) bool {
 	newest := n.anchors.newest
-	return len(terms.Steps) > 0 && terms.LimitAmps >= n.GrantedAmps && from.arrivedLate(newest) ||
+	return len(terms.Steps) > 0 && from.arrivedLate(newest) && (terms.LimitAmps >= n.GrantedAmps || !n.Authority.ExceedsSafetyCap()) ||
 		terms.IsMetered() && from != newest && n.getReadingsDelay(from) < newest.getTimeSince(from)
 }
 
