@@ -385,8 +385,12 @@ func (w *world) runRepeatedEditsOrTakeovers() {
 // findTimeBetweenBoundaries returns earliest, unless a rule starts or ends so near it that limits
 // may be changing. It then returns a time at which they have converged again.
 func (w *world) findTimeBetweenBoundaries(earliest time.Duration) time.Duration {
+	recoveryTime := w.getStepLead()
+	if w.HasMinPause {
+		recoveryTime += 2 * maxMinPause
+	}
 	for _, rule := range w.site.rules {
-		next := findNextChange(rule, w.store.readWallClock()+(earliest-w.getStepLead()-w.now).Microseconds())
+		next := findNextChange(rule, w.store.readWallClock()+(earliest-recoveryTime-w.now).Microseconds())
 		if next != rules.Never && w.store.getTime(next)-earliest <= w.getStepLead() {
 			return w.findTimeBetweenBoundaries(w.store.getTime(next) + w.getStepLead() + w.getConvergenceTimeout())
 		}
