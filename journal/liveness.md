@@ -68,4 +68,9 @@ reservations out of the later exposure broke a secured cap once in the next run,
 stalled. That change was reverted, and the fault is a scenario in `needless_stops.txt`.
 
 These remain too. A link whose round trip is above 3 s still looks silent to a new owner. And a successor pauses a vehicle at the start
-of a cap if a silent charger's stored step ceiling leaves no room, although that charger may really draw less.
+of a cap if a silent charger's stored step ceiling leaves no room, although that charger may really draw less. The simulation also still finds these:
+
+- A successor times an OCPP charger's step from a gateway's cached reading, so the step is early by that reading's age (seed 556402621).
+- After a restore, an OCPP charger whose limit is unknown is sent 0 A if no headroom appears within a lease, or a rating is pending (1636605230).
+- An arriving vehicle waits for a late neighbour's cut beside a silent one (916601038).
+- Slow firmware without steps cannot answer a fence and a grant before its shortened lease ends (574902255).
