@@ -114,6 +114,7 @@ func (w *world) changeOCPPModel() {
 			_, config := findCharger(edited.depots, s.slot.id)
 			config.Ocpp.Trust, config.Ocpp.LeaseSeconds = string(w.drawTrust()), w.drawOCPPLease()
 		})
+		w.oracle.markSitePending(s.slot.placement.depotIndex) // The edit voids the stored sum ceilings.
 	}
 }
 

@@ -68,7 +68,8 @@ func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	outageStart := d.findOldestInput(o.now) + o.getMaxInputAge()
 	mayContinuePause := d.slot.minPause > 0 && state.fallbackAmps == 0 && o.now-outageStart >= shortestRemainingLease
 	// A stop that it has refused may be in force all the same, and its increase interval then delays the restart.
-	isRepeatedStop := d.observation.hadState(d.findOldestInput(o.now), (*deviceState).hasUnansweredStop) && state.grantedAmps == 0
+	oldestStop := min(d.findOldestInput(o.now), o.now-topology.DefaultOCPPMinIncreaseIntervalSeconds*time.Second)
+	isRepeatedStop := d.observation.hadState(oldestStop, (*deviceState).hasUnansweredStop) && state.grantedAmps == 0
 	if isNewStop && !isRepeatedStop && !isOnlySafeLimit && !mayContinuePause && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
 		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
 	}
