@@ -23,8 +23,9 @@ func newRuleBatch(prefix string, count int, rule client.Rule) (batch client.Rule
 	return batch
 }
 
+// This test is not parallel: with the race detector, on two cores that other clusters share,
+// the dry run of 20,000 rules takes longer than the api waits for the store.
 func TestAnOperatorsLargestRuleSetsLeaveRoomForHigherTiers(t *testing.T) {
-	t.Parallel()
 	north := newDepot("north", 64, "north-1", "north-2")
 	north.Labels = map[string]string{"region": "east"}
 	c := startUnverifiedCluster(t, north, newDepot("south", 64, "south-1"))
