@@ -90,6 +90,11 @@ func (a *Account) GetExposureUnder(ceiling *Profile, at Breakpoint) unit.Amps {
 	return min(a.GetExposureAt(at), bounded.GetExposureAt(at))
 }
 
+// GetDelayedExposureAt is GetExposureAt without the steps that jumps of the store's clock have made late.
+func (a *Account) GetDelayedExposureAt(at Breakpoint) unit.Amps {
+	return a.computeExposure(at, a.clock.GetEarliest(at.Nominal), true)
+}
+
 // GetExposureAfter returns the exposure less the steps that have passed, and less all that is released by instant.
 func (a *Account) GetExposureAfter(instant unit.Instant) unit.Amps {
 	return a.computeExposure(Breakpoint{Nominal: a.clock.GetSteadyTime()}, max(instant, a.clock.GetConfirmedAt()), true)

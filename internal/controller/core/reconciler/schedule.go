@@ -162,7 +162,7 @@ func (r *Reconciler) updateStepTargets() {
 		for index := range loads {
 			loads[index] = load{condition: r.chargers[index].condition, isRunning: r.isRunning(index)}
 			if l, account := &loads[index], r.ledger.GetAccount(index); l.condition == silent {
-				l.exposureAmps, l.worstCaseAmps = account.GetExposureAt(h.From), account.GetExposureAt(h.AfterReadings.From)
+				l.exposureAmps, l.worstCaseAmps = account.GetDelayedExposureAt(h.From), account.GetDelayedExposureAt(h.AfterReadings.From)
 				if l.fixedAmps = l.exposureAmps; r.isFrozen && account.IsEstimate() {
 					l.fixedAmps = min(l.fixedAmps, r.getKeptLimit(index))
 				}

@@ -96,7 +96,7 @@ func (r *Reconciler) measureUsage(budgetID string, model demandModel) *wire.Budg
 			return nil
 		}
 		p.from = startsAt
-		model.fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
+		model.fixed = r.listSilentAmps(func(a *ledger.Account) unit.Amps { return a.GetDelayedExposureAt(ledger.Breakpoint{Nominal: startsAt}) })
 	}
 	usage := &wire.BudgetUsage{
 		Version: budget.Version, HeldFromUnixMicros: int64(p.from), FixedAmps: int32(model.sumFixed(r.policy.WorstBaseLoad)),

@@ -12,9 +12,9 @@ import (
 // circuit. It is replaced, never modified.
 type depotLoads struct {
 	voltage int32
-	// baseLoadAmps is that of the root circuit alone. The owner's report corrects it.
-	baseLoadAmps    int32
-	hasForeignSlots bool
+	// baseLoadAmps is that of the root circuit without readings. Format version 2 used rootBaseLoadAmps, which omits the circuits below.
+	baseLoadAmps, rootBaseLoadAmps int32
+	hasForeignSlots                bool
 	// slots is parallel to the records.
 	slots []slotLoad
 }
@@ -26,10 +26,12 @@ type slotLoad struct {
 
 func (l *depotLayout) summarizeLoads() depotLoads {
 	loads := depotLoads{voltage: l.config.ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
+	children := map[string][]*wire.Circuit{}
 	for _, circuit := range l.config.GetCircuits() {
-		if circuit.Parent == "" {
-			loads.baseLoadAmps = circuit.MaxBaseLoadAmps
-		}
+		children[circuit.Parent] = append(children[circuit.Parent], circuit)
+	}
+	for _, root := range children[""] {
+		loads.baseLoadAmps, loads.rootBaseLoadAmps = sumBaseLoad(root, children), root.MaxBaseLoadAmps
 	}
 	for index, slot := range l.slots {
 		phaseMask := slot.charger.PhaseMask | slot.displacement.GetPhaseMask()
@@ -37,6 +39,14 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 		loads.hasForeignSlots = loads.hasForeignSlots || slot.isForeign
 	}
 	return loads
+}
+
+// sumBaseLoad returns the circuit's max_base_load_amps, or the base load of its children if that is more.
+func sumBaseLoad(circuit *wire.Circuit, children map[string][]*wire.Circuit) (amps int32) {
+	for _, child := range children[circuit.Id] {
+		amps += sumBaseLoad(child, children)
+	}
+	return max(amps, circuit.MaxBaseLoadAmps)
 }
 
 // sumRecords returns the sum on the most loaded phase.
@@ -104,9 +114,9 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget, isVersion3 bool) {
 			budget.FixedAmps = min(heldAmps, d.getSilentAmps())
 		}
 	case budget.ReportedVersion == 0:
-		baseLoadAmps := d.loads.baseLoadAmps
-		if isVersion3 { // After a restore, the backup's report still includes that of the circuits below the root.
-			baseLoadAmps = max(baseLoadAmps, budget.MaxBaseLoadAmps)
+		baseLoadAmps := d.loads.rootBaseLoadAmps
+		if isVersion3 { // After a restore, the backup's report still includes a reading above the maximum.
+			baseLoadAmps = max(d.loads.baseLoadAmps, budget.MaxBaseLoadAmps)
 		}
 		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())
 		budget.FixedAmps = baseLoadAmps + d.getSilentAmps()
