@@ -210,7 +210,7 @@ func (p *pauseInputs) isNearStart() bool {
 			if startMicros != rules.Never && isActiveAt(rule, fromMicros) {
 				startMicros = findNextChange(rule, startMicros)
 			}
-			isInScope := rule.Scope.Charger == p.paused.slot.id ||
+			isInScope := rule.Scope.Charger == p.paused.slot.id || version.value.isUnderTotal(p.paused.slot.placement.depotIndex, rule) ||
 				rule.Scope.Charger == "" && slices.Contains(version.value.listScopeDepotIDs(rule.Scope), p.paused.slot.depotID)
 			if isInScope && startMicros <= untilMicros {
 				return true
