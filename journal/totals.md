@@ -66,6 +66,12 @@ A further run found faults in that rewrite, and some older ones:
 | A scheduled budget had no room for a vehicle beside a ceiling of 32 A, although that ceiling steps down. | The demand is no longer clipped at the depot's cap. |
 | A removed depot's answering chargers counted as fixed. | They count as held, which delays increases but pauses nothing. |
 | An owner with a stopped clock never planned again, and kept its scheduled budget. | The interval between plans also runs on the store's clock. |
+| The first division omitted the base load below the root, and a charger was cut off with the share of 0 A that this gave it. | The store adds up the tree. |
+| After a jump of the clock, nobody stepped lower for a silent charger whose step was late: 68 A under 60 A for 0.2 s, on real processes. | It counts at the start without that step. |
+
+One cause is left, seen once (seed 1257102068). A charger that is cut off, but not yet taken for silent, keeps a step of 7 A where the
+scheduled budget assumes 6 A. Its neighbour stops at the start, although the total has that 1 A. Counting every late charger as fixed
+would pause other depots for chargers that are only slow. That was not tried.
 
 Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
 Such a step is now never kept above a budget. Keeping no vehicle at all in such a depot stopped an OCPP neighbour.
