@@ -41,6 +41,8 @@ type ocpp struct {
 	unacceptedSince unit.Instant
 	// stopHeldUntil is when holdsBackStop gives up, or unit.DistantFuture.
 	stopHeldUntil unit.Instant
+	// lowestUnacceptedAmps is the lowest limit of the grants that the charger may have in force instead.
+	lowestUnacceptedAmps unit.Amps
 	// unansweredCount counts the connections in a row that have ended without an answer to any grant.
 	unansweredCount int
 
@@ -71,7 +73,7 @@ func newOCPP(progress Progress, now unit.Instant) *ocpp {
 		PhaseCount:             int32(phaseCount),
 		Voltage:                o.depot.Layout.Voltage,
 	}
-	o.admission = newAdmission(config)
+	o.admission, o.lowestUnacceptedAmps = newAdmission(config), unit.Unlimited
 	o.loadDeviceState(now)
 	o.updateDeadline()
 	return o
@@ -212,6 +214,9 @@ func (o *ocpp) readAcceptance(now unit.Instant) {
 	}
 	isOwn := o.isOwn(status.Epoch)
 	o.unansweredCount = 0
+	if o.hasAcceptedLatest() {
+		o.lowestUnacceptedAmps = unit.Unlimited
+	}
 	o.acceptedUntil = now.Add(time.Duration(status.Ocpp.ExpiresAt-status.Clock) * time.Microsecond)
 	if status.Epoch != o.accepted.GetEpoch() || status.Sequence != o.accepted.GetSequence() {
 		o.accepted = status

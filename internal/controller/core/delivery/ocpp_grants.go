@@ -153,6 +153,10 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 		limitAmps = min(limitAmps, a.GetAccount().GetFallbackExposure())
 	}
 	limitAmps = min(limitAmps, a.GetCeiling(), o.admission.maxAmps)
+	// The answer to a cut may have been lost with the last connection, so a limit above that cut is an increase (O5).
+	if o.accepted.GetBootId() != o.status.BootId {
+		limitAmps = a.ClampIncrease(limitAmps, max(o.lowestUnacceptedAmps, o.admission.freeAmps))
+	}
 	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps)))
 }
 
@@ -243,6 +247,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.admission.recordGrant(terms.LimitAmps)
+	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)
 	o.awaitSequence(sequence)
 	o.send(now, lane, &chargerpb.Downlink{Grant: grant})
 	return true

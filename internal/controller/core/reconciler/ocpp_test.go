@@ -164,3 +164,41 @@ func TestUnansweredPauseIsHandedToTheNextConnection(t *testing.T) {
 	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: 2, Clock: startTime.UnixMicro() + 2, Ocpp: running})
 	require.True(t, awaitGrant().Ocpp.Handover.MayBePaused)
 }
+
+func TestUnansweredCutIsNotUndoneOnTheNextConnectionUnderAPendingCap(t *testing.T) {
+	status := &chargerpb.OcppStatus{Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM}
+	f := newOCPPFixture(t, &wire.ChargerRecord{}, status)
+	f.dropsWrites = false
+	f.addCharger("b")
+	f.depot.Chargers[0].MinIncreaseIntervalSeconds = 0
+	f.putTopology()
+	f.takeOver()
+	f.setDemand("b", 32)
+	a := f.devices["a"]
+	f.owner.HandleStatus(f.now, a.handle, a.route, &chargerpb.Status{BootId: 1, Clock: startTime.UnixMicro(), Ocpp: status})
+	awaitGrant := func(duration time.Duration) (grant *chargerpb.Grant) {
+		f.run(duration)
+		for _, sent := range f.deliveries {
+			if sent.ChargerID == "a" {
+				grant = sent.Frame.Grant
+			}
+		}
+		return grant
+	}
+	grant := awaitGrant(3 * time.Second)
+	f.owner.HandleStatus(f.now, a.handle, a.route, &chargerpb.Status{
+		BootId: 1, Clock: startTime.UnixMicro() + 1, Epoch: grant.Epoch, Sequence: grant.Sequence, LimitAmps: 32, FallbackAmps: 32, Ocpp: status,
+	})
+	require.EqualValues(t, 32, f.devices["b"].GetLimit().ActiveAmps)
+	for _, amps := range []int32{6, 20} {
+		f.putRule(&wire.Rule{Id: "cut", Tier: "operator", Scope: &wire.Scope{Charger: "a"}, MaxAmps: &amps})
+		require.Equal(t, amps, awaitGrant(2*stepDuration).LimitAmps)
+	}
+
+	f.devices["b"].dropsDownlink = true
+	f.putCap("operator", 40)
+	f.owner.HandleStatus(f.now, a.handle, a.route, &chargerpb.Status{BootId: 2, Clock: startTime.UnixMicro() + 2, Ocpp: status})
+	grant = awaitGrant(3 * stepDuration)
+	require.EqualValues(t, 2, grant.BootId)
+	require.EqualValues(t, 8, grant.LimitAmps, "b still has 32 A")
+}
