@@ -55,6 +55,7 @@ A remote stop needs a transaction id, which may wait in the charger through an o
 
 libocpp 0.31.1 then went through an outage of 900 s with three vehicles, on both versions, with and without a restart of the gateway. Every billing message arrived once.
 A driver with a badge charged after 3.2 s, and a cut took 0.1 s. The backlog arrived 11 s (1.6) and 48 s (2.0.1) after the CSMS returned. Each charger had 14 to 17 profile writes.
+At `636d495` the run without a restart gave the same result, with the backlog after 10 s and 48 s.
 An outage of 24 hours has been run only in simulated time.
 
 ## Resuming a transaction
@@ -85,3 +86,17 @@ The schedules then found outdated transaction ids, and a half-open connection wh
 
 Checking P7 during gateway faults showed native chargers taking up to 1.8 s to converge. The OCPP chargers of the frozen gateway were found silent one by one, each after a timeout of its own.
 They now all become fixed loads after 400 ms of its silence.
+
+`chaos` also found three faults that the simulation had not. A hidden clock that jumped ahead kept its vehicle at the fallback for up to a minute, so every periodic reading now sets it.
+A vehicle was stranded after a failed write. And a new connection repeated an unanswered 7 A at a charger that had accepted the 6 A before it, under a pending cap.
+
+These are the runs of `chaos --protocol mixed --scale 0.02`, each with about 1,850 chargers:
+
+| Code | Where | Faults | Result |
+|---|---|---|---|
+| Before `89d2639` | Seeds 1 to 10, each for 6 minutes on its own VM with 4 cores | 281 | Two stranded vehicles, and one native charger at 1,004 ms where P7 allows 1,000 |
+| `fdd90eb`, with a small change to the status of unreachable chargers | The same | 282 | No violation |
+| The same | Six seeds for 9 minutes, on 32 shared cores with a load of 35 to 100 | 242 | The repeated 7 A, and five misses of P7 from 1.0 to 3.1 s |
+
+The repeated 7 A was fixed afterwards, in `e04f3e5`, and only a unit test and the simulation have checked that. All five misses involved native chargers too.
+Two followed the restart of a store, one a controller's partition, one the restart of a gateway, and one a gateway's isolation. Earlier runs at a load of 250 missed P7 in every seed, and say little about it.
