@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -120,7 +121,7 @@ func TestForeignChargerHasTheCeilingsButNotTheDevice(t *testing.T) {
 	h := newFleetHarness(t)
 	h.writeCeilings("north", "n1", 32, 6, "device")
 	h.putDepots(newDepot("north", "n2"), newDepot("south", "s1", "n1"))
-	expected := &wire.ChargerRecord{Index: 1, LimitCeilingAmps: 32, FallbackCeilingAmps: 6}
+	expected := &wire.ChargerRecord{Index: 1, LimitCeilingAmps: 32, FallbackCeilingAmps: 6, StepDelayMs: math.MaxUint32}
 	assert.True(t, expected.EqualVT(h.getDepot("south").getRecord("n1@north")))
 }
 

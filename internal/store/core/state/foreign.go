@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -204,6 +205,10 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 	config.Circuit, config.PhaseMask = edit.newChargers[chargerID].GetCircuit(), uint32(topology.AllPhases)
 	added := foreignAddition{slot{charger: config, isDraining: true, isForeign: true}, home.depot.records[index]}
 	added.record.targetAmps, added.record.demandMinAmps, added.record.demandMaxAmps = 0, 0, 0
+	// The home depot's owner may yet find that a clock jump has delayed the steps, and the copy would not follow.
+	if f.state.IsVersionAtLeast(Version3) {
+		added.record.stepDelayMillis = math.MaxUint32
+	}
 	f.displaceSlot(edit, &added.slot, circuits)
 	edit.layout.foreignAdditions = append(edit.layout.foreignAdditions, added)
 }
