@@ -135,13 +135,15 @@ func (c *Charger) HandleDemand(now int64, demand Demand) Actions {
 	return c.Advance(now)
 }
 
-// discardIdleGrants drops the pending grants that require an idle charger (P8). It keeps them if one
+// discardIdleGrants drops the newest pending grants if they require an idle charger (P8). It keeps them if one
 // allows more than would remain, because the hardware may follow that command for another apply delay.
 func (c *Charger) discardIdleGrants(now int64) {
 	accepted := c.pending
-	c.pending = slices.DeleteFunc(slices.Clone(accepted), func(t transition) bool { return t.requiresIdle })
+	for len(c.pending) > 0 && c.getNewestTransition().requiresIdle {
+		c.pending = c.pending[:len(c.pending)-1]
+	}
 	remainingAmps := c.predictTerms(now + c.applyDelayMicros).ActiveAmps
-	if slices.ContainsFunc(accepted, func(t transition) bool { return t.requiresIdle && t.ActiveAmps > remainingAmps }) {
+	if slices.ContainsFunc(accepted[len(c.pending):], func(t transition) bool { return t.ActiveAmps > remainingAmps }) {
 		c.pending = accepted
 	}
 }
