@@ -55,11 +55,11 @@ func (a *Authority) SetHorizons(horizons []*Horizon) {
 	}
 }
 
-// getCeilingAmps returns an account's part of the sums. A step that only a jump of the store's clock has
-// passed frees no worst-case share, because a silent charger still takes it at its original time.
+// getCeilingAmps returns an account's part of the sums. A step that a jump of the store's clock has
+// made late frees no current, because a silent charger still takes it at its original time.
 func (h *horizon) getCeilingAmps(account *ledger.Account) unit.Amps {
 	ceiling, at := account.GetCeiling(), h.at
-	at.Nominal = max(at.Nominal.Add(-account.GetStepDelay()), h.From.Nominal)
+	at.Nominal = max(at.Nominal.Add(-account.GetStepDelay()), 0)
 	return ceiling.GetAmpsAt(at, unit.DistantPast)
 }
 
