@@ -60,7 +60,11 @@ func (a *Authority) SetHorizons(horizons []*Horizon) {
 func (h *horizon) getCeilingAmps(account *ledger.Account) unit.Amps {
 	ceiling, at := account.GetCeiling(), h.at
 	at.Nominal = max(at.Nominal.Add(-account.GetStepDelay()), 0)
-	return ceiling.GetAmpsAt(at, unit.DistantPast)
+	amps := ceiling.GetAmpsAt(at, unit.DistantPast)
+	if h.From == ledger.ReadingsEnd { // The shares protect the ratings, which must also survive a jump that nobody detects.
+		amps = max(amps, account.GetExposureAt(h.From))
+	}
+	return amps
 }
 
 func (c *Charger) setHighestCeiling(now unit.Instant, ceiling ledger.Profile) {
@@ -93,13 +97,13 @@ func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
 }
 
 // getAllowedAmps returns the most that the charger may be given from a breakpoint on, which is the
-// horizon's or precedes the next horizon. Without headroom it keeps its ceiling at that very time, so
-// a later and higher cap stays secured while the horizon's is not.
+// horizon's or precedes the next horizon. Without headroom it keeps only what it may already have then.
+// A ceiling above that may never have fitted a cap that has been reported as enforced or secured since.
 func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	at.Nominal = max(at.Nominal, h.at.Nominal)
 	// Once a reading is stale or dropped, only the ceilings for after the readings are known to fit together.
 	at.IsAfterReadings = at.IsAfterReadings || c.authority.readings.staleSums != nil || !c.authority.hasReadings()
-	keptAmps := c.usable.GetAmpsAt(at, unit.DistantPast)
+	keptAmps := min(c.usable.GetAmpsAt(at, unit.DistantPast), c.account.GetExposureAt(at), c.account.GetStandingLimit())
 	if h.From == ledger.ReadingsEnd && c.share != shareStored {
 		keptAmps = min(keptAmps, c.getKnownShare())
 	}
