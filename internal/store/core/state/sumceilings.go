@@ -28,7 +28,8 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord) {
 	hasAddedCurrent := false
 	for index, slot := range l.slots {
 		oldIndex, exists := oldIndexes[slot.charger.Id]
-		if records[index].record.isDrained() || exists && records[index].record == d.records[oldIndex] && slot.hasSameWiring(&old.slots[oldIndex]) {
+		r := &records[index].record
+		if r.isDrained() || exists && *r == d.records[oldIndex] && slot.drawsAsBefore(&old.slots[oldIndex], r) {
 			continue
 		}
 		for _, id := range slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds()) {
@@ -47,6 +48,10 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord) {
 	}
 }
 
-func (s *slot) hasSameWiring(old *slot) bool {
+func (s *slot) drawsAsBefore(old *slot, r *record) bool {
+	// A charger that ignores its limits counts at its configured maximum, which the edit may have raised.
+	if r.isOverdrawing && !s.charger.EqualVT(old.charger) {
+		return false
+	}
 	return s.charger.PhaseMask == old.charger.PhaseMask && slices.Equal(s.circuitPath, old.circuitPath) && s.displacement.EqualVT(old.displacement)
 }
