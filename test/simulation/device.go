@@ -330,6 +330,7 @@ func (d *device) handleFrame(frame *chargerpb.Downlink) {
 		d.logf(d, "receives %s at clock %.6f", formatFrame(frame), float64(d.readClock())/million)
 	}
 	if frame.Grant != nil {
+		d.observation.grantReceivedAt = d.now
 		d.performActions(d.logic.HandleGrant(d.readClock(), d.decodeGrant(frame.Grant)))
 	} else {
 		d.performActions(d.logic.HandleFence(d.readClock(), frame.Fence))

@@ -97,6 +97,9 @@ type observation struct {
 	// stallEndedAt is the latest receipt that a gateway had delayed by more than maxGatewayDelay.
 	latestFrame              *chargerpb.Downlink
 	repeatedAt, stallEndedAt time.Duration
+	// heardAt is when an owner last received a Status, and returnedAt when that was the first after an outage.
+	heardAt, returnedAt time.Duration
+	grantReceivedAt     time.Duration
 	// reportedEpoch and reportedSequence are from the boot's newest Status.
 	reportedEpoch, reportedSequence uint64
 	// lastStatusAt is when the latest Status that was not lost was sent.

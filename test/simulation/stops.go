@@ -42,6 +42,10 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 	if isLeaseEnding := d.getTime(expiresAt) <= o.now+d.getAnswerTime()+time.Second; isLeaseEnding && o.mayLoseLease(d) {
 		return
 	}
+	// A step that an outage has kept the owner from replacing can be due before the owner knows that the outage has ended.
+	if isOwnStep := seen.grantReceivedAt < o.now; isOwnStep && seen.isReturnUnknown(sentAt) {
+		return
+	}
 	// The owner may know of an earlier vehicle, which was paused or had a lower minimum.
 	explainsLimit := func(s *deviceState) bool {
 		return s.limitAmps > 0 && s.isPaused() || !s.isIdle() && getLowerAmps(s.demand) <= d.commandAmps
@@ -224,6 +228,8 @@ func (p *pauseInputs) isNearStart() bool {
 func (p *pauseInputs) getRuleWindow() (fromMicros, untilMicros int64) {
 	// A step is early by up to 3% of the time since it was sent.
 	lead := p.getStepLead() + (p.now-p.start)/32
+	// An owner learns that a charger has become faster only from its later answers.
+	lead += max(p.paused.observation.longestAnswerTime-2*p.getSlowestResponse(), 0)
 	return p.store.readWallClock() - (p.now - p.start).Microseconds(), p.store.readWallClock() + lead.Microseconds()
 }
 
@@ -371,10 +377,21 @@ func (o *oracle) observeFrame(d *device, frame *chargerpb.Downlink) {
 
 // observeStatusReceipt runs when an owner receives a Status of d.
 func (o *oracle) observeStatusReceipt(d *device) {
+	seen := &d.observation
 	if d.isBehindStalledGateway() {
-		d.observation.stallEndedAt = o.now
+		seen.stallEndedAt = o.now
 	}
-	d.observation.repeatedAt = 0
+	if seen.hadState(seen.heardAt, (*deviceState).isUnreachable) {
+		seen.returnedAt = o.now
+	}
+	seen.repeatedAt, seen.heardAt = 0, o.now
+}
+
+// isReturnUnknown reports whether an outage of the device has ended within a status period
+// before sentAt, and no owner had received a Status since that outage by then.
+func (o *observation) isReturnUnknown(sentAt time.Duration) bool {
+	return o.hadState(sentAt-charger.StatusPeriod, (*deviceState).isUnreachable) &&
+		(o.returnedAt > sentAt || o.hadState(o.heardAt, (*deviceState).isUnreachable))
 }
 
 func (d *device) isBehindStalledGateway() bool {
