@@ -175,7 +175,8 @@ func (r *Reconciler) updateStepTargets() {
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
 			s.planner.allocate(s.plan.GetLimits(h, h.Policy), loads)
 			r.keepVehiclesUntilDivision(s.planner, h.Policy, func(p *planner, relaxed *policy.Policy) {
-				p.allocate(r.excludeVehiclesOnReadings(s.plan.GetLimits(h, relaxed), h), loads)
+				p.allocate(s.plan.GetLimits(h, relaxed), loads)
+				r.stopVehiclesOnReadings(p, h)
 			})
 			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
 			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)

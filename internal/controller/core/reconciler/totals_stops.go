@@ -86,16 +86,16 @@ func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire
 	return p
 }
 
-// excludeVehiclesOnReadings caps at 0 A the vehicles that only a reading lets charge beyond the horizon. The store does not
-// count their current as held once the reading ends, so keeping them above a budget could break a secured total.
-func (r *Reconciler) excludeVehiclesOnReadings(limits *policy.Limits, h *schedule.Horizon) *policy.Limits {
+// stopVehiclesOnReadings sets the targets of the vehicles to 0 A that only a reading lets charge beyond the horizon. The store does
+// not count their current as held once the reading ends, so keeping them above a budget could break a secured total. It follows
+// the allocation, or a neighbour that a cap stops in favor of such a vehicle would pass for one that the budget stops.
+func (r *Reconciler) stopVehiclesOnReadings(p *planner, h *schedule.Horizon) {
 	for index := range r.chargers {
 		ceiling := r.ledger.GetAccount(index).GetCeiling()
-		if r.meters.horizon != nil && ceiling.GetAmpsAt(h.AfterReadings.From, unit.DistantPast) < r.planner.getLowerAmps(index) {
-			limits.LowerChargerCap(index, 0)
+		if r.meters.horizon != nil && ceiling.GetAmpsAt(h.AfterReadings.From, unit.DistantPast) < p.getLowerAmps(index) {
+			p.targets[index], p.getWorstCaseTargets()[index] = 0, 0
 		}
 	}
-	return limits
 }
 
 func containsIndex(count int, isSelected func(index int) bool) bool {
