@@ -81,11 +81,26 @@ was wrong too, because each takeover starts the hold of the steps again.
 Two stops remain, because P1 needs them. If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
 And a safety cut just after a restore goes down to the fallback, since anything more could raise a share that nobody knows.
 
-Three kinds are open, each seen once in about a million schedules. Two need a dead meter, and an owner that cannot tell when the inherited grants end:
-after a restore (seed 546504691), or as a new controller that cannot date the reading (seed 1626309329). It leaves all those grants in place,
-and so a vehicle stops whose share a neighbour still holds. In the third (seed 546304834), an idle charger that takes 10 s to apply a grant still
-passes for fast, and takes a step to 0 A just as its vehicle arrives. Denying the readings to idle chargers after one slow answer fixed that, but
-about 20 of 300,000 schedules then did not converge.
+The next runs of two million schedules had these:
+
+| Cause | Fix |
+|---|---|
+| After a restore with a dead meter, each charger kept its inherited grant until it had shown its share. Where that was 0 A, it showed it by stopping. | A charger without a fallback that must be cut anyway takes what the others' limits leave. One with a fallback still waits: it cannot stop, and an early cut could not be undone until the restore is confirmed. |
+| A takeover lost the grant that gave firmware without steps its share, and the successor had under a second left. | That grant leaves 4 s before the reading ends, instead of 2 s. |
+| A safety cut was timed from a Status that was 14 s old, so its step to 0 A was due at once. | It waits for one confirmation if any step would be due within 2 s. That had applied only to a reading's step. |
+| Under a total, a starting cap stopped the wrong one of two vehicles. The test of whether a budget causes a stop left out the vehicle that depended on a reading, and so found room for the other. | That vehicle is left out after the allocation, and not before. |
+
+One kind is open, and is the last scenario of `failed_meter.txt`. One of two meters fails just as an owner takes over that cannot date its reading. A cut
+would have to run to the other meter's reading, and is safe only if the other cuts arrive too, or if the others step down by themselves. They do unless a
+predecessor has moved their grants already, and the store does not say whether one has. Three ways around that were rejected on paper:
+
+| Option | Why not |
+|---|---|
+| Date the reading by its distance from a later one on the store's wall clock. | A rating would depend on that clock. |
+| Count the others at their shares. | A predecessor may have moved a at 14 A while b was silent. If the successor moves b at 14 A and its cut of a is lost, 28 A flow where 14 A fit. |
+| Move one charger at a time, to what the others' full limits leave. | It is safe, but helps only if one charger can spare the whole excess. |
+
+Denying the readings to idle chargers after one slow answer was tried for a stop on arrival, but about 20 of 300,000 schedules then did not converge.
 
 ## Cost at peak
 

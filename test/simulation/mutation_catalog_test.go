@@ -221,7 +221,7 @@ var mutations = []mutation{
 		{nativeStepsFile, "return delay + delay/99*2 + time.Microsecond", "return delay"},
 	}},
 	{"S14 step does not allow for the settle time", []edit{
-		{nativeStepsFile, "step.From.Nominal) - settle)", "step.From.Nominal))"},
+		{nativeStepsFile, "at.Nominal) - n.getConfig().Settle)", "at.Nominal))"},
 	}},
 	{"S14 lease without steps outlasts the start", []edit{
 		{nativeStepsFile, "grant.ExpiresAt = min(grant.ExpiresAt, clock)", "if step.From.IsAfterReadings { grant.ExpiresAt = min(grant.ExpiresAt, clock) }"},

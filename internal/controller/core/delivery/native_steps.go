@@ -21,6 +21,8 @@ const (
 	// truncationLead is the same for a charger without steps. Its lease ends at the
 	// step, so the lower limit must arrive before that.
 	truncationLead = 2 * time.Second
+	// takeoverMargin lets a successor repeat the grant of a worst-case share that a takeover has lost.
+	takeoverMargin = 2 * time.Second
 	// meteredRenewalLead is the time before its reading ends from which a grant moves to a later
 	// reading. It outlasts a takeover, and costs a grant every 4 to 5 s and not one for each reading.
 	meteredRenewalLead = 5 * time.Second
@@ -109,13 +111,8 @@ func (n *native) getStepAnchor() anchor {
 func (n *native) timeSteps(grant *chargerpb.Grant, terms *ledger.Profile, from anchor) (timed []ledger.Step) {
 	settle := n.getConfig().Settle
 	for _, step := range terms.Steps {
-		delay := shortenStepDelay(n.depot.Clock.GetTimeUntil(from.receivedAt, step.From.Nominal) - settle)
-		// A step that waits for both a start and the end of the readings is at the later of the two.
-		if step.From.IsAfterReadings && delay <= n.getReadingsDelay(from) {
-			step.From, delay = ledger.ReadingsEnd, n.getReadingsDelay(from)
-		} else {
-			step.From.IsAfterReadings = false
-		}
+		var delay time.Duration
+		step.From, delay = n.timeStep(step.From, from)
 		step.Latest = from.receivedAt.Add(lengthenStepDelay(delay) + settle)
 		timed = append(timed, step)
 		if clock := from.clock + delay.Microseconds(); n.LacksSteps {
@@ -126,6 +123,16 @@ func (n *native) timeSteps(grant *chargerpb.Grant, terms *ledger.Profile, from a
 	}
 	grant.Steps = mergeGrantSteps(grant.Steps)
 	return timed
+}
+
+// timeStep returns the time from an anchor to a step. One that waits for both a start and
+// the end of the readings is at the later of the two, which is returned too.
+func (n *native) timeStep(at ledger.Breakpoint, from anchor) (later ledger.Breakpoint, delay time.Duration) {
+	delay = shortenStepDelay(n.depot.Clock.GetTimeUntil(from.receivedAt, at.Nominal) - n.getConfig().Settle)
+	if at.IsAfterReadings && delay <= n.getReadingsDelay(from) {
+		return ledger.ReadingsEnd, n.getReadingsDelay(from)
+	}
+	return ledger.Breakpoint{Nominal: at.Nominal}, delay
 }
 
 // mergeGrantSteps returns well-formed steps that allow no more than steps.
@@ -201,7 +208,7 @@ func (n *native) getReadingsLead() time.Duration {
 		// It rises above its share only after it has applied a grant promptly. A slow charger answers a fence at once too.
 		return wire.ReadingDuration
 	}
-	return truncationLead + n.answerTime
+	return truncationLead + takeoverMargin + n.answerTime
 }
 
 // getReadingsDelay returns the time from an anchor to the step. The owner's clock may be 1% fast.
@@ -210,11 +217,25 @@ func (n *native) getReadingsDelay(from anchor) time.Duration {
 }
 
 // needsNewerAnchor reports whether terms should wait for the confirmation of the newest Status, because their
-// steps would be early. A safety cut waits only if its reading's step would be due at once.
+// steps would be early. A safety cut waits only if the next grant would come too late to correct them.
 func (n *native) needsNewerAnchor(terms *ledger.Profile, from anchor) bool {
 	newest := n.anchors.newest
-	return len(terms.Steps) > 0 && from.arrivedLate(newest) && (terms.LimitAmps >= n.GrantedAmps || !n.Authority.ExceedsSafetyCap()) ||
-		terms.IsMetered() && from != newest && n.getReadingsDelay(from) < newest.getTimeSince(from)
+	switch {
+	case len(terms.Steps) == 0 || from == newest:
+		return false
+	case from.arrivedLate(newest):
+		isSafetyCut := terms.LimitAmps < n.GrantedAmps && n.Authority.ExceedsSafetyCap()
+		return !isSafetyCut || n.hasStepWithin(terms, from, newest.getTimeSince(from)+truncationLead)
+	}
+	return terms.IsMetered() && n.getReadingsDelay(from) < newest.getTimeSince(from)
+}
+
+// hasStepWithin reports whether terms have a step that is less than duration after an anchor.
+func (n *native) hasStepWithin(terms *ledger.Profile, from anchor, duration time.Duration) bool {
+	return slices.ContainsFunc(terms.Steps, func(step ledger.Step) bool {
+		_, delay := n.timeStep(step.From, from)
+		return delay < duration
+	})
 }
 
 // arrivedLate reports whether steps that are timed from a would be much earlier than
@@ -244,6 +265,16 @@ func (n *native) keepsInheritedGrant(now unit.Instant, limitAmps unit.Amps) bool
 	if n.lease.sequence != 0 || n.getReadingsEnd() > now {
 		return false
 	}
-	heldAmps := min(n.Reported.LimitAmps, n.Authority.GetAccount().GetStandingLimit())
-	return n.Authority.GetWorstCaseShare() < min(limitAmps, heldAmps) && (limitAmps >= heldAmps || n.Authority.AwaitsShare())
+	a := n.Authority
+	heldAmps := min(n.Reported.LimitAmps, a.GetAccount().GetStandingLimit())
+	switch {
+	case a.GetWorstCaseShare() >= min(limitAmps, heldAmps):
+		return false
+	case limitAmps >= heldAmps:
+		return true
+	}
+	// Without a fallback, a share that a restore has lost may be 0 A. If the charger must be
+	// cut anyway, it takes what the others' limits leave, so that its vehicle does not stop.
+	mayStop := a.RoundToMinimum(n.Reported.FallbackAmps) == 0
+	return a.AwaitsShare() && (!mayStop || n.getUsableShare() == 0)
 }
