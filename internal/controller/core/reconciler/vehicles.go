@@ -73,8 +73,12 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 		return
 	}
 	limitAmps := min(c.progress.Reported.LimitAmps, r.getLimitInForce(index))
-	if c.progress.IsLimitUnknown { // A pause would stop a vehicle that may never have stopped.
+	switch {
+	case c.progress.IsLimitUnknown: // A pause would stop a vehicle that may never have stopped.
 		limitAmps = min(c.progress.GrantedAmps, r.ledger.GetAccount(index).GetStandingLimit())
+	case c.vehicle.IsRunning && !c.progress.Authority.IsFenced():
+		// A slow charger may report the predecessor's stop while it is already applying the restart.
+		limitAmps = r.getLimitInForce(index)
 	}
 	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.IsAwaiting())
 	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), c.vehicle.GetDeadline(now)

@@ -42,7 +42,7 @@ func (v *Vehicle) RecordUsage(m Measurement, lowerAmps unit.Amps) {
 		v.UsageAmps = 0
 	}
 	getSufficientAmps := func(drawAmps unit.Amps) unit.Amps { return max(drawAmps+usageMarginAmps, lowerAmps) }
-	if !v.isOn || getSufficientAmps(m.Amps)+minUnusedAmps > m.LimitAmps {
+	if !v.IsRunning || getSufficientAmps(m.Amps)+minUnusedAmps > m.LimitAmps {
 		v.usage = usageWindow{}
 		return
 	}

@@ -21,8 +21,9 @@ type Vehicle struct {
 	// Until PacedUntil, the limit does not rise above GrantedAmps again.
 	PacedUntil  unit.Instant
 	GrantedAmps unit.Amps
+	// IsRunning is set while the limit in force suffices for a plugged vehicle.
+	IsRunning bool
 
-	isOn bool
 	// isStopGranted is set from a grant of 0 A until all grants are answered.
 	isStopGranted bool
 	// isWithdrawing is set until an idle charger has answered a grant of 0 A. A vehicle that
@@ -54,7 +55,7 @@ func (v *Vehicle) RecordGrant(now unit.Instant, config *layout.Charger, demand a
 func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand allocator.Demand, limitAmps, exposureAmps unit.Amps, isAwaiting bool) {
 	isPlugged := demand.MaxAmps > 0
 	// A charger that takes longer than the pause to apply a limit reports its stop after the restart was granted.
-	if v.isOn && isPlugged && limitAmps == 0 && (!v.isStopGranted || v.GrantedAmps == 0) {
+	if v.IsRunning && isPlugged && limitAmps == 0 && (!v.isStopGranted || v.GrantedAmps == 0) {
 		v.PausedUntil = now.Add(config.MinPause)
 	}
 	if v.isWithdrawing && isPlugged {
@@ -62,7 +63,7 @@ func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand a
 	}
 	v.isStopGranted = v.isStopGranted && isAwaiting
 	v.isWithdrawing = v.isWithdrawing && isAwaiting
-	if v.isOn = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
+	if v.IsRunning = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
 		v.UsageAmps, v.usage = 0, usageWindow{}
 	}
 	v.overdraw.recordExposure(now, exposureAmps)
