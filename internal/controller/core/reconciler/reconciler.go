@@ -114,6 +114,8 @@ type layoutState struct {
 	hasNewSafetyRule bool
 	// The targets depend on the exposure of the lagging chargers, or with isFrozen on that of all.
 	dependsOnExposure, isFrozen bool
+	// frozenCounters have more reserved than their caps allow, although those are known to hold.
+	frozenCounters []int32
 	// passInterval spaces the passes over a large depot, and nextPassAt is when the next may start.
 	passInterval time.Duration
 	nextPassAt   unit.Instant

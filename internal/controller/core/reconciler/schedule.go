@@ -173,7 +173,7 @@ func (r *Reconciler) updateStepTargets() {
 				s.planner = newPlanner(r.layout, r.demands, r.isFast)
 			}
 			h.Policy.SetBaseLoad(r.policy.BaseLoad, r.policy.WorstBaseLoad)
-			s.planner.allocate(s.plan.GetLimits(h, h.Policy), loads)
+			s.planner.allocate(r.getStepLimits(h), loads)
 			r.keepVehiclesUntilDivision(s.planner, h.Policy, func(p *planner, relaxed *policy.Policy) {
 				p.allocate(s.plan.GetLimits(h, relaxed), loads)
 				r.stopVehiclesOnReadings(p, h)
@@ -187,6 +187,18 @@ func (r *Reconciler) updateStepTargets() {
 		}
 		previous = h.Targets
 	}
+}
+
+// getStepLimits returns the limits from a near horizon on. A cap that holds now needs no step,
+// even if the inherited ceilings of silent chargers seem to leave no room under it.
+func (r *Reconciler) getStepLimits(h *schedule.Horizon) *policy.Limits {
+	limits := r.schedule.plan.GetLimits(h, h.Policy)
+	for _, counter := range r.frozenCounters {
+		if limits.Caps[counter] == r.policy.Caps[counter] {
+			r.freezeCounter(limits, counter)
+		}
+	}
+	return limits
 }
 
 // listFixedFallbacks returns what the chargers that cannot be told of a distant start keep at it.

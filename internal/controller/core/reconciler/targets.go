@@ -18,6 +18,7 @@ const maxAwaitedStepDelay = 11 * time.Second
 func (r *Reconciler) reallocate() {
 	p := r.planner
 	r.dependsOnExposure, r.isFrozen, r.totals.keepsVehicles = false, false, false
+	r.frozenCounters = nil
 	r.allocatePresent(p, r.policy)
 	r.keepVehiclesUntilDivision(p, r.policy, r.allocatePresent)
 	for index, amps := range p.targets {
@@ -120,11 +121,9 @@ func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, fro
 	}
 	frozen = grantable.Clone()
 	slices.Sort(frozenCounters)
-	for _, counter := range slices.Compact(frozenCounters) {
-		frozen.RemoveCap(counter)
-		for index := range r.layout.IterateChargers(counter) {
-			frozen.LowerChargerCap(index, r.getKeptLimit(index))
-		}
+	r.frozenCounters = slices.Compact(frozenCounters)
+	for _, counter := range r.frozenCounters {
+		r.freezeCounter(frozen, counter)
 	}
 	if a.IsUnconfirmed() {
 		for index := range r.chargers {
@@ -132,6 +131,14 @@ func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, fro
 		}
 	}
 	return grantable, frozen
+}
+
+// freezeCounter replaces the cap on a counter with the present limits of its chargers.
+func (r *Reconciler) freezeCounter(limits *policy.Limits, counter int32) {
+	limits.RemoveCap(counter)
+	for index := range r.layout.IterateChargers(counter) {
+		limits.LowerChargerCap(index, r.getKeptLimit(index))
+	}
 }
 
 // getKeptLimit returns the limit that the charger has as far as this owner knows. For one that has
