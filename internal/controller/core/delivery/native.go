@@ -24,7 +24,11 @@ type native struct {
 	anchors   anchors
 	lease     lease
 	// fenceAnchor is that of the answer to the fence.
-	fenceAnchor anchor
+	fenceAnchor  anchor
+	wasFenceSlow bool
+
+	// heardJumpSum is the clock's sum of jumps at the arrival of the newest Status.
+	heardJumpSum time.Duration
 
 	acknowledgedSequence unit.Sequence
 	// needsGrant is set if a grant is due even though the terms are unchanged.
@@ -61,6 +65,7 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	hasRebooted := status.BootId != n.anchors.newest.bootID
 	n.anchors.add(received, n.depot.Clock.GetConfirmedAt())
 	n.recordStatus(now)
+	n.heardJumpSum = n.depot.Clock.GetJumpSum()
 	needsService = n.readStatus(status) || needsService
 
 	hasOwnEpoch := unit.Epoch(status.Epoch) == a.GetEpoch()
@@ -108,6 +113,7 @@ func (n *native) acceptFence(now unit.Instant) {
 	// The cut before a shortened lease's end is timed by grants' answers only. That to a fence
 	// would make it too late for slow firmware, and too early after an outage.
 	if n.recordAnswer(now); n.LacksSteps {
+		n.wasFenceSlow = n.IsSlow()
 		n.answerTime, n.usualAnswerTime = 0, 0
 	}
 	n.adoptReport(n.Authority.AcceptFence(now, n.Reported))

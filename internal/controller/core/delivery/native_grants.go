@@ -69,6 +69,10 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	if knownAmps := n.getKnownAmps(now); limitAmps > knownAmps {
 		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, knownAmps))
 	}
+	if n.needsRenewalFirst(limitAmps) {
+		n.lease.isHeldBack = n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT)
+		return
+	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
 	n.lease.isHeldBack = hasAnchor && n.wouldStopNeedlessly(limitAmps, &terms, n.getImminentTime(now))
 	lane := n.chooseLane(terms.LimitAmps, n.lease.anchor != anchor{} && n.anchors.getAge(now, n.lease.anchor) > promotionAge)
@@ -83,12 +87,20 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	}
 }
 
+// needsRenewalFirst reports whether the inherited lease must be renewed before standby current is withdrawn.
+// A charger that takes 11 s to answer has only 16 s of that lease left after its fence. If a vehicle
+// made it discard the withdrawal 6 s later, the next grant would come into force too late.
+func (n *native) needsRenewalFirst(limitAmps unit.Amps) bool {
+	return n.lease.sequence == 0 && n.IsSlow() && n.requiresIdle(limitAmps, n.chooseLane(limitAmps, false)) &&
+		n.Authority.ClampLimit(n.Reported.LimitAmps, n.GrantedAmps) == n.GrantedAmps
+}
+
 // getKnownAmps returns the limit that the charger has, or will have once the latest grant arrives. The ledger
 // counts more for a while after a step or an expiry. On a circuit that exceeds its cap, a grant of that
 // reserved current would be no increase to the ledger, and yet raise what the charger draws (S5).
 func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 	grant := n.frame.GetGrant()
-	if grant.GetRequiresIdle() && !n.LacksSteps && n.Demand.MaxAmps > 0 {
+	if grant.GetRequiresIdle() && n.discardsIdleGrants() {
 		grant = n.unconditionalGrant // The charger discards the latest one.
 	}
 	newest := n.anchors.newest
@@ -148,6 +160,11 @@ func (n *native) getHeldAnchor() anchor {
 func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane) (isSent bool) {
 	a, from, stepAnchor := n.Authority, n.chooseAnchor(now, limitAmps), n.getStepAnchor()
 	terms := n.offerTerms(now, limitAmps, from)
+	if n.needsStatusAfterJump(&terms) {
+		n.RequestProbe()
+		n.depot.Unanchored.Add(n.Index)
+		return false
+	}
 	if !n.isLive(now, from) || !a.AllowsLease(limitAmps, n.getHoldEnd(from)) || n.needsNewerAnchor(&terms, stepAnchor) {
 		n.depot.Unanchored.Add(n.Index)
 		n.depot.NeedsConfirmation = n.depot.NeedsConfirmation || n.anchors.unconfirmed != anchor{}
@@ -167,6 +184,10 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 	if !grant.RequiresIdle {
+		if n.discardsIdleGrants() && n.IsAwaiting() && n.awaitedSequence > unit.Sequence(n.unconditionalGrant.GetSequence()) {
+			// The awaited grant will never be answered, so the wait starts again with this one.
+			n.awaitedSequence, n.awaitedSince = sequence, now
+		}
 		n.unconditionalGrant = grant
 	}
 

@@ -57,9 +57,19 @@ func (n *native) getImminentTime(now unit.Instant) ledger.Breakpoint {
 	lead := stepLead
 	if n.LacksSteps {
 		lead = truncationLead + n.usualAnswerTime
+		// A charger that was slow to answer its fence has no time left to answer one grant and apply
+		// another before its shortened lease ends. It gets the lower limit at once, unless that is a stop.
+		if earliest := n.getBreakpointAfter(now, maxAnswerTime); n.wasFenceSlow && n.usualAnswerTime == 0 && n.Authority.GetTargetAt(earliest) > 0 {
+			return earliest
+		}
 	} else if !n.isAnswerTimeUncertain { // After an outage of 15 s, the vehicle would step down that much early.
 		lead += n.usualAnswerTime
 	}
+	return n.getBreakpointAfter(now, lead)
+}
+
+// getBreakpointAfter returns when the vehicle has followed a limit that comes into force after lead.
+func (n *native) getBreakpointAfter(now unit.Instant, lead time.Duration) ledger.Breakpoint {
 	return ledger.Breakpoint{Nominal: n.depot.Clock.GetStoreTime(now.Add(lead + n.getConfig().Settle))}
 }
 
@@ -236,6 +246,13 @@ func (n *native) hasStepWithin(terms *ledger.Profile, from anchor, duration time
 		_, delay := n.timeStep(step.From, from)
 		return delay < duration
 	})
+}
+
+// needsStatusAfterJump reports whether terms should wait for the answer to a probe. What looks like a jump of 4 s may be
+// a stall of the owner's clock, and steps from an earlier Status would then be 4 s early. No cut waits for that answer.
+func (n *native) needsStatusAfterJump(terms *ledger.Profile) bool {
+	return len(terms.Steps) > 0 && n.depot.Clock.GetJumpSum()-n.heardJumpSum > stepLead &&
+		terms.LimitAmps >= n.GrantedAmps && n.state < Late && n.frame != nil
 }
 
 // arrivedLate reports whether steps that are timed from a would be much earlier than

@@ -213,10 +213,15 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 
 // recordStatus records a sign of life.
 func (p *Progress) recordStatus(now unit.Instant) {
-	if (now.Sub(p.heardAt)-charger.StatusPeriod).Abs() > charger.StatusPeriod/4 && p.state >= Late {
+	isPeriodic := (now.Sub(p.heardAt) - charger.StatusPeriod).Abs() <= charger.StatusPeriod/4
+	if !isPeriodic && p.state >= Late {
 		p.repliedAt = now
 	}
-	p.heardAt, p.repeatedAt, p.IsGatewaySilent = now, unit.DistantFuture, false
+	// If only the periodic Status follows several repetitions, the downlink is dead.
+	if !isPeriodic || p.repeatedAt >= now.Add(-maxResendDelay) {
+		p.repeatedAt = unit.DistantFuture
+	}
+	p.heardAt, p.IsGatewaySilent = now, false
 }
 
 // recordAnswer records that the frame from awaitedSince is in force.
@@ -265,7 +270,7 @@ func (p *Progress) checkLiveness(now unit.Instant) {
 	case p.state == Late && now.Sub(p.getSilenceStart()) >= max(silenceTimeout, 2*p.answerTime):
 		p.state = Silent
 	case p.state == Late && now.Sub(p.awaitedSince) >= 2*max(maxAnswerTime, p.answerTime):
-		// A slow charger's periodic Status passes for the answer to a repetition even if its downlink is dead.
+		// With a dead downlink, a Status that reports a new demand still passes for the answer to a repetition.
 		p.state = Silent
 	}
 }
@@ -305,7 +310,7 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 // at imminent is not 0 A. A higher grant then only waits for a write, an acknowledgement or headroom (P8).
 func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
 	a := p.Authority
-	if terms.LimitAmps > 0 || min(p.GrantedAmps, a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
+	if terms.LimitAmps > 0 || a.RoundToMinimum(min(p.GrantedAmps, a.GetAccount().GetStandingLimit())) == 0 || a.ExceedsSafetyCap() {
 		return false
 	}
 	// If 0 A is the only limit allowed, it is needed to get a silent charger's answer, or to make
@@ -328,10 +333,15 @@ func (p *Progress) requiresIdle(limitAmps unit.Amps, lane wire.Lane) bool {
 	return p.Demand.MaxAmps == 0 && limitAmps <= p.GrantedAmps && limitAmps < p.Authority.GetAccount().GetStandingLimit() && lane != wire.Lane_LANE_SAFETY
 }
 
+// discardsIdleGrants reports whether the charger has a vehicle, and firmware that knows requires_idle.
+func (p *Progress) discardsIdleGrants() bool {
+	return p.Demand.MaxAmps > 0 && !p.LacksSteps
+}
+
 // readDiscard follows a Status with this sequence, and reports whether it shows a vehicle that voids the latest grant.
 func (p *Progress) readDiscard(sequence uint64) (isDiscarded bool) {
 	grant := p.frame.GetGrant()
-	if isDiscarded = grant.GetRequiresIdle() && !p.LacksSteps && p.Demand.MaxAmps > 0 && sequence < grant.Sequence; isDiscarded {
+	if isDiscarded = grant.GetRequiresIdle() && p.discardsIdleGrants() && sequence < grant.Sequence; isDiscarded {
 		if p.GrantedAmps = p.Reported.LimitAmps; sequence < p.unconditionalGrant.GetSequence() {
 			p.GrantedAmps = unit.Amps(p.unconditionalGrant.LimitAmps)
 		}

@@ -129,6 +129,8 @@ func (s *scenario) runCommand(c command) {
 		s.putTopology()
 	case "jump":
 		s.storeClockError += s.parseDuration(c.arguments[0])
+	case "stall":
+		s.stallDuration += s.parseDuration(c.arguments[0])
 	case "restore":
 		s.restore()
 	case "confirm":
