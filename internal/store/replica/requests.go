@@ -50,7 +50,7 @@ func (r *Replica) ReadIndex(ctx context.Context) error {
 	}
 }
 
-// CheckReady returns nil if this node is a voter that knows a leader, and otherwise says why not.
+// CheckReady returns nil if this node is a voter that knows a leader and has caught up, and otherwise says why not.
 func (r *Replica) CheckReady() error {
 	if problem := r.GetStatus().Problem; problem != "" {
 		return errors.New(problem)

@@ -46,6 +46,9 @@ type applierState struct {
 	configuration *replicapb.Configuration
 	appliedIndex  uint64
 	leadership    Leadership
+	// catchUpIndex is the lowest last index that any leader has reported since the start or the
+	// latest snapshot from a leader, or 0. The node is not ready until it has applied that far.
+	catchUpIndex uint64
 
 	isSnapshotting     bool
 	bytesSinceSnapshot int
@@ -85,6 +88,27 @@ func (n *Node) restoreSnapshot(header *replicapb.SnapshotHeader) {
 	a := &n.applier
 	a.tasks = append(a.tasks, Task{Restore: header})
 	a.queued, a.configuration, a.bytesSinceSnapshot = header.GetLast(), header.GetConfiguration(), 0
+	a.catchUpIndex = 0
+}
+
+// updateCatchUpIndex never raises the index, so a follower becomes ready under continuous writes too.
+func (n *Node) updateCatchUpIndex() {
+	if n.leaderID == raft.None || n.hasCaughtUp() {
+		return
+	}
+	leaderIndex := n.log.getLast().GetIndex()
+	if n.role != raft.StateLeader {
+		leaderIndex = n.getRecentPeerStatus(n.findName(n.leaderID)).GetLast().GetIndex()
+	}
+	if a := &n.applier; leaderIndex != 0 && (a.catchUpIndex == 0 || leaderIndex < a.catchUpIndex) {
+		a.catchUpIndex = leaderIndex
+	}
+}
+
+// hasCaughtUp is false while the node replays its log. It cannot take over until then, so
+// a rolling restart that went on to the leader would stall all writes.
+func (n *Node) hasCaughtUp() bool {
+	return n.applier.catchUpIndex != 0 && n.applier.appliedIndex >= n.applier.catchUpIndex
 }
 
 // queueEntries handles a MsgStorageApply.

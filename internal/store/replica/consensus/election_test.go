@@ -53,6 +53,24 @@ func TestDrainingLeaderSkipsALaggingFollower(t *testing.T) {
 	}
 }
 
+func TestRestartedFollowerIsReadyOnceItHasAppliedItsLog(t *testing.T) {
+	s := newScenario(t, 3)
+	restarted := s.followers[0]
+	s.kill(restarted)
+	s.write()
+	s.start(restarted)
+	restarted.process.isApplierStalled = true
+	s.runFor(4 * electionTimeout)
+	assert.Contains(t, restarted.process.GetStatus().Problem, "the log has been applied up to index 0")
+
+	restarted.process.isApplierStalled = false
+	s.waitUntilHealthy()
+	restarted.process.isApplierStalled = true
+	s.write()
+	s.runFor(electionTimeout)
+	assert.Empty(t, restarted.process.GetStatus().Problem, "later lag must not make readiness flap")
+}
+
 func TestFalseDisconnectCausesNoElection(t *testing.T) {
 	s := newScenario(t, 3)
 	expected := s.leader.process.leadership

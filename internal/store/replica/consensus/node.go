@@ -248,6 +248,7 @@ func (n *Node) advance() {
 		}
 	}
 	n.clearFloorIfReached()
+	n.updateCatchUpIndex()
 	n.publishLeadership()
 }
 

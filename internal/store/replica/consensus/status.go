@@ -21,8 +21,8 @@ type Status struct {
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
-	// Problem is empty if the node is a voter that knows a leader, and otherwise
-	// says what it lacks.
+	// Problem is empty if the node is a voter that knows a leader and has caught up,
+	// and otherwise says what it lacks.
 	Problem string
 	// WaitingFor names the nodes whose return would let recovery finish.
 	WaitingFor []string
@@ -116,6 +116,8 @@ func (n *Node) describeProblem(members []MemberStatus) (problem string, waitingF
 		return fmt.Sprintf("no leader is known; members that do not vote: %v", waitingFor), waitingFor
 	case !n.isVoter() || n.recovery.floor != nil:
 		return "catching up from the leader", nil
+	case !n.hasCaughtUp():
+		return fmt.Sprintf("catching up: the log has been applied up to index %d", n.applier.appliedIndex), nil
 	default:
 		return "", nil
 	}
