@@ -145,7 +145,8 @@ func AcceptRequest(request, ticketKey []byte, welcome frame.Message) (session *S
 }
 
 // OpenAccept returns the charger's end of a session and the payload of the answer to
-// its request. The caller has checked that the answer has the id of that request.
+// its request. The caller has checked that the answer has the id of that request. ticketKey is
+// the one that made the request, even if a Welcome has brought another since.
 func OpenAccept(answer, ticketKey []byte) (session *Session, payload []byte, err error) {
 	if len(answer) < acceptBytes {
 		return nil, nil, ErrInvalid

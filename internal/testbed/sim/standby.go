@@ -35,6 +35,8 @@ type standbyState struct {
 	ticket, ticketKey []byte
 	// request is the latest one until it is accepted, and session the latest accepted one.
 	request, session standbyPeer
+	// requestKey is the ticketKey of request. A new connection's Welcome may replace ticketKey before the answer arrives.
+	requestKey []byte
 	// keys is nil without a session.
 	keys *standby.Session
 	// hasAnswered is set if the session has delivered a frame since the connection was lost.
@@ -95,7 +97,7 @@ func (s *datagramSocket) writeDatagram(datagram []byte, address netip.AddrPort) 
 func (d *device) requestStandbyLocked(now time.Time, target *gateway) {
 	id, request := standby.NewRequest(d.standby.ticket, d.standby.ticketKey)
 	d.standby.socket.replaceID(d.standby.request.id, id, d)
-	d.standby.request = standbyPeer{id, target}
+	d.standby.request, d.standby.requestKey = standbyPeer{id, target}, d.standby.ticketKey
 	d.uplink.sendUnimpaired(now, contentRequest, request, d.random)
 }
 
@@ -141,7 +143,7 @@ func (d *device) handleAcceptLocked(now time.Time, answer []byte) {
 	if _, id := standby.ParseHeader(answer); id != d.standby.request.id {
 		return
 	}
-	keys, payload, err := standby.OpenAccept(answer, d.standby.ticketKey)
+	keys, payload, err := standby.OpenAccept(answer, d.standby.requestKey)
 	if err != nil {
 		return
 	}
