@@ -198,6 +198,11 @@ func (c *connection) isAwaited(status *chargerpb.Status) bool {
 		status.Sequence == previous.Sequence && !status.Ocpp.GetHandover().EqualVT(previous.Ocpp.GetHandover())
 }
 
+// hasUnacknowledgedCut also holds while a Status, which may be the answer, waits for the owner's stream.
+func (c *connection) hasUnacknowledgedCut() bool {
+	return c.stream != nil && (c.status.GetSequence() < c.lastCutSequence || c.stream.changed.Contains(c.id))
+}
+
 func isNewer(status, other *chargerpb.Status) bool {
 	if status.BootId != other.BootId {
 		return status.BootId > other.BootId

@@ -35,9 +35,7 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 		r.isolatedSince = min(r.isolatedSince, now)
 	}
 	if r.isDraining {
-		for range getDueCount(len(r.connections), previous, now, r.drainDeadline) {
-			r.Close(r.connections[0].id, ReasonDraining, "the gateway is shutting down")
-		}
+		r.drainConnections(getDueCount(len(r.connections), previous, now, r.drainDeadline))
 	}
 	r.sweepConnections(previous)
 }
@@ -47,6 +45,20 @@ func (r *Router) Tick(now time.Duration, isDirectoryFresh bool) {
 func (r *Router) Drain() {
 	r.isDraining = true
 	r.drainDeadline = r.now + min(max(time.Duration(len(r.connections))*DrainIntervalPerConnection, MinDrainDuration), MaxDrainDuration)
+}
+
+// drainConnections closes up to dueCount connections. Until the deadline it skips an OCPP charger with
+// an unacknowledged cut, because that current would stay reserved until the charger has reconnected.
+func (r *Router) drainConnections(dueCount int) {
+	for index := 0; dueCount > 0 && index < len(r.connections); {
+		c := r.connections[index]
+		if r.now < r.drainDeadline && c.status.GetOcpp() != nil && c.hasUnacknowledgedCut() {
+			index++
+			continue
+		}
+		r.Close(c.id, ReasonDraining, "the gateway is shutting down")
+		dueCount--
+	}
 }
 
 // getDueCount returns how many of itemCount items fall between previous and

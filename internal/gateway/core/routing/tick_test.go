@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
 	"github.com/veltra-depots/ampgrant/pkg/charger"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // sweepSlack covers one sweep to notice a state and one to act on its timeout.
@@ -191,4 +192,30 @@ func TestDrainOfManyConnectionsTakesLonger(t *testing.T) {
 	h.Drain()
 	h.advanceTime(routing.MinDrainDuration)
 	require.InDelta(t, connectionCount/2, h.GetCounters().Closes[routing.ReasonDraining], float64(connectionCount)/100)
+}
+
+func TestDrainAwaitsAnOCPPChargersAnswerToACut(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		h := newHarness(t)
+		h.setOwner("controller-1", 5)
+		stream := h.openStream()
+		h.sendClaim(stream, "north", 5, "a")
+		id := h.connectDevice("a", "device")
+		for index := range 100 {
+			h.connectCharger(fmt.Sprint(index))
+		}
+		h.HandleFrame(id, &chargerpb.Uplink{Status: &chargerpb.Status{BootId: 1, Clock: 1, Ocpp: &chargerpb.OcppStatus{}}})
+		h.requireUplink(stream, "attach 1 to north@5", "status 1 at 1/1")
+		h.sendGrant(stream, id, wire.Lane_LANE_CUT, 1)
+		h.Drain()
+		h.advanceTime(routing.MinDrainDuration / 3)
+		if answers {
+			h.HandleFrame(id, &chargerpb.Uplink{Status: &chargerpb.Status{BootId: 1, Clock: 2, Sequence: 1, Ocpp: &chargerpb.OcppStatus{}}})
+			h.advanceTime(routing.MinDrainDuration / 3)
+			h.requireUplink(stream, "status 1 at 1/2")
+		}
+		h.requireUplink(stream)
+		h.advanceTime(routing.MinDrainDuration * 2 / 3)
+		h.requireUplink(stream, "detach 1")
+	}
 }
