@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"time"
 
@@ -226,8 +227,10 @@ func (s *Session) followsUTC(r *reading, schedule compositeSchedule) bool {
 // showsClock is false for a model that returns the start of a profile, or any other constant.
 // Each lease would otherwise be anchored earlier than the one before.
 func (s *Session) showsClock(r *reading, start time.Time) bool {
-	if accepted := r.acceptedBefore; accepted != nil && start.Equal(profileForms[s.setup.formIndex].newProfile(accepted).Start) {
-		return false
+	if accepted := r.acceptedBefore; accepted != nil {
+		if backdating := time.Unix(accepted.Ocpp.Anchor, 0).Sub(start); backdating == leaseBackdating || backdating == zoneBackdating {
+			return false
+		}
 	}
 	c := &s.clock
 	isConstant := start.After(guardStart) && start.Equal(c.schedule.start) && (c.lacksClock || r.sentAt.Sub(start) > maxReplyAge)
@@ -250,6 +253,16 @@ func (s *Session) correctClock(now time.Time) {
 		c.correctedAt, c.isCorrecting = now, c.offsetSeconds != 0
 		s.queueTrigger("Heartbeat", "")
 	}
+}
+
+// getWarning names a hidden clock that the timestamps show to be wrong although each reading sets it, or returns "".
+func (c *clockState) getWarning() string {
+	t := &c.timestamps
+	if !c.lacksClock || c.printsOtherTime || c.offsetSeconds != 0 || !t.isCandidateSteady || t.candidate.Abs() <= maxSampleAge {
+		return ""
+	}
+	return fmt.Sprintf("does not show its clock in %s and has timestamps that are off by %+.0f s, so its profiles may begin late or end early",
+		readingAction, -t.candidate.Seconds())
 }
 
 // compositeSchedule is the usable part of a reply to a reading.

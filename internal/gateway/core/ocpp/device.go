@@ -28,12 +28,26 @@ type DeviceHistory struct {
 	readingCrashCount int
 	// closeWarning says why the gateway closed the connection, if a message was the cause.
 	closeWarning string
+	profileIDs   profileIDHistory
+}
+
+// profileIDHistory recognizes a model that rejects a profile whose id it already holds.
+type profileIDHistory struct {
+	// acceptedID is that of the latest accepted grant, or 0.
+	acceptedID     int
+	hasReplacedOne bool
+}
+
+func (h *profileIDHistory) recordAcceptance(id int) {
+	h.hasReplacedOne = h.hasReplacedOne || id == h.acceptedID
+	h.acceptedID = id
 }
 
 // GetDeviceHistory returns Config.History for the next connection. This one has ended at now.
 func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	history := s.config.History
 	history.refusesTransactions, history.closeWarning = s.admission.refusesTransactions, s.closeWarning
+	history.profileIDs = s.grants.profileIDs
 	if count := s.getConnectorCount(); count > 1 {
 		history.connectorCount = count
 	}

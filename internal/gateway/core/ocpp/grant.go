@@ -25,6 +25,7 @@ type grantState struct {
 	receivedAt time.Time
 	encoding   *chargerpb.OcppEncoding
 	refusal    *chargerpb.OcppRefusal
+	profileIDs profileIDHistory
 	// guardFailure is set if the latest write of the guard has failed.
 	guardFailure string
 	// blockingCall is a call during which the charger has refused to take a grant, or nil.
@@ -111,6 +112,7 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 
 func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
+	form.lacksClock = s.clock.lacksClock
 	s.grants.unsent, s.grants.blockingCall = nil, nil
 	if grant.LimitAmps == 0 && !s.grants.mayBePaused && !s.grants.isPaused(now) {
 		s.vetoEndedTransactions()
@@ -162,7 +164,9 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	if g.mayBePaused {
 		g.pauseStart = guardStart
 	}
-	g.recordPause(now, form.newProfile(grant).findPauseStart())
+	profile := form.newProfile(grant)
+	g.profileIDs.recordAcceptance(profile.ID)
+	g.recordPause(now, profile.findPauseStart())
 	if g.mayBePaused || !wasPaused && g.isPaused(now) {
 		g.pauseRoundTrip = now.Sub(sentAt)
 		s.judgeEndsAgain() // The charger may report an end before it replies.
@@ -230,8 +234,17 @@ func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Fra
 		Epoch:         grant.Epoch,
 		Sequence:      grant.Sequence,
 		IsUnsupported: isUnsupported(reply),
-		Description:   fmt.Sprintf("%s: %s", setProfileAction, reply.GetStatus()),
+		Description:   s.grants.describeRefusal(reply),
 	}
+}
+
+// describeRefusal suspects the profile's id only from the second refusal in a row, because one may be a failed write.
+func (g *grantState) describeRefusal(reply Frame) string {
+	description := fmt.Sprintf("%s: %s", setProfileAction, reply.GetStatus())
+	if ids := g.profileIDs; g.refusal != nil && ids.acceptedID != 0 && !ids.hasReplacedOne {
+		description += fmt.Sprintf("; it accepted profile id %d only once, so it may be unable to replace a profile", ids.acceptedID)
+	}
+	return description
 }
 
 func isUnsupported(reply Frame) bool {

@@ -18,6 +18,8 @@ const (
 	maxOutletLag = 2 * time.Minute
 	// minReportsWithoutLoad is above the reports at the start of a transaction, which often have only the energy.
 	minReportsWithoutLoad = 3
+	// sampleTimeout is above twice the usual sample interval of a minute.
+	sampleTimeout = 150 * time.Second
 )
 
 // meter holds an outlet's latest values.
@@ -30,6 +32,10 @@ type meter struct {
 	// load has the gateway's time, which is zero without a usable sample.
 	load        load
 	reportCount int
+	// zeroSampleCount counts the samples below 1 A while the charger reported Charging under a limit
+	// above 0 A. hasShownCurrent is set by any higher sample of this session.
+	zeroSampleCount int
+	hasShownCurrent bool
 	// problem says why the latest sample of the load was not usable, or is empty.
 	problem string
 }
@@ -70,6 +76,22 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 	}
 	m.load, m.problem = values.load, values.problem
 	m.load.sampledAt = sampledAt
+}
+
+// recordMeterValues also compares the samples with the outlet's state. Kilowatts without their unit
+// read as watts, and so as no current, like the samples of a meter that is not connected.
+func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValues) {
+	m := &o.meter
+	m.recordValues(now, values, &s.clock)
+	if values.load == (load{}) || s.grants.encoding == nil {
+		return
+	}
+	switch current := m.load.getAmps(s.grants.encoding); {
+	case slices.Max(current.amps[:]) >= 1:
+		m.hasShownCurrent = true
+	case current.isKnown && s.station.isChargingAt(o) && !s.grants.isPaused(now):
+		m.zeroSampleCount++
+	}
 }
 
 // phaseAmps is the current on each phase.
@@ -153,13 +175,15 @@ func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 		m := &s.station.outlets[id].meter
 		current := m.load.getAmps(s.grants.encoding)
 		problem = cmp.Or(problem, m.problem, current.problem)
+		sendsOnlyEnergy := m.reportCount >= minReportsWithoutLoad && newest.IsZero()
+		if id > 0 && (sendsOnlyEnergy || s.station.getUnsampledDuration(now, id) > sampleTimeout) {
+			problem = cmp.Or(problem, "neither Current.Import nor Power.Active.Import arrives while it charges")
+		}
 		switch {
 		case !current.isKnown:
-			t := &s.station.outlets[id].transaction
-			isOverdue := t.state == transactionRunning && !t.startedAt.IsZero() && now.Sub(t.startedAt) > maxOutletLag
-			if id > 0 && (m.reportCount >= minReportsWithoutLoad || isOverdue) && newest.IsZero() {
-				problem = cmp.Or(problem, "neither Current.Import nor Power.Active.Import has arrived")
-			}
+		case m.zeroSampleCount >= minReportsWithoutLoad && !m.hasShownCurrent:
+			problem = cmp.Or(problem, "they amount to less than 1 A while it reports Charging, as kilowatts do without the unit kW")
+			extension.IsMeasurementLowerBound = true
 		case newest.Sub(m.load.sampledAt) > maxOutletLag:
 			extension.IsMeasurementLowerBound = true
 		default:
@@ -187,4 +211,20 @@ func (s *station) findNewestSample() (newest time.Time) {
 		}
 	}
 	return newest
+}
+
+// isChargingAt reports whether current should flow through the meter of o, which may be the whole station.
+func (s *station) isChargingAt(o *outlet) bool {
+	return o.isCharging || o == &s.outlets[0] && slices.ContainsFunc(s.outlets, func(other outlet) bool { return other.isCharging })
+}
+
+// getUnsampledDuration returns for how long neither the outlet's meter nor the station's has had a
+// usable sample in this transaction and on this connection, or 0 if the outlet is not charging.
+func (s *station) getUnsampledDuration(now time.Time, id int) time.Duration {
+	o := &s.outlets[id]
+	if !o.isCharging {
+		return 0
+	}
+	instants := []time.Time{s.observedSince, o.transaction.startedAt, o.meter.load.sampledAt, s.outlets[0].meter.load.sampledAt}
+	return now.Sub(slices.MaxFunc(instants, time.Time.Compare))
 }

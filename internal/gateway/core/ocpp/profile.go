@@ -25,9 +25,9 @@ const (
 const (
 	// leaseBackdating keeps the guard from interrupting a vehicle when the clock is set back a little.
 	leaseBackdating = 120 * time.Second
-	// singleBackdating covers a clock in the wrong time zone, because nothing limits a
-	// charger before its only profile has begun.
-	singleBackdating = 15 * time.Hour
+	// zoneBackdating covers a clock in the wrong time zone. Until a profile has begun, a
+	// charger with a guard stays at 0 A, and one without has no limit.
+	zoneBackdating = 15 * time.Hour
 )
 
 var guardStart = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -59,7 +59,9 @@ type profileForm struct {
 	// usesTransactionDefault overrides the purpose of the grant's encoding.
 	usesTransactionDefault bool
 	// isConstant leaves out all periods but the first.
-	isConstant  bool
+	isConstant bool
+	// lacksClock is set if the anchor may be ahead of the charger's clock. The end of such a lease frees nothing (O10).
+	lacksClock  bool
 	description string
 }
 
@@ -80,7 +82,9 @@ func (f profileForm) newProfile(grant *chargerpb.Grant) Profile {
 	if f.isSingle {
 		profile.ID = singleProfileID
 		profile.Level = guardLevel
-		profile.Start = anchor.Add(-singleBackdating)
+	}
+	if f.isSingle || f.lacksClock {
+		profile.Start = anchor.Add(-zoneBackdating)
 	}
 	if f.isConstant {
 		return profile

@@ -136,6 +136,95 @@ func TestSamplesOfRealMeters(t *testing.T) {
 	}
 }
 
+// newChargingHarness returns a session whose charger reports Charging under 20 A, and sends no sample by itself.
+func newChargingHarness(t *testing.T) *harness {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(20, 20)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging"}]`)
+	return h
+}
+
+func (h *harness) receivePower(connectorID int, value string) {
+	h.receive(`[2,"a","MeterValues",{"connectorId":%d,"meterValue":[{"timestamp":%q,"sampledValue":[{"measurand":"Power.Active.Import","value":%q}]}]}]`,
+		connectorID, h.now.Format(time.RFC3339), value)
+}
+
+func TestMissingSamplesAreNamed(t *testing.T) {
+	for connectorID := range 2 {
+		h := newChargingHarness(t)
+		// The second round is a meter that stops during the session.
+		for range 2 {
+			h.advance(2 * time.Minute)
+			require.Empty(t, h.status.Ocpp.Warnings)
+			h.advance(time.Minute)
+			require.Contains(t, strings.Join(h.status.Ocpp.Warnings, ""), "neither Current.Import")
+			h.receivePower(connectorID, "4600")
+		}
+	}
+}
+
+func TestSamplesThatShowNoCurrentWhileChargingAreNamed(t *testing.T) {
+	for _, test := range []struct {
+		values    []string
+		limitAmps int32
+		isNamed   bool
+	}{
+		{[]string{"7.36", "7.36", "7.36"}, 20, true},
+		{[]string{"0", "0", "0"}, 20, true},
+		{[]string{"0", "0", "0"}, 0, false},
+		{[]string{"4600", "7", "7", "7"}, 20, false},
+		{[]string{"7", "7", "7", "4600"}, 20, false},
+	} {
+		for connectorID := range 2 {
+			h := newChargingHarness(t)
+			h.sendGrant(test.limitAmps, test.limitAmps)
+			for _, value := range test.values {
+				h.advance(10 * time.Second)
+				h.receivePower(connectorID, value)
+			}
+			warning := strings.Join(h.status.Ocpp.Warnings, "")
+			require.Equal(t, test.isNamed, strings.Contains(warning, "without the unit kW"), test)
+			require.Equal(t, test.isNamed, h.status.Ocpp.MeasuredAmps == nil, test)
+		}
+	}
+}
+
+func TestHiddenClockThatIsWrong(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for offset, expectedAmps := range map[time.Duration]int32{0: 20, -10 * time.Minute: 20, -12 * time.Hour: 20, -48 * time.Hour: 0, time.Hour: 6} {
+			h := newHarness(t, version, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
+			h.charger.StepClock(offset)
+			h.sendGrant(20, 6)
+			h.plug()
+			h.advance(5 * time.Second)
+			h.requireDraw(expectedAmps)
+			h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+			h.exchange()
+			if offset == 0 {
+				require.Empty(t, h.status.Ocpp.Warnings)
+			} else {
+				require.Contains(t, strings.Join(h.status.Ocpp.Warnings, ""), fmt.Sprintf("off by %+.0f s", offset.Seconds()))
+			}
+		}
+	})
+}
+
+func TestChargerThatNeverReplacesAProfileIsNamed(t *testing.T) {
+	for acceptedCount := range 3 {
+		h := newHarness(t, ocpp.Version16)
+		for range acceptedCount {
+			h.sendGrant(20, 6)
+		}
+		h.config.History = h.session.GetDeviceHistory(h.now)
+		h.connect()
+		h.charger.Fault = ocppcharger.RejectsProfiles
+		h.sendGrant(10, 6)
+		require.Equal(t, "SetChargingProfile: Rejected", h.status.Ocpp.Refusal.Description)
+		h.sendGrant(10, 6)
+		require.Equal(t, acceptedCount == 1, strings.Contains(h.status.Ocpp.Refusal.Description, "id 2000000001 only once"), acceptedCount)
+	}
+}
+
 func TestReportThatIsNotJSONKeepsTheConnection(t *testing.T) {
 	h := newHarness(t, ocpp.Version16)
 	h.receive(`[2,"a","MeterValues",{"connectorId":1,"meterValue":[{"sampledValue":[,{"value":"1"}]}]}]`)

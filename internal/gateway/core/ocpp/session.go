@@ -88,6 +88,7 @@ func NewSession(config Config, now time.Time) *Session {
 		receivedAt: now,
 		station:    station{observedSince: now},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
+		grants:     grantState{profileIDs: config.History.profileIDs},
 		clock:      clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
 }
@@ -220,7 +221,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
 			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.outage.getFault(), s.station.findResumeFault()}, isEmpty),
-			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning}, isEmpty),
+			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.clock.getWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning}, isEmpty),
 		},
 	}
 	if s.boot.firmwareVersion == "" {

@@ -275,7 +275,7 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 	if o.demand == demandUnknown && values.TransactionID != nil && !values.isQueued {
 		o.recordState(now, "Charging")
 	}
-	o.meter.recordValues(now, &values.MeterValues, &s.clock)
+	s.recordMeterValues(now, o, &values.MeterValues)
 	// The id from a handover may be that of an earlier transaction. One that has survived a stop may
 	// be provisional, from a sample that the charger took before the reply to its StartTransaction.
 	t := &o.transaction

@@ -37,6 +37,8 @@ type timestampSkew struct {
 	// candidate is that of the message that arrived at candidateAt.
 	candidate   time.Duration
 	candidateAt time.Time
+	// isCandidateSteady is set once a later message has been equally old.
+	isCandidateSteady bool
 }
 
 // convertTimestamp returns the gateway's time for a timestamp in a message that has arrived at now.
@@ -44,7 +46,9 @@ func (c *clockState) convertTimestamp(now, timestamp time.Time) time.Time {
 	t, skew := &c.timestamps, now.Sub(timestamp)
 	if (skew-t.candidate).Abs() > skewTolerance || t.candidateAt.IsZero() {
 		t.candidate, t.candidateAt = skew, now
+		t.isCandidateSteady = false
 	} else if now.Sub(t.candidateAt) >= minSkewInterval {
+		t.isCandidateSteady = true
 		// A queue that lags by a constant time looks the same, so only these causes count.
 		switch zoneOffset := skew.Round(zoneStep); {
 		case (skew - zoneOffset).Abs() <= maxSampleAge:

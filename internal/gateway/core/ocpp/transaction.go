@@ -140,7 +140,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 		o.recordEventDemand(event, getDemand(state))
 		o.isCharging = state == "Charging"
 	}
-	o.meter.recordValues(now, &event.MeterValues, &s.clock)
+	s.recordMeterValues(now, o, &event.MeterValues)
 }
 
 func (o *outlet) recordEventDemand(event *report, demand chargerpb.OcppDemand) {
