@@ -148,6 +148,7 @@ func (c *controller) handleUpdate(s *session, update *wire.SessionUpdate) {
 			c.endEpoch(depot)
 		}
 	}
+	c.timeline.RecordAges(s.openedAt, update.RevisionAges)
 	c.wide = c.wide.ApplySession(update, func(change *wire.DepotUpdate, wide *policy.WideRules) { c.applyChange(change, wide, update.Complete) })
 	if len(update.WideUpdates) > 0 {
 		for _, depot := range c.owned {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
@@ -39,11 +40,14 @@ type store struct {
 	clockError     time.Duration
 	hasClockJumped bool
 	clockJumps     []clockJump
+	// confirmedRevisions has the revisions that the present leader has confirmed.
+	confirmedRevisions timeline[uint64]
 }
 
 // session is one stream between a controller process and the store.
 type session struct {
 	controller            *controller
+	openedAt              unit.Instant
 	toStore, toController pipe
 	proposedAction        wire.ControllerCommand_Action
 }
@@ -83,6 +87,7 @@ func (s *store) isAvailable() bool {
 func (s *store) newSession(c *controller) *session {
 	return &session{
 		controller:   c,
+		openedAt:     c.readClock(),
 		toStore:      pipe{sender: c.node, receiver: storeNode, process: &s.process},
 		toController: pipe{sender: storeNode, receiver: c.node, process: &c.process},
 	}
@@ -126,12 +131,23 @@ func (s *store) registerController(stream *session, open *wire.SessionOpen) {
 	s.closeSession(index)
 	s.commitCommand(wire.ControllerCommand_ACTION_REGISTER, stream.controller.getID())
 	s.sessions[index], s.lastRequestAt[index] = stream, s.now
-	s.sendUpdate(stream, s.state.BuildCompleteUpdate(open))
+	update := s.state.BuildCompleteUpdate(open)
+	update.RevisionAges = s.listRevisionAges()
+	s.sendUpdate(stream, update)
+}
+
+// listRevisionAges measures by a clock that is 1% slow, which makes readings last longest.
+func (s *store) listRevisionAges() (ages []*wire.RevisionAge) {
+	for _, sample := range s.confirmedRevisions.listSince(s.now - maxReadingAge) {
+		ages = append(ages, &wire.RevisionAge{Revision: sample.value, AgeMicros: (s.now - sample.since).Microseconds() * 99 / 100})
+	}
+	return ages
 }
 
 func (s *store) confirm(stream *session, number uint64) {
 	if s.sessions[stream.controller.getIndex()] == stream {
 		s.oracle.observeConfirmation()
+		s.confirmedRevisions = append(s.confirmedRevisions, timelineEntry[uint64]{s.now, s.state.GetRevision()})
 		s.sendUpdate(stream, &wire.SessionUpdate{Revision: s.state.GetRevision(), ConfirmationNumber: number, UnixMicros: s.readWallClock(), ConfirmedRevision: s.state.GetRevision()})
 	}
 }
@@ -149,6 +165,7 @@ func (s *store) closeSession(index int) {
 
 // changeLeader ends all streams and restarts the controllers' timeouts.
 func (s *store) changeLeader() {
+	s.confirmedRevisions = nil
 	for index := range s.sessions {
 		s.closeSession(index)
 		s.lastRequestAt[index] = max(s.now, s.pausedUntil)
