@@ -50,6 +50,10 @@ The owner, and not a wall clock, tells the store when to delete an old reading, 
 With two meters, the end of one must not be outlasted by a grant that runs to the end of the other. Grants keep the
 earlier end until the ledger fits the caps without that reading. Without this, the simulation fails at seed 8,486.
 
+Two owners may also disagree on whether that reading is stale. One that could not date it dropped it after 3 s and moved a grant to the other meter's
+reading. Its successor took it for valid and gave an arrival a share, so 48 A were possible on a rating of 40 A for 2.6 s. I found that by reading the code,
+not in a schedule. Grants now end with the reading until the store's clock shows that every owner takes it for stale.
+
 ## What the simulation found
 
 - The update that a new authority was given lacked the readings, so it trusted a predecessor's metered limit (seed 194).

@@ -26,7 +26,8 @@ var meterMutations = []mutation{
 		{readingsFile, "end := min(r.EndsAt, r.getStoreEnd(clock))", "end := r.getStoreEnd(clock)"},
 	}},
 	{"S17 reading's end follows the owner's clock alone", []edit{
-		{readingsFile, "if !clock.IsKnown() {", "if true {"},
+		{readingsFile, "if !clock.IsKnown() {\n\t\treturn unit.DistantFuture", "if true {\n\t\treturn unit.DistantFuture"},
+		{readingsFile, "if !clock.IsKnown() {\n\t\treturn staleAt", "if true {\n\t\treturn staleAt"},
 	}},
 	{"S17 cap is enforced although it would not hold without the reading", []edit{
 		{measurementFile, "if isStale || excess.ChargerAmps == 0 &&", "if isStale || false &&"},

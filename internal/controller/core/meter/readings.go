@@ -56,11 +56,19 @@ type Reading struct {
 	replacedAmps [3]int32
 }
 
+func (r *Reading) getSaveTime() unit.StoreTime {
+	return unit.StoreTime(r.GetUnixMicros())
+}
+
+func (r *Reading) hasKnownAge() bool {
+	return r.EndsAt > unit.DistantPast/2
+}
+
 func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
 	if !clock.IsKnown() {
 		return unit.DistantFuture
 	}
-	return clock.GetEarliest(unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration))
+	return clock.GetEarliest(r.getSaveTime().Add(wire.ReadingDuration))
 }
 
 // Readings has the latest reading of each metered circuit of a depot.
@@ -70,8 +78,9 @@ type Readings struct {
 	byCircuit []Reading
 	// expiredRevision is that of the latest reading that has outlived the retention.
 	expiredRevision uint64
-	// latestEnd is the EndsAt of the newest reading.
-	latestEnd unit.Instant
+	// latestEnd is the EndsAt of the newest reading, and latestTime when the store saved it.
+	latestEnd  unit.Instant
+	latestTime unit.StoreTime
 	// hasRisen is set if a reading since the latest Advance is above its predecessor on any phase.
 	hasRisen bool
 }
@@ -79,7 +88,7 @@ type Readings struct {
 // SetLayout follows the start of an epoch or an edit.
 func (s *Readings) SetLayout(depot *layout.Layout) {
 	previous := s.byCircuit
-	s.layout, s.byCircuit, s.latestEnd = depot, nil, unit.DistantPast
+	s.layout, s.byCircuit, s.latestEnd, s.latestTime = depot, nil, unit.DistantPast, 0
 	for _, r := range previous {
 		if r.Reading != nil {
 			s.put(r)
@@ -111,7 +120,7 @@ func (s *Readings) put(reading Reading) (isNew bool) {
 		reading.replacedAmps = replaced.getPeakAmps()
 	}
 	s.hasRisen = s.hasRisen || reading.getPeakAmps() != reading.replacedAmps
-	*replaced, s.latestEnd = reading, max(s.latestEnd, reading.EndsAt)
+	*replaced, s.latestEnd, s.latestTime = reading, max(s.latestEnd, reading.EndsAt), max(s.latestTime, reading.getSaveTime())
 	return true
 }
 
@@ -126,13 +135,9 @@ func (r *Reading) getPeakAmps() [3]int32 {
 // MarkInherited follows Add for the readings of an assignment. The store's clock is not known
 // yet, so their ages count from the latest of them. fitsCaps says whether the caps hold beside all of them.
 func (s *Readings) MarkInherited(now unit.Instant, fitsCaps bool) {
-	var latest unit.StoreTime
-	for _, r := range s.byCircuit {
-		latest = max(latest, unit.StoreTime(r.GetUnixMicros()))
-	}
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
-		switch age := latest.Sub(unit.StoreTime(r.GetUnixMicros())); {
+		switch age := s.latestTime.Sub(r.getSaveTime()); {
 		case r.Reading == nil:
 		case age > wire.ReadingDuration-renewalLead:
 			// An excess that this reading cannot explain needs cuts, which must not wait for the chargers' steps.
@@ -168,7 +173,7 @@ func (s *Readings) IsEmpty() bool {
 
 // Clone returns an independent set.
 func (s *Readings) Clone() *Readings {
-	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latestEnd, s.hasRisen}
+	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latestEnd, s.latestTime, s.hasRisen}
 }
 
 // SumBaseLoad returns the base load if only the readings that have not reached a state may lower it.
@@ -215,7 +220,7 @@ type Progress struct {
 // Advance updates the states. fitsCaps reports whether the chargers are within the caps without the stale readings.
 func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps func() bool) Progress {
 	p := Progress{End: unit.DistantFuture, StaleEnd: unit.DistantFuture, StaleHoldEnd: unit.DistantPast}
-	unconfirmedEnd := unit.DistantFuture
+	unconfirmedEnd, storeEnd := unit.DistantFuture, unit.DistantFuture
 	s.hasRisen = false
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
@@ -226,13 +231,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		// The store's wall clock shortens a reading and never extends it. That covers a
 		// suspend of the owner, in which its own clock stops.
 		end := min(r.EndsAt, r.getStoreEnd(clock))
-		staleAt, holdEnd := end.Add(-expiryLead), r.receivedAt.Add(Hold)
-		if s.latestEnd.Sub(r.EndsAt) > renewalLead {
-			staleAt = end.Add(-renewalLead)
-		}
-		if r.EndsAt < unit.DistantPast/2 {
-			staleAt = min(r.receivedAt.Add(takeoverGrace), r.getStoreEnd(clock).Add(-expiryLead))
-		}
+		staleAt, staleTime, holdEnd := s.getStaleInstant(r, end, clock), s.getStaleTime(r), r.receivedAt.Add(Hold)
 		switch {
 		case r.State == Valid && now >= staleAt:
 			r.State, p.HasChanged = Stale, true
@@ -240,32 +239,67 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 			r.State, p.HasChanged = Ended, true
 		case r.State == Ended && now.Sub(r.receivedAt) > retention && !s.IsAboveMax(circuit):
 			s.expiredRevision, r.Reading, p.HasExpired = max(s.expiredRevision, r.Revision), nil, true
+			continue
 		}
 		switch r.State {
 		case Valid:
-			staleTime := unit.StoreTime(r.UnixMicros).Add(wire.ReadingDuration - expiryLead)
 			p.End, p.NextStaleTime = min(p.End, end), min(cmp.Or(p.NextStaleTime, staleTime), staleTime)
+			continue
 		case Stale, Outdated:
 			p.StaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(p.StaleHoldEnd, holdEnd)
 		case Ended:
 		}
-		// This owner may be deposed, and its successor expects all metered limits to end with this reading.
-		if r.State != Valid && !r.GetIsStale() && r.EndsAt > unit.DistantPast/2 && clock.GetConfirmedAt() < staleAt && now >= staleAt {
+		// A successor that takes this reading for valid expects all metered limits to end with it.
+		switch {
+		case r.IsStale:
+		case r.hasKnownAge() && clock.GetConfirmedAt() < staleAt && staleAt <= now: // That successor may exist already.
 			unconfirmedEnd = min(unconfirmedEnd, end)
+		case clock.GetPassedTime() < staleTime: // This owner has overestimated the age, and the next one may not.
+			storeEnd = min(storeEnd, r.getStoreEnd(clock))
 		}
 	}
-	for circuit := range s.layout.Circuits {
-		r := &s.byCircuit[circuit]
-		p.LacksReading = p.LacksReading || s.layout.Circuits[circuit].MaxBaseLoadAmps > 0 && (r.Reading == nil || r.State != Valid)
-	}
-	if p.End == unit.DistantFuture {
+	if p.LacksReading = s.lacksValidReading(); p.End == unit.DistantFuture {
 		p.End = unit.DistantPast
 	}
-	p.End, p.NeedsConfirmation = min(p.End, unconfirmedEnd), unconfirmedEnd < p.End
+	p.End, p.NeedsConfirmation = min(p.End, unconfirmedEnd, storeEnd), unconfirmedEnd < p.End
 	if p.HasExpired && !slices.ContainsFunc(s.byCircuit, func(r Reading) bool { return r.Reading != nil }) {
 		s.byCircuit = nil
 	}
 	return p
+}
+
+// getStaleTime returns the store's time from which every owner takes a reading for stale.
+func (s *Readings) getStaleTime(r *Reading) unit.StoreTime {
+	return r.getSaveTime().Add(wire.ReadingDuration - getStaleLead(s.latestTime.Sub(r.getSaveTime())))
+}
+
+// getStaleInstant returns when this owner takes a reading that lasts until end for stale.
+func (s *Readings) getStaleInstant(r *Reading, end unit.Instant, clock *storeclock.Clock) unit.Instant {
+	staleAt := r.receivedAt.Add(takeoverGrace)
+	if r.hasKnownAge() {
+		staleAt = end.Add(-getStaleLead(s.latestEnd.Sub(r.EndsAt)))
+	}
+	if !clock.IsKnown() {
+		return staleAt
+	}
+	return min(staleAt, clock.GetEarliest(s.getStaleTime(r)))
+}
+
+// getStaleLead returns how long before its end a reading is stale, if the depot's newest one is later by lag.
+func getStaleLead(lag time.Duration) time.Duration {
+	if lag > renewalLead {
+		return renewalLead
+	}
+	return expiryLead
+}
+
+func (s *Readings) lacksValidReading() bool {
+	for circuit := range s.layout.Circuits {
+		if r := &s.byCircuit[circuit]; s.layout.Circuits[circuit].MaxBaseLoadAmps > 0 && (r.Reading == nil || r.State != Valid) {
+			return true
+		}
+	}
+	return false
 }
 
 // AddExpiry lets a write delete the readings that have outlived the retention.
