@@ -46,9 +46,11 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 	if isOwnStep := seen.grantReceivedAt < o.now; isOwnStep && seen.isReturnUnknown(sentAt) {
 		return
 	}
-	// The owner may know of an earlier vehicle, which was paused or had a lower minimum.
+	// The owner may know of an earlier vehicle, which had a lower minimum, or one too high for its limit or for a grant on its way.
 	explainsLimit := func(s *deviceState) bool {
-		return s.limitAmps > 0 && s.isPaused() || !s.isIdle() && getLowerAmps(s.demand) <= d.commandAmps
+		earlierLowerAmps := getLowerAmps(s.demand)
+		outgrewGrant := lowerAmps <= s.grantedAmps && s.grantedAmps < earlierLowerAmps
+		return s.limitAmps > 0 && s.isPaused() || !s.isIdle() && (earlierLowerAmps <= d.commandAmps || outgrewGrant)
 	}
 	// Until a charger has answered after an outage, a cap that its current exceeds is reason to repeat its stop.
 	if o.wasPendingSince(&o.pendingAt, d.slot.placement, sentAt) && seen.hadState(d.findOldestInput(o.now), (*deviceState).hasUnansweredStop) {
@@ -299,6 +301,15 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 	keepsMinimum := p.isWaiting && d != p.paused &&
 		slices.ContainsFunc(p.listAllDevices(), func(other *device) bool { return other.isActive() && !other.isReachable() })
 	addChoice := func(l load) { choices = appendDistinct(choices, l) }
+	// An owner may need an upper bound for the fuses above the paused device, and know better for the others. If
+	// the bound counted there too, it would pause a preferred vehicle, whose current would then seem to be free.
+	addBound := func(wires placement, amps int32) {
+		addChoice(load{placement: wires, fixedAmps: amps})
+		if paused := p.paused.slot.placement; wires.depotIndex == paused.depotIndex {
+			wires.circuitMask &= paused.circuitMask
+			addChoice(load{placement: wires, fixedAmps: amps})
+		}
+	}
 	states := d.observation.states.listSince(start)
 	for index, entry := range states {
 		state := &entry.value
@@ -306,7 +317,7 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 			for _, amps := range amounts {
 				addChoice(load{placement: state.placement, fixedAmps: amps})
 				if state.isDraining { // It counts wherever it may be wired (S13).
-					addChoice(load{placement: placement{p.paused.slot.placement.depotIndex, 1<<circuitCount - 1, allPhases}, fixedAmps: amps})
+					addBound(placement{p.paused.slot.placement.depotIndex, 1<<circuitCount - 1, allPhases}, amps)
 				}
 			}
 		}
@@ -332,6 +343,7 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		}
 		if countsCeilings {
 			addFixed(state.limitCeilingAmps, state.fallbackCeilingAmps)
+			addBound(state.placement, state.limitCeilingAmps)
 		}
 		for _, step := range d.slot.record.GetStepCeilings() {
 			if countsStepCeilings {
