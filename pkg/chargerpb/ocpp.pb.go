@@ -453,9 +453,12 @@ type OcppStatus struct {
 	// From a boot on an earlier connection that no owner has seen. It may be outdated.
 	UnacceptedFirmwareVersion string `protobuf:"bytes,29,opt,name=unaccepted_firmware_version,json=unacceptedFirmwareVersion,proto3" json:"unaccepted_firmware_version,omitempty"`
 	// The latest state of some outlet is Charging.
-	IsCharging    bool `protobuf:"varint,30,opt,name=is_charging,json=isCharging,proto3" json:"is_charging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCharging bool `protobuf:"varint,30,opt,name=is_charging,json=isCharging,proto3" json:"is_charging,omitempty"`
+	// For how long after boot_id the charger is known to have used this connection. It
+	// stops growing at the largest difference of two gateways' clocks.
+	ProvenAgeMicros uint64 `protobuf:"varint,40,opt,name=proven_age_micros,json=provenAgeMicros,proto3" json:"proven_age_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OcppStatus) Reset() {
@@ -696,6 +699,13 @@ func (x *OcppStatus) GetIsCharging() bool {
 		return x.IsCharging
 	}
 	return false
+}
+
+func (x *OcppStatus) GetProvenAgeMicros() uint64 {
+	if x != nil {
+		return x.ProvenAgeMicros
+	}
+	return 0
 }
 
 // OcppHandover is what one connection has learned and the next one needs. A gateway
@@ -1107,7 +1117,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xbf\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xeb\n" +
 	"\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
@@ -1145,7 +1155,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuard\x12>\n" +
 	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersion\x12\x1f\n" +
 	"\vis_charging\x18\x1e \x01(\bR\n" +
-	"isChargingB\x10\n" +
+	"isCharging\x12*\n" +
+	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicrosB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
 	"\x10_scheduled_watts\"\xce\x03\n" +

@@ -114,6 +114,7 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.HasLostGuard = m.HasLostGuard
 	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
 	r.IsCharging = m.IsCharging
+	r.ProvenAgeMicros = m.ProvenAgeMicros
 	if rhs := m.MeasuredAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MeasuredAmps = &tmpVal
@@ -471,6 +472,9 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 		return false
 	}
 	if this.IsCharging != that.IsCharging {
+		return false
+	}
+	if this.ProvenAgeMicros != that.ProvenAgeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -924,6 +928,13 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProvenAgeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenAgeMicros))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsCharging {
 		i--
@@ -1762,6 +1773,9 @@ func (m *OcppStatus) SizeVT() (n int) {
 	}
 	if m.IsCharging {
 		n += 3
+	}
+	if m.ProvenAgeMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenAgeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3164,6 +3178,25 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCharging = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenAgeMicros", wireType)
+			}
+			m.ProvenAgeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvenAgeMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

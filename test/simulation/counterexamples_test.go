@@ -41,12 +41,3 @@ func TestKnownFaultOfFailedWritesAfterARestore(t *testing.T) {
 		assert.Equal(t, PropertyCaps, violation.Property)
 	}
 }
-
-// This is a known fault of docs/ocpp.md. The gateways' clocks make a dead connection look newer than the live one.
-func TestKnownFaultOfMisorderedConnections(t *testing.T) {
-	t.Parallel()
-	_, violation := Run(Options{Seed: 444801422})
-	if assert.NotNil(t, violation) {
-		assert.Equal(t, PropertyStatus, violation.Property)
-	}
-}

@@ -1,6 +1,21 @@
 package wire
 
-import "github.com/veltra-depots/ampgrant/internal/common/core/topology"
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// GatewayClockError is the most by which the clocks of two gateways differ (A4 in docs/ocpp.md).
+const GatewayClockError = 2 * time.Second
+
+// GetBootOrder returns a value that is higher for a later boot of a native charger, or a later connection of an
+// OCPP charger. The id of a connection is a gateway's time, so an abandoned one may have the higher id. The live
+// one overtakes it by answering calls.
+func GetBootOrder(status *chargerpb.Status) uint64 {
+	return status.BootId + status.Ocpp.GetProvenAgeMicros()
+}
 
 func encodeOCPPModel(model topology.OCPPModel) *OcppModel {
 	return &OcppModel{

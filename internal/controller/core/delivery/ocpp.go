@@ -168,13 +168,16 @@ func (o *ocpp) notifyGateway(route Route, frame *chargerpb.Downlink) {
 	o.depot.Deliveries = append(o.depot.Deliveries, Delivery{route, o.getConfig().ID, wire.Lane_LANE_CUT, frame, true})
 }
 
-// isOutdated orders connections by the gateways' clocks. No rule depends on that order:
-// a grant for a connection that the charger has given up is never accepted.
+// isOutdated reports whether status was overtaken, or is of an earlier connection. No safety rule depends
+// on the order of connections: a grant for one that the charger has given up is never accepted.
 func (o *ocpp) isOutdated(status *chargerpb.Status) bool {
-	if !o.IsConnected {
+	switch {
+	case !o.IsConnected:
 		return false
+	case status.BootId == o.status.BootId:
+		return status.Clock < o.status.Clock
 	}
-	return anchor{bootID: status.BootId, clock: status.Clock}.isBefore(anchor{bootID: o.status.BootId, clock: o.status.Clock})
+	return wire.GetBootOrder(status) < wire.GetBootOrder(o.status)
 }
 
 func (o *ocpp) addAnchor(now unit.Instant) {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// gatewayClockError is the most by which the clocks of two gateways differ (A4).
-	gatewayClockError = 2 * time.Second
 	// clockResolution is the second to which a charger may round its time.
 	clockResolution = time.Second
 	// maxOCPPStepCount keeps a profile within four periods, which even small firmware stores.
@@ -38,13 +36,13 @@ type ocppLease struct {
 // getLeaseDuration returns the time from its anchor at which a profile goes to the
 // fallback, so that the vehicle has followed within lease_seconds (P5).
 func getLeaseDuration(config *layout.Charger) time.Duration {
-	return time.Duration(config.OCPP.LeaseSeconds*99/100)*time.Second - gatewayClockError - config.Settle
+	return time.Duration(config.OCPP.LeaseSeconds*99/100)*time.Second - wire.GatewayClockError - config.Settle
 }
 
 // getClockMargin returns the most by which a vehicle follows a period later than the
 // anchor's clock predicts. A late Heartbeat reply sets the clock back by its delay (O4).
 func getClockMargin(config *layout.Charger) time.Duration {
-	return config.Settle + time.Duration(config.OCPP.ReplyTimeoutSeconds)*time.Second + gatewayClockError + clockResolution
+	return config.Settle + time.Duration(config.OCPP.ReplyTimeoutSeconds)*time.Second + wire.GatewayClockError + clockResolution
 }
 
 // getPeriodHold returns for how long the owner counts a period that ends delay after its

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
@@ -122,7 +123,7 @@ func (o *ocpp) recordFirmware(connectionID uint64, version string) {
 	switch untrustedID := m.UntrustedFirmwareConnectionId; {
 	case o.isUntrustedFirmware(version):
 		m.FirmwareVersion, m.UntrustedFirmwareConnectionId = version, max(untrustedID, connectionID)
-	case connectionID == untrustedID || connectionID > untrustedID+uint64(gatewayClockError.Microseconds()):
+	case connectionID == untrustedID || connectionID > untrustedID+uint64(wire.GatewayClockError.Microseconds()):
 		m.FirmwareVersion = version
 	}
 }

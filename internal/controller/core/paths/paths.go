@@ -42,12 +42,12 @@ type Transmission[G Gateway] struct {
 
 // stamp orders the Status messages of one charger.
 type stamp struct {
-	bootID uint64
-	clock  int64
+	bootOrder uint64
+	clock     int64
 }
 
 func (s stamp) isBefore(other stamp) bool {
-	return s.bootID < other.bootID || s.bootID == other.bootID && s.clock < other.clock
+	return s.bootOrder < other.bootOrder || s.bootOrder == other.bootOrder && s.clock < other.clock
 }
 
 // slot holds, of a charger's paths of one kind, the one with the newest Status.
@@ -97,7 +97,7 @@ func (c *Charger[G]) HasTwoPaths() bool {
 
 // HandleStatus records a Status that has arrived on path.
 func (c *Charger[G]) HandleStatus(path Path[G], isStandby bool, status *chargerpb.Status) {
-	received := stamp{status.BootId, status.Clock}
+	received := stamp{wire.GetBootOrder(status), status.Clock}
 	own, other := &c.connection, &c.standby
 	if isStandby {
 		own, other = other, own

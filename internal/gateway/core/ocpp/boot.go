@@ -38,12 +38,13 @@ type bootState struct {
 	awaitsOwner bool
 	reportAt    time.Time
 	phase       bootPhase
-	// pendingUntil is when a boot that was answered with Pending should have been repeated.
-	pendingUntil time.Time
+	// deferredAt is when the boot was answered with Pending, or zero.
+	deferredAt time.Time
 }
 
 func (s *Session) observeBoot(now time.Time, boot *report) {
 	version := fmt.Sprintf("%.*s", maxFirmwareVersionLength, cmp.Or(boot.FirmwareVersion, boot.ChargingStation.FirmwareVersion, "unknown"))
+	s.recordAlive(s.boot.deferredAt) // A booting charger answers no call, but repeats its boot after Pending.
 	s.boot = bootState{firmwareVersion: version, awaitsOwner: s.boot.awaitsOwner || version != s.boot.firmwareVersion, reportAt: now}
 	if boot.Reason != "" && boot.Reason != "Triggered" && boot.Reason != "Unknown" {
 		s.outage.recordRestart()
@@ -62,13 +63,13 @@ func (s *Session) stepBoot(now time.Time) {
 
 // deferBoot returns the payload of a reply that makes the charger repeat its boot.
 func (s *Session) deferBoot(now time.Time) jsontext.Value {
-	s.boot.pendingUntil = now.Add(2 * pendingInterval)
+	s.boot.deferredAt = now
 	return formatPayload(`{"status":"Pending","interval":%d}`, pendingInterval/time.Second)
 }
 
 // isBooting reports whether the charger would refuse or ignore a call.
 func (s *Session) isBooting(now time.Time) bool {
-	return s.boot.awaitsOwner || now.Before(s.boot.pendingUntil) && !s.isDue(now, s.boot.pendingUntil)
+	return s.boot.awaitsOwner || !s.isDue(now, s.boot.deferredAt.Add(2*pendingInterval))
 }
 
 // sendReply answers a CALL of the charger. It stamps currentTime itself, because

@@ -100,6 +100,7 @@ func (s *Session) handleReply(now time.Time, reply Frame) bool {
 		s.replaceExpiredAnchor(answered.sentAt)
 	}
 	s.calls.hasReplied = true
+	s.recordAlive(answered.sentAt)
 	if answered.kind != upstreamCall && answered.overtaken == nil {
 		s.calls.roundTrip = now.Sub(answered.sentAt)
 	}

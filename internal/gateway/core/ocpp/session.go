@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
@@ -22,6 +23,8 @@ const (
 	// billing messages of a charger that empties its queue do not count.
 	MaxMessagesPerSecond = 200
 	maxBytesPerSecond    = 2 * MaxMessageBytes
+	// maxProvenAge puts a connection after every earlier one in wire.GetBootOrder.
+	maxProvenAge = wire.GatewayClockError
 )
 
 // The errors that Output.Failure wraps.
@@ -79,6 +82,8 @@ type Session struct {
 	statusClock  int64
 	// receivedAt is the time of the charger's latest message, or of the connection.
 	receivedAt time.Time
+	// aliveAt is the latest time at which the charger had certainly not given up the connection.
+	openedAt, aliveAt time.Time
 }
 
 // NewSession returns the session of a connection that has just been opened.
@@ -86,6 +91,8 @@ func NewSession(config Config, now time.Time) *Session {
 	return &Session{
 		config:     config,
 		receivedAt: now,
+		openedAt:   now,
+		aliveAt:    now,
 		station:    station{observedSince: now},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
 		grants:     grantState{profileIDs: config.History.profileIDs},
@@ -181,6 +188,18 @@ func (s *Session) sendToCharger(frame Frame) {
 	s.output.ToCharger = append(s.output.ToCharger, frame.Encode())
 }
 
+// recordAlive follows the charger's reaction to a message from sentAt. The arrival of a message
+// proves nothing, because a stalled link delivers it long after the charger has reconnected.
+func (s *Session) recordAlive(sentAt time.Time) {
+	if sentAt.After(s.aliveAt) {
+		s.aliveAt = sentAt
+	}
+}
+
+func (s *Session) getProvenAge() time.Duration {
+	return min(s.aliveAt.Sub(s.openedAt), maxProvenAge)
+}
+
 func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 	s.statusClock = max(s.statusClock+1, now.UnixMicro())
 	accepted := s.grants.accepted
@@ -201,6 +220,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 		FallbackAmps: fallbackAmps,
 		Ocpp: &chargerpb.OcppStatus{
 			Version:              string(s.config.Version),
+			ProvenAgeMicros:      uint64(s.getProvenAge().Microseconds()),
 			ReadingCount:         s.clock.readingCount,
 			Anchor:               s.clock.anchor,
 			LacksClock:           s.clock.lacksClock,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -301,4 +302,21 @@ func TestGrantFromAnOlderAnchorAdvancesTheReading(t *testing.T) {
 	h.session.HandleGrant(h.now, increase)
 	h.advance(5 * time.Second)
 	require.Equal(t, increase.Ocpp.Anchor+10, h.status.Ocpp.Anchor)
+}
+
+// The abandoned connection is at a gateway whose clock is ahead, and a stalled link delivers its last message late.
+func TestLiveConnectionOvertakesAnAbandonedOneWithAHigherID(t *testing.T) {
+	for _, isBooting := range []bool{false, true} {
+		abandoned := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) {
+			h.config.ConnectionID += uint64(time.Second.Microseconds())
+		})
+		abandoned.isStalled = true
+		abandoned.advance(12 * time.Second)
+		abandoned.plug()
+
+		live := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = isBooting })
+		require.Less(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
+		live.advance(12 * time.Second)
+		require.Greater(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
+	}
 }
