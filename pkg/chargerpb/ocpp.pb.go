@@ -150,7 +150,10 @@ type OcppGrant struct {
 	// The gateway calls GetCompositeSchedule once the grant is accepted.
 	NeedsReading bool `protobuf:"varint,8,opt,name=needs_reading,json=needsReading,proto3" json:"needs_reading,omitempty"`
 	// It then also writes the guard, which the charger may have lost.
-	NeedsGuard    bool `protobuf:"varint,9,opt,name=needs_guard,json=needsGuard,proto3" json:"needs_guard,omitempty"`
+	NeedsGuard bool `protobuf:"varint,9,opt,name=needs_guard,json=needsGuard,proto3" json:"needs_guard,omitempty"`
+	// A cap may rely on the charger's profiles. After a failed write of the guard, the
+	// gateway refuses this grant unless it can write the guard first (O6).
+	RequiresGuard bool `protobuf:"varint,10,opt,name=requires_guard,json=requiresGuard,proto3" json:"requires_guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +247,13 @@ func (x *OcppGrant) GetNeedsReading() bool {
 func (x *OcppGrant) GetNeedsGuard() bool {
 	if x != nil {
 		return x.NeedsGuard
+	}
+	return false
+}
+
+func (x *OcppGrant) GetRequiresGuard() bool {
+	if x != nil {
+		return x.RequiresGuard
 	}
 	return false
 }
@@ -448,8 +458,6 @@ type OcppStatus struct {
 	// Sentences without their subject, the charger.
 	Faults   []string `protobuf:"bytes,26,rep,name=faults,proto3" json:"faults,omitempty"`
 	Warnings []string `protobuf:"bytes,27,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	// The write for needs_guard has failed, which may have deleted the guard.
-	HasLostGuard bool `protobuf:"varint,28,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
 	// From a boot on an earlier connection that no owner has seen. It may be outdated.
 	UnacceptedFirmwareVersion string `protobuf:"bytes,29,opt,name=unaccepted_firmware_version,json=unacceptedFirmwareVersion,proto3" json:"unaccepted_firmware_version,omitempty"`
 	// The latest state of some outlet is Charging.
@@ -680,13 +688,6 @@ func (x *OcppStatus) GetWarnings() []string {
 	return nil
 }
 
-func (x *OcppStatus) GetHasLostGuard() bool {
-	if x != nil {
-		return x.HasLostGuard
-	}
-	return false
-}
-
 func (x *OcppStatus) GetUnacceptedFirmwareVersion() string {
 	if x != nil {
 		return x.UnacceptedFirmwareVersion
@@ -732,8 +733,10 @@ type OcppHandover struct {
 	MayBePaused bool `protobuf:"varint,9,opt,name=may_be_paused,json=mayBePaused,proto3" json:"may_be_paused,omitempty"`
 	// The outlets whose transaction has ended and must not be resumed. Its end may still be in the charger's queue.
 	VetoedOutletIds []int32 `protobuf:"varint,10,rep,packed,name=vetoed_outlet_ids,json=vetoedOutletIds,proto3" json:"vetoed_outlet_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why the latest write of the guard has failed, which may have deleted it, or empty.
+	GuardFailure  string `protobuf:"bytes,11,opt,name=guard_failure,json=guardFailure,proto3" json:"guard_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -836,6 +839,13 @@ func (x *OcppHandover) GetVetoedOutletIds() []int32 {
 	return nil
 }
 
+func (x *OcppHandover) GetGuardFailure() string {
+	if x != nil {
+		return x.GuardFailure
+	}
+	return ""
+}
+
 type OcppTransaction struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
@@ -936,10 +946,10 @@ type OcppDeviceState struct {
 	HasLostProfiles     bool          `protobuf:"varint,4,opt,name=has_lost_profiles,json=hasLostProfiles,proto3" json:"has_lost_profiles,omitempty"`
 	Handover            *OcppHandover `protobuf:"bytes,5,opt,name=handover,proto3" json:"handover,omitempty"`
 	RefusesTransactions bool          `protobuf:"varint,6,opt,name=refuses_transactions,json=refusesTransactions,proto3" json:"refuses_transactions,omitempty"`
-	// A renewal of the guard has failed, and no setup has been completed since.
-	HasLostGuard  bool `protobuf:"varint,7,opt,name=has_lost_guard,json=hasLostGuard,proto3" json:"has_lost_guard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The record is from a backup, so the charger may have completed a setup that it lacks.
+	MayHaveBeenSetUp bool `protobuf:"varint,7,opt,name=may_have_been_set_up,json=mayHaveBeenSetUp,proto3" json:"may_have_been_set_up,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OcppDeviceState) Reset() {
@@ -1014,9 +1024,9 @@ func (x *OcppDeviceState) GetRefusesTransactions() bool {
 	return false
 }
 
-func (x *OcppDeviceState) GetHasLostGuard() bool {
+func (x *OcppDeviceState) GetMayHaveBeenSetUp() bool {
 	if x != nil {
-		return x.HasLostGuard
+		return x.MayHaveBeenSetUp
 	}
 	return false
 }
@@ -1095,7 +1105,7 @@ var File_ampgrant_charger_v1_ocpp_proto protoreflect.FileDescriptor
 
 const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\n" +
-	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\x89\x03\n" +
+	"\x1eampgrant/charger/v1/ocpp.proto\x12\x13ampgrant.charger.v1\"\xb0\x03\n" +
 	"\tOcppGrant\x12=\n" +
 	"\bencoding\x18\x01 \x01(\v2!.ampgrant.charger.v1.OcppEncodingR\bencoding\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\x03R\x06anchor\x12\x19\n" +
@@ -1106,7 +1116,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14refuses_transactions\x18\a \x01(\bR\x13refusesTransactions\x12#\n" +
 	"\rneeds_reading\x18\b \x01(\bR\fneedsReading\x12\x1f\n" +
 	"\vneeds_guard\x18\t \x01(\bR\n" +
-	"needsGuard\"?\n" +
+	"needsGuard\x12%\n" +
+	"\x0erequires_guard\x18\n" +
+	" \x01(\bR\rrequiresGuard\"?\n" +
 	"\x12OcppBootAcceptance\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\"\xaa\x02\n" +
 	"\fOcppEncoding\x12,\n" +
@@ -1117,7 +1129,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0fconnector_count\x18\x05 \x01(\x05R\x0econnectorCount\x12\x1f\n" +
 	"\vphase_count\x18\x06 \x01(\x05R\n" +
 	"phaseCount\x12\x18\n" +
-	"\avoltage\x18\a \x01(\x05R\avoltage\"\xeb\n" +
+	"\avoltage\x18\a \x01(\x05R\avoltage\"\xc5\n" +
 	"\n" +
 	"\n" +
 	"OcppStatus\x12\x18\n" +
@@ -1151,15 +1163,14 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14refuses_transactions\x18\x18 \x01(\bR\x13refusesTransactions\x12=\n" +
 	"\bhandover\x18\x19 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x12\x16\n" +
 	"\x06faults\x18\x1a \x03(\tR\x06faults\x12\x1a\n" +
-	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12$\n" +
-	"\x0ehas_lost_guard\x18\x1c \x01(\bR\fhasLostGuard\x12>\n" +
+	"\bwarnings\x18\x1b \x03(\tR\bwarnings\x12>\n" +
 	"\x1bunaccepted_firmware_version\x18\x1d \x01(\tR\x19unacceptedFirmwareVersion\x12\x1f\n" +
 	"\vis_charging\x18\x1e \x01(\bR\n" +
 	"isCharging\x12*\n" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicrosB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xce\x03\n" +
+	"\x10_scheduled_watts\"\xf3\x03\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1173,7 +1184,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x10may_have_stopped\x18\b \x01(\bR\x0emayHaveStopped\x12\"\n" +
 	"\rmay_be_paused\x18\t \x01(\bR\vmayBePaused\x12*\n" +
 	"\x11vetoed_outlet_ids\x18\n" +
-	" \x03(\x05R\x0fvetoedOutletIds\"\xd6\x01\n" +
+	" \x03(\x05R\x0fvetoedOutletIds\x12#\n" +
+	"\rguard_failure\x18\v \x01(\tR\fguardFailure\"\xd6\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
@@ -1181,15 +1193,15 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
 	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xf2\x02\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xfc\x02\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
 	"\x0fconnector_count\x18\x03 \x01(\x05R\x0econnectorCount\x12*\n" +
 	"\x11has_lost_profiles\x18\x04 \x01(\bR\x0fhasLostProfiles\x12=\n" +
 	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x121\n" +
-	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\x12$\n" +
-	"\x0ehas_lost_guard\x18\a \x01(\bR\fhasLostGuard\"\x88\x01\n" +
+	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\x12.\n" +
+	"\x14may_have_been_set_up\x18\a \x01(\bR\x10mayHaveBeenSetUp\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

@@ -33,6 +33,7 @@ func (m *OcppGrant) CloneVT() *OcppGrant {
 	r.RefusesTransactions = m.RefusesTransactions
 	r.NeedsReading = m.NeedsReading
 	r.NeedsGuard = m.NeedsGuard
+	r.RequiresGuard = m.RequiresGuard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -111,7 +112,6 @@ func (m *OcppStatus) CloneVT() *OcppStatus {
 	r.Activity = m.Activity
 	r.RefusesTransactions = m.RefusesTransactions
 	r.Handover = m.Handover.CloneVT()
-	r.HasLostGuard = m.HasLostGuard
 	r.UnacceptedFirmwareVersion = m.UnacceptedFirmwareVersion
 	r.IsCharging = m.IsCharging
 	r.ProvenAgeMicros = m.ProvenAgeMicros
@@ -158,6 +158,7 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 	r.PauseStart = m.PauseStart
 	r.MayHaveStopped = m.MayHaveStopped
 	r.MayBePaused = m.MayBePaused
+	r.GuardFailure = m.GuardFailure
 	if rhs := m.Running; rhs != nil {
 		tmpContainer := make([]*OcppTransaction, len(rhs))
 		for k, v := range rhs {
@@ -235,7 +236,7 @@ func (m *OcppDeviceState) CloneVT() *OcppDeviceState {
 	r.HasLostProfiles = m.HasLostProfiles
 	r.Handover = m.Handover.CloneVT()
 	r.RefusesTransactions = m.RefusesTransactions
-	r.HasLostGuard = m.HasLostGuard
+	r.MayHaveBeenSetUp = m.MayHaveBeenSetUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -298,6 +299,9 @@ func (this *OcppGrant) EqualVT(that *OcppGrant) bool {
 		return false
 	}
 	if this.NeedsGuard != that.NeedsGuard {
+		return false
+	}
+	if this.RequiresGuard != that.RequiresGuard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -465,9 +469,6 @@ func (this *OcppStatus) EqualVT(that *OcppStatus) bool {
 			return false
 		}
 	}
-	if this.HasLostGuard != that.HasLostGuard {
-		return false
-	}
 	if this.UnacceptedFirmwareVersion != that.UnacceptedFirmwareVersion {
 		return false
 	}
@@ -569,6 +570,9 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 			return false
 		}
 	}
+	if this.GuardFailure != that.GuardFailure {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -637,7 +641,7 @@ func (this *OcppDeviceState) EqualVT(that *OcppDeviceState) bool {
 	if this.RefusesTransactions != that.RefusesTransactions {
 		return false
 	}
-	if this.HasLostGuard != that.HasLostGuard {
+	if this.MayHaveBeenSetUp != that.MayHaveBeenSetUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -707,6 +711,16 @@ func (m *OcppGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresGuard {
+		i--
+		if m.RequiresGuard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.NeedsGuard {
 		i--
@@ -956,18 +970,6 @@ func (m *OcppStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xea
-	}
-	if m.HasLostGuard {
-		i--
-		if m.HasLostGuard {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xe0
 	}
 	if len(m.Warnings) > 0 {
 		for iNdEx := len(m.Warnings) - 1; iNdEx >= 0; iNdEx-- {
@@ -1230,6 +1232,13 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GuardFailure) > 0 {
+		i -= len(m.GuardFailure)
+		copy(dAtA[i:], m.GuardFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GuardFailure)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if len(m.VetoedOutletIds) > 0 {
 		var pksize2 int
 		for _, num := range m.VetoedOutletIds {
@@ -1462,9 +1471,9 @@ func (m *OcppDeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasLostGuard {
+	if m.MayHaveBeenSetUp {
 		i--
-		if m.HasLostGuard {
+		if m.MayHaveBeenSetUp {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1617,6 +1626,9 @@ func (m *OcppGrant) SizeVT() (n int) {
 	if m.NeedsGuard {
 		n += 2
 	}
+	if m.RequiresGuard {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1764,9 +1776,6 @@ func (m *OcppStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasLostGuard {
-		n += 3
-	}
 	l = len(m.UnacceptedFirmwareVersion)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1835,6 +1844,10 @@ func (m *OcppHandover) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	l = len(m.GuardFailure)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1895,7 +1908,7 @@ func (m *OcppDeviceState) SizeVT() (n int) {
 	if m.RefusesTransactions {
 		n += 2
 	}
-	if m.HasLostGuard {
+	if m.MayHaveBeenSetUp {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2163,6 +2176,26 @@ func (m *OcppGrant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsGuard = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresGuard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresGuard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3106,26 +3139,6 @@ func (m *OcppStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Warnings = append(m.Warnings, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 28:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostGuard", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLostGuard = bool(v != 0)
 		case 29:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnacceptedFirmwareVersion", wireType)
@@ -3611,6 +3624,38 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VetoedOutletIds", wireType)
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GuardFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4004,7 +4049,7 @@ func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 			m.RefusesTransactions = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostGuard", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveBeenSetUp", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4021,7 +4066,7 @@ func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasLostGuard = bool(v != 0)
+			m.MayHaveBeenSetUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

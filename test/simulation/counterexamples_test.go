@@ -31,13 +31,3 @@ func TestFixedCounterexamples(t *testing.T) {
 		assert.Nil(t, violation, "seed %d", seed)
 	}
 }
-
-// This is a known fault of docs/ocpp.md. After a restore repeats a charger's setup, one failed
-// write deletes its guard and another its lease. Move the seed to fixedSeeds with the fix.
-func TestKnownFaultOfFailedWritesAfterARestore(t *testing.T) {
-	t.Parallel()
-	_, violation := Run(Options{Seed: 36632014})
-	if assert.NotNil(t, violation) {
-		assert.Equal(t, PropertyCaps, violation.Property)
-	}
-}

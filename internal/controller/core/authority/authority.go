@@ -38,6 +38,8 @@ type Authority struct {
 	layoutRevision unit.Revision
 	// isUnconfirmed is set after a restore, whose ratings and rules may be out of date (S15).
 	isUnconfirmed bool
+	// isFromBackup is set if no owner had written to the depot between a restore and this authority.
+	isFromBackup bool
 
 	layout   *layout.Layout
 	policy   *policy.Policy
@@ -81,6 +83,7 @@ func newAuthority(config Config, now unit.Instant, start Epoch) *Authority {
 		epoch:          unit.Epoch(start.Update.Epoch),
 		layoutRevision: unit.Revision(max(assignment.EditRevision, start.Update.Epoch)),
 		isUnconfirmed:  assignment.IsUnconfirmed,
+		isFromBackup:   assignment.AreSumCeilingsOutdated,
 		layout:         start.Layout,
 		policy:         start.Policy,
 		clock:          start.Clock,

@@ -101,14 +101,9 @@ func (c *Charger) CountAtHardwareMax(now unit.Instant) {
 	c.voidBounds()
 }
 
-// GetLowestCap returns the most that the charger could have if no other drew anything.
-func (c *Charger) GetLowestCap() unit.Amps {
-	limits := c.authority.policy
-	capAmps := limits.Chargers[c.index].CapAmps
-	for _, counter := range c.config.Counters {
-		capAmps = min(capAmps, limits.Caps[counter])
-	}
-	return capAmps
+// IsFromBackup reports whether the charger's record is as a restore has left it.
+func (c *Charger) IsFromBackup() bool {
+	return c.authority.isFromBackup
 }
 
 // RecordSetup records that the charger holds the guard, and no profile above its lease.

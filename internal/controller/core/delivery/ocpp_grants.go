@@ -79,7 +79,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
 	mayRelease := a.IsTrusted() && !o.lease.isTrusted
 	isDue := o.needsGrant || hasChanged || (needsSetup || mayRelease) && o.retryAt == unit.DistantFuture
-	if (isDue || o.needsRenewal(now)) && !o.awaitsRoomForMaximum(now) && o.sendGrant(now, allowedAmps, lane, isDue) {
+	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
 		return
 	}
 	isPromoted := o.IsAwaiting() && !o.isProbe && lane > o.lane
@@ -125,22 +125,6 @@ func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 	isWaiting := now < o.clockMissingAt.Add(maxCeilingDelay) && a.GetCeiling() < min(a.GetGoal().TargetAmps, o.GrantedAmps)
 	o.needsGrant = o.needsGrant || isWaiting
 	return isWaiting
-}
-
-// awaitsRoomForMaximum holds back the grants of a charger that has lost its guard, until its
-// neighbours have made room for its hardware maximum. A failed write would delete its last profile (O6).
-// The wait ends once its own lease has, because that maximum may never fit.
-func (o *ocpp) awaitsRoomForMaximum(now unit.Instant) bool {
-	a := o.Authority
-	if !o.deviceState.HasLostGuard || now >= o.roomDeadline || !a.IsUnderPendingSafetyCap() {
-		return false
-	}
-	if max(o.GrantedAmps, o.getKnownAmps(now)) > a.GetLowestCap() {
-		return false // No cut of the neighbours can meet that cap.
-	}
-	o.roomDeadline = min(o.roomDeadline, now.Add(GetHold(o.getConfig())))
-	o.needsGrant, o.retryAt = false, min(o.retryAt, now.Add(minRetryDelay))
-	return true
 }
 
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
@@ -269,6 +253,7 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 			AcceptedSequence:    o.accepted.GetSequence(),
 			RefusesTransactions: o.admission.refusesTransactions,
 			NeedsReading:        o.limitMismatch != nil,
+			RequiresGuard:       o.requiresGuard(),
 			NeedsGuard:          o.needsGuard,
 		},
 	}

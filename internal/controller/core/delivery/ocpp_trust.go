@@ -42,8 +42,6 @@ type ocppTrust struct {
 
 	// needsGuard is set from a doubt about the profiles until a grant that renews the guard is accepted.
 	needsGuard bool
-	// roomDeadline ends the wait of awaitsRoomForMaximum, or is unit.DistantFuture.
-	roomDeadline unit.Instant
 	// limitMismatch ends with its connection, which may have been dead before the latest cut.
 	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
@@ -70,7 +68,11 @@ func (o *ocpp) loadDeviceState(now unit.Instant) {
 	}
 	o.handover, o.setupAllowedAt = o.deviceState.Handover, unit.DistantPast
 	o.admission.refusesTransactions = o.deviceState.RefusesTransactions
-	o.roomDeadline = unit.DistantFuture
+	// A model that rejected the guard at the time of the backup most likely always does.
+	if a := o.Authority; a.IsFromBackup() && !a.IsConfigured() && o.handover.GetGuardFailure() == "" {
+		o.deviceState.MayHaveBeenSetUp = true
+		o.storeDeviceState()
+	}
 	o.applyDeviceState(now)
 }
 
@@ -161,14 +163,11 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	if reported.IsSetUp || reported.SetupFailure != "" || a.IsConfigured() {
 		o.setupFailure, o.abortedSetupCount = reported.SetupFailure, 0
 	}
-	if reported.HasLostGuard && a.IsConfigured() {
-		o.requireSetup(now)
-		o.setGuardLost(true)
-	}
 	o.applyDeviceState(now)
 	if !a.IsConfigured() && !o.IsUncontrolled && o.lease.isSetup && reported.IsSetUp && o.hasAcceptedLatest() {
 		a.RecordSetup()
-		o.setGuardLost(false)
+		o.deviceState.MayHaveBeenSetUp = false
+		o.storeDeviceState()
 	}
 	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
 	o.checkProfiles(now)
@@ -179,9 +178,9 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	}
 }
 
-func (o *ocpp) setGuardLost(isLost bool) {
-	o.deviceState.HasLostGuard, o.roomDeadline = isLost, unit.DistantFuture
-	o.storeDeviceState()
+// requiresGuard reports whether a cap below the charger's hardware maximum may have been enforced.
+func (o *ocpp) requiresGuard() bool {
+	return o.Authority.IsConfigured() || o.deviceState.MayHaveBeenSetUp && o.getConfig().OCPP.Trust != topology.TrustUncontrolled
 }
 
 // recordAbortedSetup spares the flash of a charger that crashes at one of the setup's calls.

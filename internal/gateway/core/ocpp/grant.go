@@ -84,17 +84,8 @@ func (s *Session) isGrantDue(now time.Time) bool {
 	if s.grants.unsent.GetRequiresIdle() && s.station.hasVehicle() && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
 		return false
 	}
-	// A failed write would now delete the last profile. Only a setup's grant shows that the owner knows that (O6).
-	if s.grants.hasLostGuard() && !s.grants.unsent.GetOcpp().GetIsSetup() {
-		return false
-	}
 	blocking := s.grants.blockingCall
 	return s.grants.unsent != nil && (blocking == nil || !blocking.answeredAt.IsZero() || s.isDue(now, blocking.sentAt.Add(ReplyTimeout)))
-}
-
-// hasLostGuard reports whether a write of the guard has failed outside a setup.
-func (g *grantState) hasLostGuard() bool {
-	return g.guardFailure != "" && !g.accepted.GetOcpp().GetIsSetup()
 }
 
 // mayHoldOnlyGuard reports whether a failed write may have deleted the lease of a charger with a guard.
@@ -113,6 +104,9 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
 	form.lacksClock = s.clock.lacksClock
+	if grant.Ocpp.RequiresGuard && s.grants.guardFailure != "" {
+		return s.newGuardRepairCall(grant)
+	}
 	s.grants.unsent, s.grants.blockingCall = nil, nil
 	if grant.LimitAmps == 0 && !s.grants.mayBePaused && !s.grants.isPaused(now) {
 		s.vetoEndedTransactions()

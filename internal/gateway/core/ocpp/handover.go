@@ -17,6 +17,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		return nil
 	}
 	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.observedRisk, HasBacklog: s.outage.failedRequest != nil, MayBePaused: s.grants.mayBePaused}
+	handover.GuardFailure = s.grants.guardFailure
 	if !s.grants.pauseStart.IsZero() {
 		handover.PauseStart = s.grants.pauseStart.Unix()
 	}
@@ -58,6 +59,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 
 // applyHandover adds what earlier connections have learned, unless this one has newer reports.
 func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover) {
+	s.grants.guardFailure = handover.GetGuardFailure()
 	if handover.GetPauseStart() != 0 {
 		s.grants.pauseStart = time.Unix(handover.PauseStart, 0)
 	}

@@ -124,12 +124,12 @@ func (h *harness) advance(duration time.Duration) {
 // newGrant returns a lease of 27 s from the latest anchor.
 func (h *harness) newGrant(limitAmps, fallbackAmps int32) *chargerpb.Grant {
 	h.sequence++
-	anchor := h.status.Ocpp.Anchor
+	anchor, isSetup := h.status.Ocpp.Anchor, h.sequence == 1 || h.repeatsSetup
 	return &chargerpb.Grant{
 		Epoch: 1, Sequence: h.sequence, BootId: connectionID, LimitAmps: limitAmps, FallbackAmps: fallbackAmps,
 		ExpiresAt: time.Unix(anchor+27, 0).UnixMicro(),
 		Ocpp: &chargerpb.OcppGrant{
-			Encoding: h.encoding, Anchor: anchor, IsSetup: h.sequence == 1 || h.repeatsSetup, Handover: h.handover, RefusesTransactions: h.refusesTransactions,
+			Encoding: h.encoding, Anchor: anchor, IsSetup: isSetup, RequiresGuard: !isSetup, Handover: h.handover, RefusesTransactions: h.refusesTransactions,
 		},
 	}
 }

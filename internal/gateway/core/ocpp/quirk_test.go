@@ -501,23 +501,29 @@ func TestStopWithAProvisionalIDIsCorrected(t *testing.T) {
 	h.requireDraw(0)
 }
 
-func TestLeaseIsKeptUntilTheOwnerKnowsOfALostGuard(t *testing.T) {
-	h := newHarness(t, ocpp.Version16)
-	h.sendGrant(20, 6)
-	renewal := h.newGrant(20, 6)
-	renewal.Ocpp.NeedsGuard = true
-	h.session.HandleGrant(h.now, renewal)
-	require.NoError(t, h.charger.HandleMessage(h.now, h.session.Step(h.now).ToCharger[0]))
-	h.charger.Fault = ocppcharger.FailsWrites
-	h.exchange()
-	require.True(t, h.status.Ocpp.HasLostGuard)
-	h.sendGrant(16, 6)
-	h.requireLimit(20)
+func TestLeaseIsNotWrittenUntilALostGuardIs(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		h := newHarness(t, ocpp.Version16)
+		h.sendGrant(20, 6)
+		renewal := h.newGrant(20, 6)
+		renewal.Ocpp.NeedsGuard = true
+		h.session.HandleGrant(h.now, renewal)
+		require.NoError(t, h.charger.HandleMessage(h.now, h.session.Step(h.now).ToCharger[0]))
+		h.charger.Fault = ocppcharger.FailsWrites
+		if h.exchange(); reconnects {
+			h.connect()
+		}
+		h.sendGrant(16, 6)
+		h.requireLimit(20)
+		require.Equal(t, h.sequence, h.status.Ocpp.Refusal.GetSequence())
 
-	h.charger.Fault, h.repeatsSetup = ocppcharger.NoFault, true
-	h.sendGrant(16, 6)
-	h.requireLimit(16)
-	require.True(t, h.status.Ocpp.IsSetUp)
+		h.charger.Fault = ocppcharger.NoFault
+		h.sendGrant(16, 6)
+		h.requireLimit(16)
+		h.charger.Fault = ocppcharger.FailsWrites
+		h.sendGrant(12, 6)
+		h.requireLimit(0)
+	}
 }
 
 func TestOneTimestampOfAnUnsetHiddenClockRequestsAnother(t *testing.T) {

@@ -230,7 +230,6 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			ExpiresAt:            accepted.GetExpiresAt(),
 			IsSetUp:              s.setup.isDone,
 			SetupFailure:         s.setup.failure,
-			HasLostGuard:         s.grants.hasLostGuard(),
 			AwaitsBootAcceptance: s.boot.awaitsOwner,
 			HasRebooted:          s.boot.phase == bootRead,
 			IsReadingCurrent:     s.clock.acceptedBefore == accepted,

@@ -170,7 +170,6 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 			s.setup.hasGuard = true
 			next(now)
 		case mayRetry:
-			s.grants.guardFailure = ""
 			s.queueClear(s.selectLevel(guardLevel), func() { s.writeGuard(false, next) })
 		default:
 			s.failSetup(now, "%s", s.grants.guardFailure)
@@ -180,16 +179,35 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 
 // renewGuard writes the guard directly after an accepted lease, which limits the charger if the write fails.
 func (s *Session) renewGuard() {
-	s.calls.urgent = append(s.calls.urgent, s.newGuardCall(func(time.Time) { s.isStatusDue = true }))
+	s.calls.urgent = append(s.calls.urgent, s.newGuardCall(func(time.Time) {}))
+}
+
+// newGuardRepairCall precedes grant at a charger whose lease may be its only profile. A failed
+// write would delete that one too, so grant is refused unless the guard is accepted first (O6).
+func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
+	return s.newGuardCall(func(time.Time) {
+		g := &s.grants
+		if g.guardFailure == "" || g.unsent != grant {
+			return
+		}
+		s.isStatusDue = true
+		g.unsent, g.refusal = nil, &chargerpb.OcppRefusal{Epoch: grant.Epoch, Sequence: grant.Sequence, Description: g.guardFailure}
+		// Some models reject the guard while a foreign profile holds its level.
+		removal := s.newClearCall(s.selectLevel(guardLevel))
+		removal.kind = profileCall // The next guard must not overtake it.
+		s.calls.urgent = append(s.calls.urgent, removal)
+	})
 }
 
 func (s *Session) newGuardCall(next func(now time.Time)) *call {
 	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
 	return &call{kind: profileCall, action: setProfileAction, payload: payload, handleReply: func(now time.Time, reply Frame) {
-		s.grants.guardFailure = ""
+		failure := ""
 		if !reply.IsAccepted() {
-			s.grants.guardFailure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
+			failure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
 		}
+		s.isStatusDue = s.isStatusDue || failure != s.grants.guardFailure
+		s.grants.guardFailure = failure
 		next(now)
 	}}
 }
