@@ -22,9 +22,15 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 	previousIndexes = slices.Repeat([]int{NewCharger}, len(next.chargers))
 	for index := range next.chargers {
 		c := &next.chargers[index]
-		if previous, exists := a.layout.FindCharger(c.config.ID); exists && c.continues(&a.chargers[previous]) {
+		previous, exists := a.layout.FindCharger(c.config.ID)
+		if !exists || !c.hasDeviceOf(&a.chargers[previous]) {
+			continue
+		}
+		if old := &a.chargers[previous]; c.continues(old) {
 			previousIndexes[index] = previous
-			c.copyKnowledge(now, &a.chargers[previous])
+			c.copyKnowledge(now, old)
+		} else if !c.config.Draining { // An isolated charger must stay at 0 A.
+			c.copyUnstoredEvidence(now, old)
 		}
 	}
 	next.inheritBounds(edit.Update)
@@ -36,20 +42,32 @@ func (a *Authority) Edit(now unit.Instant, edit Epoch) (next *Authority, previou
 	return next, previousIndexes
 }
 
-// continues is false if the store has changed the charger's record by itself,
-// as it does for a retired device or an isolated charger.
+// hasDeviceOf is false if the edit has retired the charger's device or changed its protocol.
+func (c *Charger) hasDeviceOf(old *Charger) bool {
+	return c.binding.check(old.binding.deviceID) == nil && (c.binding.isStored || !old.binding.isStored) && c.config.Protocol == old.config.Protocol
+}
+
+// continues is false if the store has changed the charger's record by itself, as it does for an isolated charger.
 func (c *Charger) continues(old *Charger) bool {
 	stored, highest := &c.usable, old.account.GetCeiling()
 	isOwnCeiling := old.usable.LimitAmps <= stored.LimitAmps && stored.LimitAmps <= highest.LimitAmps &&
 		old.usable.FallbackAmps <= stored.FallbackAmps && stored.FallbackAmps <= highest.FallbackAmps
-	isSameDevice := c.binding.check(old.binding.deviceID) == nil && (c.binding.isStored || !old.binding.isStored)
-	return isOwnCeiling && isSameDevice && c.config.Protocol == old.config.Protocol && c.keepsOCPPSettings(old)
+	return isOwnCeiling && c.keepsOCPPSettings(old)
+}
+
+// copyUnstoredEvidence keeps what the device has shown of itself, because the edit may have overtaken that write.
+func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
+	if !old.IsDeviceStateStored() {
+		c.SetDeviceState(old.deviceState)
+	}
+	if old.isOverdrawing && !old.isOverdrawStored {
+		c.RecordOverdraw(now)
+	}
 }
 
 func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	c.epoch, c.sequence, c.isFenced, c.goal = old.epoch, old.sequence, old.isFenced, old.goal
 	c.binding.deviceID, c.lacksClock = old.binding.deviceID, old.lacksClock
-	c.SetDeviceState(old.deviceState)
 	if old.share != shareUnknown {
 		c.recordKnownShare()
 	}
@@ -57,10 +75,7 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 		c.withdrawSetup()
 	}
 	c.authority.ledger.CopyReservations(now, c.index, old.account)
-	// The edit may have overtaken the write of an overdraw, which only an admin may reset.
-	if old.isOverdrawing && !old.isOverdrawStored {
-		c.RecordOverdraw(now)
-	}
+	c.copyUnstoredEvidence(now, old)
 	// A stored hold runs from its write, which was before now.
 	if c.usable.HeldUntil != unit.DistantFuture {
 		c.usable.HeldUntil = min(c.usable.HeldUntil, old.usable.HeldUntil)

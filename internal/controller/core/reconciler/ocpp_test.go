@@ -202,3 +202,13 @@ func TestUnansweredCutIsNotUndoneOnTheNextConnectionUnderAPendingCap(t *testing.
 	require.EqualValues(t, 2, grant.BootId)
 	require.EqualValues(t, 8, grant.LimitAmps, "b still has 32 A")
 }
+
+func TestEditOfTheModelKeepsEvidenceThatIsNotStoredYet(t *testing.T) {
+	f := newOCPPFixture(t, &wire.ChargerRecord{}, &chargerpb.OcppStatus{FirmwareVersion: "2.0"})
+	f.run(stepDuration)
+	f.depot.Chargers[0].Ocpp.LeaseSeconds++
+	f.putTopology()
+	f.dropsWrites = false
+	f.run(3 * time.Second)
+	require.False(t, f.getRecord(0).IsConfigured)
+}
