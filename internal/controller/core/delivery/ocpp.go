@@ -39,8 +39,8 @@ type ocpp struct {
 	acceptedUntil unit.Instant
 	// unacceptedSince is when the oldest grant since then was issued, or unit.DistantFuture.
 	unacceptedSince unit.Instant
-	// stopHeldUntil is when holdsBackStop gives up, or unit.DistantFuture.
-	stopHeldUntil unit.Instant
+	// stopHeldSince is when holdsBackStop began to wait, or unit.DistantFuture.
+	stopHeldSince unit.Instant
 	// lowestUnacceptedAmps is the lowest limit of the grants that the charger may have in force instead.
 	lowestUnacceptedAmps unit.Amps
 	// unansweredCount counts the connections in a row that have ended without an answer to any grant.
@@ -61,7 +61,7 @@ type ocpp struct {
 
 func newOCPP(progress Progress, now unit.Instant) *ocpp {
 	o := &ocpp{Progress: progress, unacceptedSince: unit.DistantFuture, retryAt: unit.DistantFuture, clockMissingAt: unit.DistantPast}
-	o.stopHeldUntil = unit.DistantFuture
+	o.stopHeldSince = unit.DistantFuture
 	config := o.getConfig()
 	phaseCount := bits.OnesCount(uint(config.PhaseMask))
 	o.encoding = &chargerpb.OcppEncoding{

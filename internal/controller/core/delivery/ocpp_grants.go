@@ -63,22 +63,17 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	from := o.anchors.confirm(o.depot.Clock.GetConfirmedAt())
 	a.SetClockMissing(now, from.receivedAt <= o.clockMissingAt)
 	allowedAmps := o.clampLimit(now, limitAmps)
-	if o.holdsBackStop(now, allowedAmps) || allowedAmps < limitAmps && o.awaitsHeadroom(now) || o.awaitsFallbackCeiling(now) {
+	isStopHeldBack := o.holdsBackStop(now, allowedAmps)
+	// In most takeovers, the others' answers free the headroom without any cut.
+	o.LacksHeadroom = isStopHeldBack && !a.IsUnconfirmed() && now.Sub(o.stopHeldSince) >= o.depot.Config.AcknowledgementTimeout+reconnectSpread
+	if isStopHeldBack || allowedAmps < limitAmps && o.awaitsHeadroom(now) || o.awaitsFallbackCeiling(now) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
 	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) {
 		return
 	}
-	lane := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now))
-	granted := o.lease.terms
-	granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
-	granted.HeldUntil = terms.HeldUntil
-	// Only a cut goes to a charger that has just refused a grant.
-	hasChanged := !terms.IsEqual(&granted) && (o.retryAt == unit.DistantFuture || terms.LimitAmps < granted.LimitAmps)
-	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
-	mayRelease := a.IsTrusted() && !o.lease.isTrusted
-	isDue := o.needsGrant || hasChanged || (needsSetup || mayRelease) && o.retryAt == unit.DistantFuture
+	lane, isDue := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now)), o.isGrantDue(now, &terms)
 	if (isDue || o.needsRenewal(now)) && o.sendGrant(now, allowedAmps, lane, isDue) {
 		return
 	}
@@ -89,22 +84,38 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 	}
 }
 
+// isGrantDue reports whether the charger needs a grant of offered for another reason than the age of its lease.
+func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
+	granted := o.lease.terms
+	granted.TakeSteps(o.getImminentTime(now), unit.DistantPast)
+	granted.HeldUntil = offered.HeldUntil
+	switch {
+	case o.needsGrant || offered.LimitAmps < granted.LimitAmps:
+		return true
+	case o.retryAt != unit.DistantFuture: // Only a cut goes to a charger that has just refused a grant.
+		return false
+	}
+	needsSetup := o.allowsSetup(now) && !o.lease.isSetup
+	releasesHardwareMax := o.Authority.IsTrusted() && !o.lease.isTrusted
+	return !offered.IsEqual(&granted) || needsSetup || releasesHardwareMax
+}
+
 // holdsBackStop reports whether a running vehicle keeps its profile although only 0 A may be granted now.
 // Its target then waits for headroom or a write (P8). The wait ends after one lease, because two chargers may
 // each wait for the current that only the other's accepted grant frees.
 func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, targetAmps := o.Authority, o.Authority.GetGoal().TargetAmps
 	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 || a.ExceedsSafetyCap() {
-		o.stopHeldUntil = unit.DistantFuture
+		o.stopHeldSince = unit.DistantFuture
 		return false
 	}
 	// A pending cap needs the cut, and a charger without a setup counts at its maximum until it accepts a grant.
 	if targetAmps < a.GetAccount().GetExposure() && (a.IsUnderPendingCap() || !a.IsConfigured() && !a.IsUnconfirmed()) {
 		return false
 	}
-	o.needsGrant, o.stopHeldUntil = true, min(o.stopHeldUntil, now.Add(getLeaseDuration(o.getConfig())))
+	o.needsGrant, o.stopHeldSince = true, min(o.stopHeldSince, now)
 	// Until a restore is confirmed, a limit that the charger is not known to have cannot be renewed (S15).
-	return now < o.stopHeldUntil || a.IsUnconfirmed()
+	return now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig()) || a.IsUnconfirmed()
 }
 
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut

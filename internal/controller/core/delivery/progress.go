@@ -48,6 +48,8 @@ type Progress struct {
 	RuleVersion unit.Revision
 	// IsLimitUnknown is set if Reported is only a lower bound, as on an OCPP charger's new connection.
 	IsLimitUnknown bool
+	// LacksHeadroom is set once an OCPP charger has waited for seconds for headroom for its minimum.
+	LacksHeadroom bool
 	// GrantedAmps is the latest limit that was sent or adopted.
 	GrantedAmps unit.Amps
 	LacksSteps  bool

@@ -32,9 +32,9 @@ type chargerState struct {
 	machine  delivery.Machine
 	progress *delivery.Progress
 	handle   Handle
-	// condition and lacksSteps are as of the latest observeProgress.
-	condition  condition
-	lacksSteps bool
+	// These three are as of the latest observeProgress.
+	condition                 condition
+	lacksSteps, lacksHeadroom bool
 	// needsService is set from a change of the charger until serveCharger.
 	needsService bool
 
@@ -131,6 +131,9 @@ func (r *Reconciler) observeProgress(index int) {
 		r.schedule.needsTargets, r.needsAllocation = true, r.needsAllocation || r.schedule.hasHorizons()
 	}
 
+	if c.lacksHeadroom != c.progress.LacksHeadroom {
+		c.lacksHeadroom, r.needsAllocation = c.progress.LacksHeadroom, true
+	}
 	if isFast := c.progress.IsFast(); isFast != r.isFast[index] {
 		r.isFast[index], r.needsAllocation = isFast, r.needsAllocation || !r.readings.IsEmpty()
 	}
@@ -153,7 +156,7 @@ func (r *Reconciler) getCondition(index int) condition {
 	switch progress := r.chargers[index].progress; {
 	case progress.GetState() == delivery.Silent || progress.IsUncontrolled || r.authority.GetCharger(index).IsOverdrawing():
 		return silent
-	case progress.GetState() == delivery.Late || progress.IsSlow() || r.layout.Chargers[index].Settle > 0:
+	case progress.GetState() == delivery.Late || progress.IsSlow() || progress.LacksHeadroom || r.layout.Chargers[index].Settle > 0:
 		return lagging
 	default:
 		return prompt

@@ -30,6 +30,8 @@ type load struct {
 	remainingAmps unit.Amps
 	// isRunning is set if the charger has a vehicle, and was last granted enough for it.
 	isRunning bool
+	// lacksHeadroom is that of delivery.Progress.
+	lacksHeadroom bool
 	// needsCuts is set if a circuit above the charger exceeds a cap, now or once a stale reading has ended.
 	needsCuts               bool
 	isUnderPendingSafetyCap bool

@@ -66,6 +66,7 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 	}
 	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads, p.targets) || r.dependsOnExposure
 	r.dependsOnExposure = p.lowerPromptShares(limits, r.loads) || r.dependsOnExposure
+	r.dependsOnExposure = p.lowerForUnknownLimits(grantable, r.loads) || r.dependsOnExposure
 	r.isFrozen = frozen != nil || r.isFrozen
 	r.keepSilentVehicles(p, limits)
 }
@@ -156,7 +157,7 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 	needsCuts := func(counter int32) bool { return r.authority.NeedsCuts(counter, r.policy.Caps[counter]) }
 	for index := range r.chargers {
 		c, account := &r.chargers[index], r.ledger.GetAccount(index)
-		l := load{condition: c.condition, exposureAmps: account.GetSteppedExposure(), isRunning: r.isRunning(index)}
+		l := load{condition: c.condition, exposureAmps: account.GetSteppedExposure(), isRunning: r.isRunning(index), lacksHeadroom: c.lacksHeadroom}
 		if l.needsCuts = slices.ContainsFunc(r.layout.Chargers[index].Counters, needsCuts); l.needsCuts {
 			l.isUnderPendingSafetyCap = c.progress.Authority.IsUnderPendingSafetyCap()
 		}
