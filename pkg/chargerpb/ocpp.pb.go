@@ -948,8 +948,12 @@ type OcppDeviceState struct {
 	RefusesTransactions bool          `protobuf:"varint,6,opt,name=refuses_transactions,json=refusesTransactions,proto3" json:"refuses_transactions,omitempty"`
 	// The record is from a backup, so the charger may have completed a setup that it lacks.
 	MayHaveBeenSetUp bool `protobuf:"varint,7,opt,name=may_have_been_set_up,json=mayHaveBeenSetUp,proto3" json:"may_have_been_set_up,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The connection that reported handover.
+	HandoverConnectionId uint64 `protobuf:"varint,8,opt,name=handover_connection_id,json=handoverConnectionId,proto3" json:"handover_connection_id,omitempty"`
+	// The latest reading without a vehicle showed no more than the accepted limit.
+	ShowsLimitWhileVacant bool `protobuf:"varint,9,opt,name=shows_limit_while_vacant,json=showsLimitWhileVacant,proto3" json:"shows_limit_while_vacant,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *OcppDeviceState) Reset() {
@@ -1027,6 +1031,20 @@ func (x *OcppDeviceState) GetRefusesTransactions() bool {
 func (x *OcppDeviceState) GetMayHaveBeenSetUp() bool {
 	if x != nil {
 		return x.MayHaveBeenSetUp
+	}
+	return false
+}
+
+func (x *OcppDeviceState) GetHandoverConnectionId() uint64 {
+	if x != nil {
+		return x.HandoverConnectionId
+	}
+	return 0
+}
+
+func (x *OcppDeviceState) GetShowsLimitWhileVacant() bool {
+	if x != nil {
+		return x.ShowsLimitWhileVacant
 	}
 	return false
 }
@@ -1193,7 +1211,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
 	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xfc\x02\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xeb\x03\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
@@ -1201,7 +1219,9 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11has_lost_profiles\x18\x04 \x01(\bR\x0fhasLostProfiles\x12=\n" +
 	"\bhandover\x18\x05 \x01(\v2!.ampgrant.charger.v1.OcppHandoverR\bhandover\x121\n" +
 	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\x12.\n" +
-	"\x14may_have_been_set_up\x18\a \x01(\bR\x10mayHaveBeenSetUp\"\x88\x01\n" +
+	"\x14may_have_been_set_up\x18\a \x01(\bR\x10mayHaveBeenSetUp\x124\n" +
+	"\x16handover_connection_id\x18\b \x01(\x04R\x14handoverConnectionId\x127\n" +
+	"\x18shows_limit_while_vacant\x18\t \x01(\bR\x15showsLimitWhileVacant\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

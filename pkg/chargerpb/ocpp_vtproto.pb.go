@@ -237,6 +237,8 @@ func (m *OcppDeviceState) CloneVT() *OcppDeviceState {
 	r.Handover = m.Handover.CloneVT()
 	r.RefusesTransactions = m.RefusesTransactions
 	r.MayHaveBeenSetUp = m.MayHaveBeenSetUp
+	r.HandoverConnectionId = m.HandoverConnectionId
+	r.ShowsLimitWhileVacant = m.ShowsLimitWhileVacant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +644,12 @@ func (this *OcppDeviceState) EqualVT(that *OcppDeviceState) bool {
 		return false
 	}
 	if this.MayHaveBeenSetUp != that.MayHaveBeenSetUp {
+		return false
+	}
+	if this.HandoverConnectionId != that.HandoverConnectionId {
+		return false
+	}
+	if this.ShowsLimitWhileVacant != that.ShowsLimitWhileVacant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1471,6 +1479,21 @@ func (m *OcppDeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShowsLimitWhileVacant {
+		i--
+		if m.ShowsLimitWhileVacant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.HandoverConnectionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverConnectionId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MayHaveBeenSetUp {
 		i--
 		if m.MayHaveBeenSetUp {
@@ -1909,6 +1932,12 @@ func (m *OcppDeviceState) SizeVT() (n int) {
 		n += 2
 	}
 	if m.MayHaveBeenSetUp {
+		n += 2
+	}
+	if m.HandoverConnectionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverConnectionId))
+	}
+	if m.ShowsLimitWhileVacant {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4067,6 +4096,45 @@ func (m *OcppDeviceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveBeenSetUp = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverConnectionId", wireType)
+			}
+			m.HandoverConnectionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverConnectionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShowsLimitWhileVacant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShowsLimitWhileVacant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

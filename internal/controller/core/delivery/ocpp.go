@@ -114,6 +114,10 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 	if previous == nil || status.Ocpp.ReadingCount != previous.Ocpp.ReadingCount {
 		o.addAnchor(now)
 		o.wasIdleAtReading = !o.hasTransaction()
+		// One Status may merge a reading during a transaction with that transaction's end.
+		if isVacant(previous) && isVacant(status) {
+			o.checkVacantReading()
+		}
 	}
 	o.readDemand()
 	o.readAcceptance(now)

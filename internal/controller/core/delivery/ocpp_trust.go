@@ -78,29 +78,48 @@ func (o *ocpp) loadDeviceState(now unit.Instant) {
 
 // updateDeviceState keeps what status shows beyond the end of its connection (O9).
 func (o *ocpp) updateDeviceState(status *chargerpb.Status) {
-	m, reported := o.deviceState, status.Ocpp
-	// A new owner also gets the last Status of connections that have long been dead.
-	isCurrent := status.BootId == o.handoverConnectionID || o.isOwn(status.Epoch) || o.isOwn(reported.Refusal.GetEpoch())
-	hasNewHandover := isCurrent && reported.Handover != nil && !reported.Handover.EqualVT(o.handover)
-	wasReset := m.HasLostProfiles && !o.hasLostProfiles()
+	m, connectorCount := o.deviceState, status.Ocpp.ConnectorCount
+	hasNewFirmware, hasNewHandover := o.readFirmware(status), o.readHandover(status)
+	if hasNewFirmware || hasNewHandover || connectorCount > m.ConnectorCount || m.HasLostProfiles != o.hasLostProfiles() {
+		m.ConnectorCount, m.HasLostProfiles = max(m.ConnectorCount, connectorCount), o.hasLostProfiles()
+		o.storeDeviceState()
+	}
+}
+
+func (o *ocpp) readFirmware(status *chargerpb.Status) (isRecorded bool) {
+	storedVersion, reported := o.deviceState.FirmwareVersion, status.Ocpp
+	differs := reported.FirmwareVersion != "" && reported.FirmwareVersion != storedVersion
 	// After a restore, the store may lack a boot that has been accepted. An own grant shows that its connection is live.
-	hasNewFirmware := reported.AwaitsBootAcceptance || reported.FirmwareVersion != "" && reported.FirmwareVersion != m.FirmwareVersion &&
-		(m.FirmwareVersion == "" || o.IsConnected && status.BootId == o.status.BootId && o.hasAcceptedLatest())
-	hadOtherFirmware := o.isUntrustedFirmware(reported.UnacceptedFirmwareVersion) && !o.isUntrustedFirmware(m.FirmwareVersion)
-	if !hasNewFirmware && !hadOtherFirmware && reported.ConnectorCount <= m.ConnectorCount && !hasNewHandover && !wasReset {
-		return
-	}
-	m.ConnectorCount, m.HasLostProfiles = max(m.ConnectorCount, reported.ConnectorCount), o.hasLostProfiles()
-	if hasNewFirmware {
+	isLive := o.IsConnected && status.BootId == o.status.BootId && o.hasAcceptedLatest()
+	switch {
+	case reported.AwaitsBootAcceptance || differs && (storedVersion == "" || isLive):
 		o.recordFirmware(status.BootId, reported.FirmwareVersion)
-	} else if hadOtherFirmware {
+	case o.isUntrustedFirmware(reported.UnacceptedFirmwareVersion) && !o.isUntrustedFirmware(storedVersion):
 		o.recordFirmware(status.BootId, reported.UnacceptedFirmwareVersion)
+	default:
+		return false
 	}
-	if hasNewHandover {
-		o.handover, m.Handover = reported.Handover, reported.Handover.CloneVT()
-		m.Handover.PauseStart, m.Handover.MayBePaused = 0, false
+	return true
+}
+
+// readHandover ignores a connection from before that of the stored handover, unless this owner has used it.
+// A new owner also gets the last Status of connections that have long been dead.
+func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
+	m, reported := o.deviceState, status.Ocpp
+	isInUse := status.BootId == o.handoverConnectionID || o.isOwn(status.Epoch) || o.isOwn(reported.Refusal.GetEpoch())
+	if !isInUse && status.BootId < m.HandoverConnectionId || reported.Handover == nil || reported.Handover.EqualVT(o.handover) {
+		return false
 	}
-	o.storeDeviceState()
+	stored := reported.Handover.CloneVT()
+	stored.PauseStart, stored.MayBePaused = 0, false
+	if hasChanged = !stored.EqualVT(m.Handover); hasChanged {
+		o.handover, m.Handover, m.HandoverConnectionId = stored, stored, status.BootId
+	}
+	// On any other connection, a later one may have renewed the lease and so postponed the pause.
+	if isInUse {
+		o.handover = reported.Handover
+	}
+	return hasChanged
 }
 
 // prepareHandover adds what the owner knows of the time before a new connection.
@@ -266,7 +285,7 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 		// A reading that was long delayed may show a lease that the ledger had released by its arrival.
 		wasRecent := time.Duration(o.status.Ocpp.Anchor-mismatch.anchorSeconds)*time.Second < getClockMargin(config)
 		// Some models show their maximum until a transaction starts, and report that start after the next reading.
-		mayHaveStarted := mismatch.wasIdle && o.Demand.MaxAmps > 0
+		mayHaveStarted := mismatch.wasIdle && o.Demand.MaxAmps > 0 && !o.deviceState.ShowsLimitWhileVacant
 		if !o.showsWrongLimit && wasRecent && !mayHaveStarted && shownAmps < mismatch.shownAmps && mismatch.wasConfigured {
 			// It may do so again while it is cut off, so a new guard does not restore its trust.
 			a.RecordOverdraw(now)
@@ -275,6 +294,23 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 			o.storeDeviceState()
 		}
 	}
+}
+
+// checkVacantReading follows a reading without a vehicle. It learns whether the model shows its limit outside a transaction.
+func (o *ocpp) checkVacantReading() {
+	shownAmps, isShown := o.getShownLimit()
+	acceptedAmps := unit.Amps(o.status.LimitAmps)
+	if !isShown || o.status.Sequence == 0 || acceptedAmps >= o.getConfig().MaxAmps {
+		return
+	}
+	if showsLimit := shownAmps <= acceptedAmps; showsLimit != o.deviceState.ShowsLimitWhileVacant {
+		o.deviceState.ShowsLimitWhileVacant = showsLimit
+		o.storeDeviceState()
+	}
+}
+
+func isVacant(status *chargerpb.Status) bool {
+	return status.GetOcpp().GetDemand() == chargerpb.OcppDemand_OCPP_DEMAND_NONE
 }
 
 // hasTransaction also counts a transaction of the last connection, which this one may not have reported yet.

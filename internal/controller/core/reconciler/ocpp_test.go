@@ -110,13 +110,14 @@ func TestChargerWithoutATrustedClockIsNotStoppedForItsFallbackCeiling(t *testing
 func TestLowerReadingProvesLostProfilesUnlessATransactionMayHaveStarted(t *testing.T) {
 	const vacant, occupied = chargerpb.OcppDemand_OCPP_DEMAND_NONE, chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM
 	for name, test := range map[string]struct {
-		demand      chargerpb.OcppDemand
-		activity    chargerpb.OcppActivity
-		expectsLoss bool
+		earlierDemand, demand chargerpb.OcppDemand
+		activity              chargerpb.OcppActivity
+		expectsLoss           bool
 	}{
-		"no vehicle":          {vacant, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, true},
-		"running transaction": {occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, true},
-		"arriving vehicle":    {occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED, false},
+		"no vehicle":                              {vacant, vacant, chargerpb.OcppActivity_OCPP_ACTIVITY_IDLE, true},
+		"running transaction":                     {occupied, occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_RUNNING, true},
+		"arriving vehicle":                        {occupied, occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED, false},
+		"model that shows its limit while vacant": {vacant, occupied, chargerpb.OcppActivity_OCPP_ACTIVITY_REQUESTED, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newOCPPFixture(t, &wire.ChargerRecord{}, &chargerpb.OcppStatus{})
@@ -125,6 +126,10 @@ func TestLowerReadingProvesLostProfilesUnlessATransactionMayHaveStarted(t *testi
 			f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
 			// Each reading follows the acceptance of the latest grant.
 			for index, shownAmps := range []int32{0, 0, 80, 0} {
+				demand := test.demand
+				if index < 2 {
+					demand = test.earlierDemand
+				}
 				var grant *chargerpb.Grant
 				for _, sent := range f.deliveries {
 					grant = cmp.Or(sent.Frame.GetGrant(), grant)
@@ -134,7 +139,7 @@ func TestLowerReadingProvesLostProfilesUnlessATransactionMayHaveStarted(t *testi
 					BootId: 1, Clock: readAt.UnixMicro(), Epoch: grant.GetEpoch(), Sequence: grant.GetSequence(), LimitAmps: grant.GetLimitAmps(),
 					Ocpp: &chargerpb.OcppStatus{
 						ReadingCount: uint64(index + 2), Anchor: readAt.Unix(), ExpiresAt: grant.GetExpiresAt(), IsReadingCurrent: true,
-						ScheduledAmps: &shownAmps, Demand: test.demand, Activity: test.activity,
+						ScheduledAmps: &shownAmps, Demand: demand, Activity: test.activity,
 					},
 				})
 				f.run(200 * time.Millisecond)
