@@ -251,6 +251,10 @@ func (s *Session) queueCall(added *call) {
 func (s *Session) queueTrigger(requestedMessage, target string) {
 	payload := formatPayload(`{"requestedMessage":%q%s}`, requestedMessage, target)
 	if !slices.ContainsFunc(s.calls.background, func(c *call) bool { return slices.Equal(c.payload, payload) }) {
-		s.queueCall(&call{action: "TriggerMessage", payload: payload})
+		s.queueCall(&call{action: "TriggerMessage", payload: payload, handleReply: func(_ time.Time, reply Frame) {
+			if requestedMessage == "StatusNotification" && !reply.IsAccepted() {
+				s.station.stateDueAt = time.Time{}
+			}
+		}})
 	}
 }

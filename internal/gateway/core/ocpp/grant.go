@@ -74,14 +74,14 @@ func (s *Session) HandleGrant(now time.Time, grant *chargerpb.Grant) {
 	}
 	if previous == nil {
 		s.applyHandover(now, grant.Ocpp.Handover)
-		s.requestStationState()
+		s.requestStationState(now)
 		s.prepareForOutage()
 	}
 }
 
 func (s *Session) isGrantDue(now time.Time) bool {
 	// The owner withdrew this current before it knew of the vehicle, and decides again once it does (P8).
-	if s.grants.unsent.GetRequiresIdle() && s.station.hasVehicle() && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
+	if s.grants.unsent.GetRequiresIdle() && (s.station.hasVehicle() || s.awaitsStationState(now)) && !s.isDue(now, s.grants.receivedAt.Add(maxIdleGrantDelay)) {
 		return false
 	}
 	blocking := s.grants.blockingCall

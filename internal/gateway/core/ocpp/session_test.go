@@ -320,3 +320,24 @@ func TestLiveConnectionOvertakesAnAbandonedOneWithAHigherID(t *testing.T) {
 		require.Greater(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
 	}
 }
+
+func TestWithdrawalOnANewConnectionWaitsForTheStateOfTheOutlets(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, test := range []struct {
+			quirks       []ocppcharger.Quirk
+			hasVehicle   bool
+			expectedAmps int32
+		}{{nil, true, 6}, {nil, false, 0}, {[]ocppcharger.Quirk{ocppcharger.LacksTrigger}, false, 0}} {
+			h := newHarness(t, version, withQuirks(test.quirks...))
+			if h.sendGrant(6, 6); test.hasVehicle {
+				h.plug()
+			}
+			h.connect()
+			withdrawal := h.newGrant(0, 0)
+			withdrawal.RequiresIdle = true
+			h.session.HandleGrant(h.now, withdrawal)
+			h.exchange()
+			h.requireLimit(test.expectedAmps)
+		}
+	})
+}

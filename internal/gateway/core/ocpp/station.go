@@ -32,6 +32,8 @@ type station struct {
 	mayHaveStopped bool
 	// observedSince is the time from which the charger has been able to report each vehicle.
 	observedSince time.Time
+	// stateDueAt is when the outlets should have reported their states. It is zero if the charger has refused that.
+	stateDueAt time.Time
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
@@ -291,7 +293,8 @@ func (o *outlet) isOutdated(message *report) bool {
 }
 
 // requestStationState asks for what a charger reports by itself only after a boot.
-func (s *Session) requestStationState() {
+func (s *Session) requestStationState(now time.Time) {
+	s.station.stateDueAt = now.Add(maxIdleGrantDelay)
 	if s.boot.firmwareVersion != "" {
 		return
 	}
@@ -303,6 +306,22 @@ func (s *Session) requestStationState() {
 	// The transactions come first, or a full vehicle would demand the maximum for a moment.
 	s.requestTransactions()
 	s.requestStatuses()
+}
+
+// awaitsStationState reports whether an outlet is about to send its first state on this connection.
+// Its vehicle may have arrived while no owner could be told.
+func (s *Session) awaitsStationState(now time.Time) bool {
+	dueAt := s.station.stateDueAt
+	return s.station.countReportedOutlets() < s.grants.encoding.ConnectorCount && !dueAt.IsZero() && !s.isDue(now, dueAt)
+}
+
+func (s *station) countReportedOutlets() (count int32) {
+	for id := 1; id < len(s.outlets); id++ {
+		if s.outlets[id].demand != demandUnknown {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Session) requestTransactions() {
@@ -322,13 +341,10 @@ func (s *Session) requestStatuses() {
 // fillDemand adds what the vehicles want, and what they have had.
 func (s *Session) fillDemand(status *chargerpb.Status) {
 	extension, outlets := status.Ocpp, s.station.outlets
-	var reportedCount int32
+	reportedCount := s.station.countReportedOutlets()
 	var energyWh, previousEnergyWh float64
 	for id := 1; id < len(outlets); id++ {
 		o := &outlets[id]
-		if o.demand != demandUnknown {
-			reportedCount++
-		}
 		extension.Demand = max(extension.Demand, o.demand)
 		extension.IsCharging = extension.IsCharging || o.isCharging
 		if o.awaitsResume() {

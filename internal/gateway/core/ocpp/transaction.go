@@ -105,6 +105,8 @@ func (s *Session) observeStart(now time.Time, start *report) {
 		o.meter.startSession(registerWh)
 		if o.demand <= demandNone && !start.isQueued {
 			o.setDemand(demandMaximum)
+		} else if o.demand == demandUnknown {
+			o.queuedDemand = demandMaximum
 		}
 		o.recordStart(start)
 		o.transaction.state = transactionEnded
@@ -201,6 +203,9 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 		return
 	}
 	t.endReason, t.resumeCount = end.getStopReason(), 0
+	if s.config.Version == Version16 {
+		o.queuedDemand = demandUnknown
+	}
 	// The repeated report of a charger whose clock is ahead would date the end long after the stop that caused it.
 	if t.endedAt.IsZero() || end.occurredAt.Before(t.endedAt) {
 		t.endedAt = end.occurredAt
