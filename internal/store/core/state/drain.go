@@ -188,9 +188,12 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 			target.slots, records = append(target.slots, slot), append(records, rebuild.drainingRecords[index])
 		}
 	}
-	target.moveSumCeilings(records)
+	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records), target.depot.loads.baseLoadAmps
 	target.saveLayout()
 	target.depot.setRecords(records)
+	if (hasAddedCurrent || target.depot.loads.baseLoadAmps > previousBaseLoadAmps) && s.IsVersionAtLeast(Version3) {
+		s.totals.forgetDepotReports(target.depot.id)
+	}
 }
 
 // findCharger returns the layout in which a charger counts and its slot's index.

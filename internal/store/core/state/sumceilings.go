@@ -9,11 +9,12 @@ import (
 const voidSumCeiling = math.MaxInt32
 
 // moveSumCeilings puts the depot's sum ceilings in the order of the edited layout l, whose slots have
-// records. It voids those of the circuits on which a charger may draw more than they counted.
-func (l *depotLayout) moveSumCeilings(records []boundRecord) {
+// records. It voids those of the circuits on which a charger may draw more than they counted,
+// and reports whether that may be so on any circuit.
+func (l *depotLayout) moveSumCeilings(records []boundRecord) (hasAddedCurrent bool) {
 	d := l.depot
 	if len(d.sumCeilings) == 0 {
-		return
+		return true
 	}
 	old := d.decodeLayout()
 	valueCount := len(d.sumCeilings) / len(old.config.Circuits)
@@ -25,7 +26,6 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord) {
 	for index, slot := range old.slots {
 		oldIndexes[slot.charger.Id] = index
 	}
-	hasAddedCurrent := false
 	for index, slot := range l.slots {
 		oldIndex, exists := oldIndexes[slot.charger.Id]
 		r := &records[index].record
@@ -46,6 +46,7 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord) {
 		}
 		d.sumCeilings = append(d.sumCeilings, values...)
 	}
+	return hasAddedCurrent
 }
 
 func (s *slot) drawsAsBefore(old *slot, r *record) bool {

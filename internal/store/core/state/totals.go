@@ -227,6 +227,16 @@ func (t *totalTable) forgetReports() {
 	t.isOutdated = true
 }
 
+// forgetDepotReports counts a depot at its ceilings after an edit that adds to its load, such as a rename after
+// which another depot's chargers may be wired to it. Its totals would otherwise read enforced without that load.
+func (t *totalTable) forgetDepotReports(depotID string) {
+	for _, total := range t.list {
+		if budget := total.findBudget(depotID); budget != nil {
+			budget.ReportedVersion = 0
+		}
+	}
+}
+
 // applyBudgetReport takes the report of an accepted write. It may be nil.
 func (s *State) applyBudgetReport(depot *depot, report *wire.BudgetReport) {
 	if depot.summary == nil && len(s.totals.list) > 0 {

@@ -124,6 +124,23 @@ func TestJoiningDepotCountsAtItsCeilingsAndALeavingOneFreesItsBudget(t *testing.
 	require.EqualValues(t, 40, *h.getBudget("north").MaxAmps)
 }
 
+func TestEditThatAddsLoadWithdrawsATotal(t *testing.T) {
+	withBaseLoad := newDepot("south", "s1")
+	withBaseLoad.Circuits[0].MaxBaseLoadAmps = 20
+	for name, depots := range map[string][]*wire.Depot{
+		"base load":   {withBaseLoad},
+		"swapped ids": {newDepot("north", "s1"), newDepot("south", "n1", "n2")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTotalHarness(t)
+			require.True(t, h.writeCeilings("north", "n1", 20, 6, ""))
+			h.requireSaved(allowLoosening(newTopologyWrite(nil, depots...)))
+			require.False(t, h.readTotal().IsEnforced)
+			require.EqualValues(t, 20, h.readTotal().Budgets[1].HeldAmps)
+		})
+	}
+}
+
 func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 	h := newFleetHarness(t)
 	for index := range state.MaxTotalsPerDepot {
