@@ -27,6 +27,9 @@ A new owner counts chargers at their ceilings. If its report could raise what a 
 from `enforced` back to `blocked`. So an active budget's count rises only with the budget, a base load, a restore, or
 chargers that may be wired to the depot after a rename.
 
+At first only the owner reported those rises. When two depots swapped ids and one owner's writes were lost, a total read `enforced` at 15 A
+beside 16 A. An edit that adds load now discards the depot's reports, as a restore does.
+
 ## Wrong guesses
 
 - **Demand changes only with an allocation.** When a cap of 20 A ended under a budget of 20 A, no cap changed, no allocation
@@ -69,9 +72,16 @@ A further run found faults in that rewrite, and some older ones:
 | The first division omitted the base load below the root, and a charger was cut off with the share of 0 A that this gave it. | The store adds up the tree. |
 | After a jump of the clock, nobody stepped lower for a silent charger whose step was late: 68 A under 60 A for 0.2 s, on real processes. | It counts at the start without that step. |
 
-One cause is left, seen once (seed 1257102068). A charger that is cut off, but not yet taken for silent, keeps a step of 7 A where the
-scheduled budget assumes 6 A. Its neighbour stops at the start, although the total has that 1 A. Counting every late charger as fixed
-would pause other depots for chargers that are only slow. That was not tried.
+Later runs had five more stops of this kind, and one depot that never converged. Each division had gone by a figure that was not the depot's present need:
+
+| Fault | Now |
+|---|---|
+| The fixed current came from the depot's first budget. That report was withheld after a step (16 A instead of 9), was clamped at that budget's 13 A and not at the sum ceiling of 12 A, or included a step that a stalled clock had only seemed to delay. | The demand has one fixed current for all active budgets, by the planner's own definition. Current that is about to end lowers other depots only to their minimums. |
+| A first division counted a silent charger whose lease had ended 0.3 s earlier. | Until a depot has reported, only its silent chargers' fallbacks can pause a vehicle. Such a total takes one division longer. |
+| A silent charger answered, and the owner stopped two vehicles under the budget that had been divided for its fixed 7 A. | A budget that lacks room says what would fit. That replaced a field which covered only a budget of 0 A. |
+| Targets that exceeded a budget were not recomputed when a kept vehicle turned out to have stopped at a step. | They are recomputed at each change of exposure. |
+
+Sending each budget the need that it was divided by would also show that it is outdated, but under a deep total each arrival would then resend it.
 
 Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
 Such a step is now never kept above a budget. Keeping no vehicle at all in such a depot stopped an OCPP neighbour.

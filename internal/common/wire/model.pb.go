@@ -441,10 +441,10 @@ type Rule struct {
 	TotalMaxAmps    *int32       `protobuf:"varint,15,opt,name=total_max_amps,json=totalMaxAmps,proto3,oneof" json:"total_max_amps,omitempty"`
 	TotalMaxWatts   *int32       `protobuf:"varint,16,opt,name=total_max_watts,json=totalMaxWatts,proto3,oneof" json:"total_max_watts,omitempty"`
 	// As in a Budget. Only the rule of a budget has these, and that is never stored.
-	FitsMinimums   bool  `protobuf:"varint,90,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
-	FixedShareAmps int32 `protobuf:"varint,91,opt,name=fixed_share_amps,json=fixedShareAmps,proto3" json:"fixed_share_amps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FitsMinimums  bool  `protobuf:"varint,90,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
+	AvailableAmps int32 `protobuf:"varint,91,opt,name=available_amps,json=availableAmps,proto3" json:"available_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -596,9 +596,9 @@ func (x *Rule) GetFitsMinimums() bool {
 	return false
 }
 
-func (x *Rule) GetFixedShareAmps() int32 {
+func (x *Rule) GetAvailableAmps() int32 {
 	if x != nil {
-		return x.FixedShareAmps
+		return x.AvailableAmps
 	}
 	return 0
 }
@@ -879,7 +879,7 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"connectors\x12\x1d\n" +
 	"\n" +
 	"limit_mode\x18\a \x01(\tR\tlimitMode\x12)\n" +
-	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\"\xce\x06\n" +
+	"\x10firmware_version\x18\b \x01(\tR\x0ffirmwareVersion\"\xcb\x06\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -900,8 +900,8 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\tmax_watts\x18\x0e \x01(\x05H\aR\bmaxWatts\x88\x01\x01\x12)\n" +
 	"\x0etotal_max_amps\x18\x0f \x01(\x05H\bR\ftotalMaxAmps\x88\x01\x01\x12+\n" +
 	"\x0ftotal_max_watts\x18\x10 \x01(\x05H\tR\rtotalMaxWatts\x88\x01\x01\x12#\n" +
-	"\rfits_minimums\x18Z \x01(\bR\ffitsMinimums\x12(\n" +
-	"\x10fixed_share_amps\x18[ \x01(\x05R\x0efixedShareAmpsB\v\n" +
+	"\rfits_minimums\x18Z \x01(\bR\ffitsMinimums\x12%\n" +
+	"\x0eavailable_amps\x18[ \x01(\x05R\ravailableAmpsB\v\n" +
 	"\t_max_ampsB\x0e\n" +
 	"\f_max_percentB\x13\n" +
 	"\x11_charger_max_ampsB\v\n" +

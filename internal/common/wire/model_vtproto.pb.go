@@ -144,7 +144,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.Daily = m.Daily.CloneVT()
 	r.Reason = m.Reason
 	r.FitsMinimums = m.FitsMinimums
-	r.FixedShareAmps = m.FixedShareAmps
+	r.AvailableAmps = m.AvailableAmps
 	if rhs := m.MaxAmps; rhs != nil {
 		tmpVal := *rhs
 		r.MaxAmps = &tmpVal
@@ -535,7 +535,7 @@ func (this *Rule) EqualVT(that *Rule) bool {
 	if this.FitsMinimums != that.FitsMinimums {
 		return false
 	}
-	if this.FixedShareAmps != that.FixedShareAmps {
+	if this.AvailableAmps != that.AvailableAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1063,8 +1063,8 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FixedShareAmps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixedShareAmps))
+	if m.AvailableAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableAmps))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -1631,8 +1631,8 @@ func (m *Rule) SizeVT() (n int) {
 	if m.FitsMinimums {
 		n += 3
 	}
-	if m.FixedShareAmps != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FixedShareAmps))
+	if m.AvailableAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AvailableAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3264,9 +3264,9 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 			m.FitsMinimums = bool(v != 0)
 		case 91:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FixedShareAmps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableAmps", wireType)
 			}
-			m.FixedShareAmps = 0
+			m.AvailableAmps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3276,7 +3276,7 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FixedShareAmps |= int32(b&0x7F) << shift
+				m.AvailableAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

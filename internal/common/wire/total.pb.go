@@ -97,8 +97,11 @@ type DepotDemand struct {
 	// The lowest budget that pauses no vehicle while the present readings last. Unlike
 	// the other currents, it includes the base load and the silent chargers.
 	LowestBudgetAmps int32 `protobuf:"varint,8,opt,name=lowest_budget_amps,json=lowestBudgetAmps,proto3" json:"lowest_budget_amps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The current for which other depots' vehicles may be paused: the worst-case base load and what the silent
+	// chargers may really go on drawing. It is absent in the store's estimate and in format version 2.
+	FixedAmps     *int32 `protobuf:"varint,9,opt,name=fixed_amps,json=fixedAmps,proto3,oneof" json:"fixed_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotDemand) Reset() {
@@ -183,6 +186,13 @@ func (x *DepotDemand) GetLowestEnergyStep() int64 {
 func (x *DepotDemand) GetLowestBudgetAmps() int32 {
 	if x != nil {
 		return x.LowestBudgetAmps
+	}
+	return 0
+}
+
+func (x *DepotDemand) GetFixedAmps() int32 {
+	if x != nil && x.FixedAmps != nil {
+		return *x.FixedAmps
 	}
 	return 0
 }
@@ -321,10 +331,11 @@ type Budget struct {
 	// By the depot's latest report, the division pauses none of its vehicles. If amps would
 	// pause one nevertheless, the owner keeps it at its minimum until the next division.
 	FitsMinimums bool `protobuf:"varint,14,opt,name=fits_minimums,json=fitsMinimums,proto3" json:"fits_minimums,omitempty"`
-	// If not 0, the depot's share, which only its base load and silent chargers may use. amps is then 0.
-	FixedShareAmps int32 `protobuf:"varint,15,opt,name=fixed_share_amps,json=fixedShareAmps,proto3" json:"fixed_share_amps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the other depots' minimums leave of the totals, or 0 if that is at most amps or fits_minimums is set.
+	// If the depot's need has fallen to this since its report, the next division will set fits_minimums.
+	AvailableAmps int32 `protobuf:"varint,15,opt,name=available_amps,json=availableAmps,proto3" json:"available_amps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Budget) Reset() {
@@ -455,9 +466,9 @@ func (x *Budget) GetFitsMinimums() bool {
 	return false
 }
 
-func (x *Budget) GetFixedShareAmps() int32 {
+func (x *Budget) GetAvailableAmps() int32 {
 	if x != nil {
-		return x.FixedShareAmps
+		return x.AvailableAmps
 	}
 	return 0
 }
@@ -729,7 +740,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xd1\x02\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\x84\x03\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -738,7 +749,10 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x11lowest_start_amps\x18\x05 \x01(\x05R\x0flowestStartAmps\x12,\n" +
 	"\x12highest_start_amps\x18\x06 \x01(\x05R\x10highestStartAmps\x12,\n" +
 	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\x12,\n" +
-	"\x12lowest_budget_amps\x18\b \x01(\x05R\x10lowestBudgetAmps\"\xa3\x02\n" +
+	"\x12lowest_budget_amps\x18\b \x01(\x05R\x10lowestBudgetAmps\x12\"\n" +
+	"\n" +
+	"fixed_amps\x18\t \x01(\x05H\x00R\tfixedAmps\x88\x01\x01B\r\n" +
+	"\v_fixed_amps\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1b\n" +
@@ -749,7 +763,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x0ebase_load_amps\x18\x06 \x01(\x05R\fbaseLoadAmps\x12+\n" +
 	"\x12max_base_load_amps\x18\a \x01(\x05R\x0fmaxBaseLoadAmps\x12\x1f\n" +
 	"\vis_estimate\x18\b \x01(\bR\n" +
-	"isEstimate\"\x9b\x04\n" +
+	"isEstimate\"\x98\x04\n" +
 	"\x06Budget\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12\x18\n" +
@@ -767,8 +781,8 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	" \x01(\bR\visEnforcing\x12\x1f\n" +
 	"\vis_estimate\x18\r \x01(\bR\n" +
 	"isEstimate\x12#\n" +
-	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12(\n" +
-	"\x10fixed_share_amps\x18\x0f \x01(\x05R\x0efixedShareAmps\"\x9d\x01\n" +
+	"\rfits_minimums\x18\x0e \x01(\bR\ffitsMinimums\x12%\n" +
+	"\x0eavailable_amps\x18\x0f \x01(\x05R\ravailableAmps\"\x9d\x01\n" +
 	"\fStoredTotals\x125\n" +
 	"\x06totals\x18\x01 \x03(\v2\x1d.ampgrant.wire.v1.StoredTotalR\x06totals\x12.\n" +
 	"\x13divided_unix_micros\x18\x02 \x01(\x03R\x11dividedUnixMicros\x12&\n" +
@@ -832,6 +846,7 @@ func file_ampgrant_wire_v1_total_proto_init() {
 	if File_ampgrant_wire_v1_total_proto != nil {
 		return
 	}
+	file_ampgrant_wire_v1_total_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -56,6 +56,10 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.HighestStartAmps = m.HighestStartAmps
 	r.LowestEnergyStep = m.LowestEnergyStep
 	r.LowestBudgetAmps = m.LowestBudgetAmps
+	if rhs := m.FixedAmps; rhs != nil {
+		tmpVal := *rhs
+		r.FixedAmps = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -110,7 +114,7 @@ func (m *Budget) CloneVT() *Budget {
 	r.IsEnforcing = m.IsEnforcing
 	r.IsEstimate = m.IsEstimate
 	r.FitsMinimums = m.FitsMinimums
-	r.FixedShareAmps = m.FixedShareAmps
+	r.AvailableAmps = m.AvailableAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -293,6 +297,9 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 	if this.LowestBudgetAmps != that.LowestBudgetAmps {
 		return false
 	}
+	if p, q := this.FixedAmps, that.FixedAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -391,7 +398,7 @@ func (this *Budget) EqualVT(that *Budget) bool {
 	if this.FitsMinimums != that.FitsMinimums {
 		return false
 	}
-	if this.FixedShareAmps != that.FixedShareAmps {
+	if this.AvailableAmps != that.AvailableAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -654,6 +661,11 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FixedAmps != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FixedAmps))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LowestBudgetAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestBudgetAmps))
 		i--
@@ -807,8 +819,8 @@ func (m *Budget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FixedShareAmps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixedShareAmps))
+	if m.AvailableAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableAmps))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -1215,6 +1227,9 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.LowestBudgetAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestBudgetAmps))
 	}
+	if m.FixedAmps != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FixedAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1303,8 +1318,8 @@ func (m *Budget) SizeVT() (n int) {
 	if m.FitsMinimums {
 		n += 2
 	}
-	if m.FixedShareAmps != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FixedShareAmps))
+	if m.AvailableAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1708,6 +1723,26 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FixedAmps", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FixedAmps = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2261,9 +2296,9 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 			m.FitsMinimums = bool(v != 0)
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FixedShareAmps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableAmps", wireType)
 			}
-			m.FixedShareAmps = 0
+			m.AvailableAmps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2273,7 +2308,7 @@ func (m *Budget) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FixedShareAmps |= int32(b&0x7F) << shift
+				m.AvailableAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -165,7 +165,7 @@ func (r *Reconciler) getCondition(index int) condition {
 
 func (r *Reconciler) handleExposureChange(index int) {
 	r.dirty.Add(index)
-	r.needsAllocation = r.needsAllocation || r.isFrozen
+	r.needsAllocation = r.needsAllocation || r.isFrozen || r.totals.keepsVehicles
 	switch r.chargers[index].condition {
 	case silent:
 		r.needsAllocation, r.schedule.needsTargets = true, true

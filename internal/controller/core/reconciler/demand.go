@@ -84,6 +84,15 @@ func (m demandModel) sumFixed(baseLoad layout.Counters) unit.Amps {
 	return m.sumChargers(baseLoad, func(int) unit.Amps { return 0 })
 }
 
+// sumLastingFixed is sumFixed without the current that is about to end, or that the stored ceiling of the sum rules out.
+func (m demandModel) sumLastingFixed(baseLoad layout.Counters) unit.Amps {
+	sums := m.sumPhases(baseLoad, func(index int) unit.Amps { return m.loads[index].getWorstCaseFixed() })
+	for phase, boundAmps := range m.bounds {
+		sums[phase] = min(sums[phase], m.layout.GetPhases(baseLoad, m.layout.Root)[phase]+boundAmps)
+	}
+	return slices.Max(sums)
+}
+
 // computeDemand allocates as if the depot had no budgets.
 func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *policy.Policy, budgetIDs []string) *wire.DepotDemand {
 	depot, limits := m.layout, budgeted.Clone()
@@ -117,6 +126,7 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 		StandbyAmps:      sumBesideFixed(func(_ int, targetAmps unit.Amps) unit.Amps { return targetAmps }),
 		FallbackAmps:     sumBesideFixed(func(index int, _ unit.Amps) unit.Amps { return depot.Chargers[index].FallbackAmps }),
 		LowestBudgetAmps: int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
+		FixedAmps:        new(int32(m.sumLastingFixed(limits.WorstBaseLoad))),
 	}
 	demand.FallbackAmps = min(demand.FallbackAmps, int32(max(capAmps-fixedAmps, 0)))
 	for index, vehicle := range m.demands {

@@ -26,7 +26,7 @@ type totals struct {
 	nextReportAt   unit.Instant
 	// report goes with every write. It is nil for a depot without budgets.
 	report *wire.BudgetReport
-	// keepsVehicles is set while the targets exceed a budget, and so depend on the rules that it hides.
+	// keepsVehicles is set while the targets exceed a budget, and so depend on the rules that it hides and on which vehicles run.
 	keepsVehicles bool
 }
 

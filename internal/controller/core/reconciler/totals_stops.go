@@ -1,8 +1,6 @@
 package reconciler
 
 import (
-	"cmp"
-
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
@@ -38,7 +36,7 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 		p.targets, p.worstCaseTargets = kept.targets, kept.worstCaseTargets
 	}
 	// A grant of 0 A would wait for a silent charger, and stop its vehicle when it is reachable again.
-	kept := findKept(isSilent, func(budget *wire.Rule) int32 { return cmp.Or(budget.FixedShareAmps, r.getCapForMinimums(budget)) })
+	kept := findKept(isSilent, func(budget *wire.Rule) int32 { return max(budget.AvailableAmps, r.getCapForMinimums(budget)) })
 	if kept == nil {
 		return
 	}
@@ -52,12 +50,20 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 
 // getCapForMinimums returns the cap that a budget sets for the minimums of running vehicles.
 func (r *Reconciler) getCapForMinimums(budget *wire.Rule) int32 {
-	// The budget is 0 A because the fixed current exceeded the share, but a silent charger has answered since.
-	isOutdated := budget.FixedShareAmps > 0 && int32(r.newDemandModel().sumFixed(r.policy.WorstBaseLoad)) <= budget.FixedShareAmps
-	if budget.FitsMinimums || isOutdated {
+	if budget.FitsMinimums || r.hasNeedFallen(budget) {
 		return topology.MaxCircuitAmps
 	}
 	return *budget.MaxAmps
+}
+
+// hasNeedFallen reports whether the totals have room for the depot's minimums now, although they had
+// none by the report that an active budget was divided by. A silent charger may have answered since.
+func (r *Reconciler) hasNeedFallen(budget *wire.Rule) bool {
+	if budget.AvailableAmps == 0 || r.policy.GetRule(budget.Id) == nil {
+		return false
+	}
+	demand := r.newDemandModel().computeDemand(r.planner.allocator, r.policy, r.totals.budgetIDs)
+	return max(*demand.FixedAmps, demand.LowestBudgetAmps) <= budget.AvailableAmps
 }
 
 // allocateMinimums allocates with getCap in place of each budget, and then leaves only the minimums

@@ -49,13 +49,26 @@ type Claim struct {
 	// CannotRise is set while no limit may rise, because a restore is not confirmed (S15).
 	CannotRise bool
 
+	// UnconfirmedAmps is the part of StageFixed that the depot's first report may remove.
+	UnconfirmedAmps int32
 	// AlwaysTakesFixed takes all of StageFixed from each limit, even if another limit keeps the share
 	// below it. The depot draws that current anyway, so no other claim can have it.
 	AlwaysTakesFixed bool
 
-	// ShareAmps is the result. IsOverloaded says that the fixed currents alone exceed one of the limits.
-	ShareAmps    int32
+	// ShareAmps is the result. AvailableAmps is what the other claims' minimums leave of the limits.
+	ShareAmps, AvailableAmps int32
+	// IsOverloaded says that the fixed currents alone exceed one of the limits.
 	IsOverloaded bool
+}
+
+// getNeededAmps returns the current that the claim is known to need if no vehicle is to be paused.
+func (c *Claim) getNeededAmps() int32 {
+	return max(c.StageAmps[StageFixed], c.StageAmps[StageMinimum]) - c.UnconfirmedAmps
+}
+
+// FitsMinimums reports whether each of the claim's limits has room for what all claims need.
+func (c *Claim) FitsMinimums() bool {
+	return c.getNeededAmps() <= c.AvailableAmps
 }
 
 // getKeptAmps returns the part of a stage that is served first, because the claim has it already.
@@ -75,12 +88,18 @@ type Free []int64
 
 // GetHeadroom returns how much more fits all limits of weights. It is negative if one is exceeded.
 func (f Free) GetHeadroom(weights []Weight) int32 {
+	return f.GetHeadroomWithout(weights, 0)
+}
+
+// GetHeadroomWithout is GetHeadroom as if takenAmps had not been taken.
+func (f Free) GetHeadroomWithout(weights []Weight, takenAmps int32) int32 {
 	amps := int64(math.MaxInt32)
 	for _, weight := range weights {
-		if f[weight.LimitIndex] < 0 {
+		freeUnits := f[weight.LimitIndex] + weight.UnitsPerAmp*int64(takenAmps)
+		if freeUnits < 0 {
 			return -1
 		}
-		amps = min(amps, f[weight.LimitIndex]/weight.UnitsPerAmp)
+		amps = min(amps, freeUnits/weight.UnitsPerAmp)
 	}
 	return int32(amps)
 }
@@ -95,6 +114,7 @@ func (f Free) Take(weights []Weight, amps int32) {
 // Divide sets the share of each claim and subtracts it from free. Afterwards no claim
 // that lacks anything has headroom that it could use.
 func Divide(free Free, claims []*Claim) {
+	setAvailableAmps(slices.Clone(free), claims)
 	for stage := range stageCount {
 		divideStage(free, claims, stage, func(claim *Claim) int32 { return claim.getKeptAmps(stage) })
 		divideStage(free, claims, stage, func(claim *Claim) int32 { return claim.StageAmps[stage] })
@@ -109,6 +129,15 @@ func Divide(free Free, claims []*Claim) {
 		for index := range free {
 			free[index] = max(free[index], 0)
 		}
+	}
+}
+
+func setAvailableAmps(free Free, claims []*Claim) {
+	for _, claim := range claims {
+		free.Take(claim.Weights, claim.getNeededAmps())
+	}
+	for _, claim := range claims {
+		claim.AvailableAmps = free.GetHeadroomWithout(claim.Weights, claim.getNeededAmps())
 	}
 }
 

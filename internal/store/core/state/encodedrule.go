@@ -24,7 +24,7 @@ func encodeRule(rule *wire.Rule) (encoded encodedRule, identityBytes int) {
 		Version: rule.Version, MaxAmps: rule.MaxAmps, MaxPercent: rule.MaxPercent, MaxWatts: rule.MaxWatts,
 		TotalMaxAmps: rule.TotalMaxAmps, TotalMaxWatts: rule.TotalMaxWatts,
 		ChargerMaxAmps: rule.ChargerMaxAmps, Priority: rule.Priority, FloorAmps: rule.FloorAmps, Reason: rule.Reason,
-		FitsMinimums: rule.FitsMinimums, FixedShareAmps: rule.FixedShareAmps,
+		FitsMinimums: rule.FitsMinimums, AvailableAmps: rule.AvailableAmps,
 	}
 	identityBytes = identity.SizeVT()
 	var stackBuffer [256]byte

@@ -82,19 +82,24 @@ func getSilentAmps(r *record, slot slotLoad) int32 {
 	return getCeilingAmps(r, slot)
 }
 
+func getSilentFallbackAmps(r *record, slot slotLoad) int32 {
+	return min(getSilentAmps(r, slot), r.fallbackCeilingAmps)
+}
+
 // depotEstimate has the sums over a depot's records, each computed once for all its budgets.
 type depotEstimate struct {
 	*depot
-	getCeilingAmps, getSilentAmps func() int32
-	getDemand                     func() *wire.DepotDemand
+	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
+	getDemand                                            func() *wire.DepotDemand
 }
 
 func newDepotEstimate(d *depot) *depotEstimate {
 	return &depotEstimate{
-		depot:          d,
-		getCeilingAmps: sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
-		getSilentAmps:  sync.OnceValue(func() int32 { return d.sumRecords(getSilentAmps) }),
-		getDemand:      sync.OnceValue(d.estimateDemand),
+		depot:                 d,
+		getCeilingAmps:        sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
+		getSilentAmps:         sync.OnceValue(func() int32 { return d.sumRecords(getSilentAmps) }),
+		getSilentFallbackAmps: sync.OnceValue(func() int32 { return d.sumRecords(getSilentFallbackAmps) }),
+		getDemand:             sync.OnceValue(d.estimateDemand),
 	}
 }
 
@@ -158,7 +163,8 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 	}
 	demand := d.demand
 	if demand == nil {
-		demand = d.getDemand()
+		// The lease of a silent charger may have ended, because its owner stores that up to a second later.
+		demand, claim.UnconfirmedAmps = d.getDemand(), min(d.getSilentAmps()-d.getSilentFallbackAmps(), fixedAmps)
 	}
 	if !followsDemand {
 		claim.StageAmps[division.StageStandby] = fixedAmps + demand.FallbackAmps
@@ -166,10 +172,9 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 	}
 	claim.StageAmps[division.StageMinimum] = fixedAmps + demand.MinimumAmps
 	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + demand.MinimumAmps
-	// LowestBudgetAmps is 0 in an estimate and in format version 2. It is about the time
-	// of its report, so it says nothing of a budget that starts later.
-	if demand.LowestBudgetAmps > 0 && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
-		claim.StageAmps[division.StageMinimum] = demand.LowestBudgetAmps
+	// These two are about the time of their report, so they say nothing of a budget that starts later.
+	if demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
+		claim.StageAmps[division.StageFixed], claim.StageAmps[division.StageMinimum] = *demand.FixedAmps, demand.LowestBudgetAmps
 	}
 	claim.StageAmps[division.StageVehicles] = fixedAmps + demand.VehicleAmps
 	claim.StageAmps[division.StageStandby] = fixedAmps + demand.StandbyAmps

@@ -35,8 +35,6 @@ type budgetEntry struct {
 	claim *division.Claim
 	// goalAmps is the claim's share and a part of what no depot asks for.
 	goalAmps int32
-	// fixedShareAmps is as in a wire.Budget.
-	fixedShareAmps int32
 	// isJoining is set for the first budget of a depot whose current no other depot counts.
 	isJoining bool
 	// isVersion3 is unset while entries of format version 2 are replayed, which must give the same budgets as then.
@@ -106,9 +104,6 @@ func (p *budgetPlan) checkNearStart(nowMicros, startMicros int64) (isNear bool) 
 func (e *budgetEntry) setGoal(spareAmps int32) {
 	// The fixed currents exceed the total, and a low reading would pass this share on to chargers. So the goal is 0 A.
 	if e.budget.MaxBaseLoadAmps > 0 && e.claim.ShareAmps < e.claim.StageAmps[division.StageFixed] {
-		if e.isVersion3 {
-			e.fixedShareAmps = e.claim.ShareAmps
-		}
 		return
 	}
 	addSpare := func(amps int32) int32 { return min(e.claim.ShareAmps+amps, topology.MaxCircuitAmps) }
@@ -156,11 +151,11 @@ func (s *State) divideTotals() {
 	for index, entry := range plan.entries {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
-		fitsMinimums := entry.isVersion3 && entry.fitsMinimums()
-		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums && budget.FixedShareAmps == entry.fixedShareAmps {
+		fitsMinimums, availableAmps := entry.describeMinimums()
+		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums && budget.AvailableAmps == availableAmps {
 			continue
 		}
-		budget.FitsMinimums, budget.FixedShareAmps = fitsMinimums, entry.fixedShareAmps
+		budget.FitsMinimums, budget.AvailableAmps = fitsMinimums, availableAmps
 		if budget.Amps > previousAmps[index] || budget.RaisedVersion == 0 {
 			budget.RaisedVersion = revision
 		}
@@ -169,12 +164,21 @@ func (s *State) divideTotals() {
 	}
 }
 
-// fitsMinimums reports whether the division means to pause none of the depot's vehicles.
-func (e *budgetEntry) fitsMinimums() bool {
+// describeMinimums returns the FitsMinimums and AvailableAmps of a budget that has its new Amps.
+func (e *budgetEntry) describeMinimums() (fitsMinimums bool, availableAmps int32) {
 	// A scheduled total has time for a second division, which goes by reports and not by stored ceilings.
 	isProvisional := e.budget.IsScheduled && e.budget.ReportedVersion == 0
 	// Beside fixed currents that exceed the total, the budget may never reach its goal.
-	return isProvisional || e.goalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
+	isServed := e.goalAmps >= e.claim.StageAmps[division.StageMinimum] && !e.claim.IsOverloaded
+	switch {
+	case !e.isVersion3:
+		return false, 0
+	case isProvisional || isServed || e.claim.FitsMinimums():
+		return true, 0
+	case e.claim.AvailableAmps <= e.budget.Amps: // Under a deep total, each change of demand would otherwise resend all budgets.
+		return false, 0
+	}
+	return false, e.claim.AvailableAmps
 }
 
 // raiseBudget raises the budget towards amps, within what the depot holds and what is free.
@@ -188,9 +192,7 @@ func (e *budgetEntry) raiseBudget(free division.Free, amps int32) {
 	// depot may use all that it holds, because a first budget of 0 A would stop its vehicles.
 	headroomAmps := free.GetHeadroom(e.weights)
 	if headroomAmps < 0 && !e.isJoining {
-		free.Take(e.weights, -budget.HeldAmps)
-		amps = min(amps, free.GetHeadroom(e.weights))
-		free.Take(e.weights, budget.HeldAmps)
+		amps = min(amps, free.GetHeadroomWithout(e.weights, budget.HeldAmps))
 		if amps <= budget.Amps || !e.isVersion3 {
 			return
 		}

@@ -31,11 +31,15 @@ func (h *harness) readTotal() *wire.TotalStatus {
 
 // reportUsage writes as the depot's owner, and lets the next division pass.
 func (h *harness) reportUsage(depotID string, vehicleAmps int32, usage *wire.BudgetUsage) {
+	h.reportDemand(depotID, &wire.DepotDemand{VehicleAmps: vehicleAmps}, usage)
+}
+
+func (h *harness) reportDemand(depotID string, demand *wire.DepotDemand, usage *wire.BudgetUsage) {
 	depot := h.getDepot(depotID)
 	usage.RuleId = "feeder"
 	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
 		DepotId: depotID, Epoch: depot.epoch, Number: depot.writeNumber + 1, LayoutRevision: depot.assignment.EditRevision,
-		BudgetReport: &wire.BudgetReport{Demand: &wire.DepotDemand{VehicleAmps: vehicleAmps}, Usages: []*wire.BudgetUsage{usage}},
+		BudgetReport: &wire.BudgetReport{Demand: demand, Usages: []*wire.BudgetUsage{usage}},
 	}}})
 	h.now = h.now.Add(time.Second)
 	h.applyEntry(&wire.Entry{})
@@ -139,6 +143,38 @@ func TestEditThatAddsLoadWithdrawsATotal(t *testing.T) {
 			require.EqualValues(t, 20, h.readTotal().Budgets[1].HeldAmps)
 		})
 	}
+}
+
+// newDemand returns the demand of vehicleCount vehicles of 6 A beside fixedAmps.
+func newDemand(fixedAmps, vehicleCount int32) *wire.DepotDemand {
+	amps := 6 * vehicleCount
+	return &wire.DepotDemand{FixedAmps: &fixedAmps, MinimumAmps: amps, VehicleAmps: amps, LowestBudgetAmps: fixedAmps + amps, LowestStartAmps: 6, HighestStartAmps: 6}
+}
+
+func TestCurrentThatIsAboutToEndPausesNoVehicleInAnotherDepot(t *testing.T) {
+	h := newTotalHarness(t)
+	h.settleBudgets(15, 15)
+	h.reportDemand("south", newDemand(0, 2), &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 15})
+	h.reportDemand("north", newDemand(9, 0), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 25, FixedAmps: 25})
+	require.EqualValues(t, 12, *h.getBudget("south").MaxAmps)
+}
+
+func TestBudgetThatPausesAVehicleSaysWhatWouldFit(t *testing.T) {
+	h := newTotalHarness(t)
+	h.reportDemand("north", newDemand(0, 2), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 30})
+	h.reportDemand("south", newDemand(7, 2), &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 7, FixedAmps: 7})
+	require.False(t, h.getBudget("south").FitsMinimums)
+	require.EqualValues(t, 18, h.getBudget("south").AvailableAmps)
+}
+
+func TestStoredCeilingOfASilentChargerPausesNoVehicleBeforeItsOwnerReports(t *testing.T) {
+	h := newFleetHarness(t)
+	require.True(t, h.writeCeilings("north", "n1", 28, 6, ""))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(30)))
+	h.reportDemand("south", newDemand(0, 1), &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 6})
+	require.True(t, h.getBudget("south").FitsMinimums)
+	h.reportDemand("north", newDemand(28, 0), &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 28, FixedAmps: 28})
+	require.False(t, h.getBudget("south").FitsMinimums)
 }
 
 func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
