@@ -72,5 +72,26 @@ of a cap if a silent charger's stored step ceiling leaves no room, although that
 
 - A successor times an OCPP charger's step from a gateway's cached reading, so the step is early by that reading's age (seed 556402621).
 - After a restore, an OCPP charger whose limit is unknown is sent 0 A if no headroom appears within a lease, or a rating is pending (1636605230).
-- An arriving vehicle waits for a late neighbour's cut beside a silent one (916601038).
-- Slow firmware without steps cannot answer a fence and a grant before its shortened lease ends (574902255).
+
+## Slow chargers in later runs
+
+Later runs left 13 failures of P8 that needed no meter, total or OCPP charger. Seven involved a slow charger. The four lease expiries looked like
+one fault, a budget of 11 s that was too tight. That guess was wrong: in each, the owner had sent no grant that could renew the lease.
+
+| Fault | Fix |
+|---|---|
+| A successor's first grant withdrew standby current. A vehicle voided it 6 s later, and with it the only renewal. | A slow charger's inherited lease is renewed first. The withdrawal follows at the next scan, within 100 ms. |
+| The owner awaited the answer to a voided grant for over 15 s, and then refused to extend the lease. | The wait starts again with the next grant. That happens once, so a dead downlink still frees its current. |
+| A grant of 0 A was held back for 20 s, for a vehicle whose minimum was above its limit. | Only a running vehicle is protected. |
+| A slow charger with a dead downlink stayed late for 30 s, because its periodic `Status` passed for an answer. An arriving vehicle waited meanwhile. | A periodic `Status` answers no repetition that is over 2 s old. In the scenario the vehicle starts after 11 s. |
+| After a stall of 4 s, the owner timed a step from a `Status` from before the stall, and so 4 s early. | After a jump of over 500 ms it probes first. A cut does not wait for that, and nor does a late charger. |
+| Slow firmware without steps could not answer a fence and a grant before its shortened lease ended. | If its fence was slow, its first grant has the steps of the next 15 s as its limit, unless they stop the vehicle. |
+| A successor saw a slow charger pass through the predecessor's stop, and began a minimum pause. | Only a fenced charger's report ends a run. |
+| The stored targets of silent chargers were a second old and added up to more than a rating. The targets for a start then stopped a vehicle. | A cap that is known to hold is left out of those targets, as it was of the present ones. |
+
+Three more were the oracle's. It assumed that counting a stored ceiling on more fuses can only leave less room, but that can pause a preferred vehicle
+and so admit another. And it missed a minimum that rose above a cut on its way.
+
+One remains, as a scenario in `needless_stops.txt` (once seed 12005331). A stall of 300 ms may have been a jump, so a silent charger's step may be that late. A successor
+then has only its limit ceiling for the start, and cannot raise the step of a neighbour whose vehicle has arrived since. Ignoring a short delay
+broke a secured cap in an earlier run.
