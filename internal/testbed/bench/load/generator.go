@@ -238,10 +238,22 @@ func (g *Generator) ProbeWrite(ctx context.Context) *Reply {
 	return sendOnce(ctx, g.apiEndpoints, request)
 }
 
+// getSettleTime adds the longest apply delay to settleTime. No running vehicle is paused
+// for another (P8), so the last change may wait for a slow charger's cut.
+func (g *Generator) getSettleTime() time.Duration {
+	var delayMs float64
+	for _, event := range g.config.Workload.Setup {
+		if event.Charger != nil && event.Charger.ApplyDelayMs != nil {
+			delayMs = max(delayMs, *event.Charger.ApplyDelayMs)
+		}
+	}
+	return settleTime + time.Duration(delayMs)*time.Millisecond
+}
+
 // ReadBackRules waits for the last changes to converge. Then it lists all rules
 // and records the requests, so that the verifier can find every acknowledged write.
 func (g *Generator) ReadBackRules(ctx context.Context) error {
-	if err := wait.Sleep(ctx, settleTime); err != nil || !g.isCoordinator() {
+	if err := wait.Sleep(ctx, g.getSettleTime()); err != nil || !g.isCoordinator() {
 		return err
 	}
 	g.config.Progress.Print("reading the rules back")

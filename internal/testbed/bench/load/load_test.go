@@ -251,4 +251,5 @@ func TestApplyDelaysArePartOfTheSetup(t *testing.T) {
 	generator.config.Workload.Setup = []workload.Event{{Charger: &sim.BatchItem{ID: "late", ChargerPatch: sim.ChargerPatch{ApplyDelayMs: new(5000.0)}}}}
 	require.NoError(t, generator.Prepare(t.Context()))
 	assert.EqualValues(t, 5000, delayMs.Load())
+	assert.Equal(t, 7*time.Second, generator.getSettleTime())
 }
