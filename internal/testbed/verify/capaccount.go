@@ -37,6 +37,9 @@ type capWindow struct {
 	operation *operation
 	// excesses has one element for each node and each sum that exceeded a cap.
 	excesses []excessPiece
+	// baseLoadExcesses has those of the circuits with a base load instead. They explain a recorded excess, but
+	// their amounts are not compared with it, because the history does not show when a reading was saved.
+	baseLoadExcesses []excessPiece
 }
 
 type excessPiece struct {
@@ -59,9 +62,11 @@ func (c *depotChecker) accountForCaps(exposures []exposureChange) {
 	for index := range windows {
 		window := &windows[index]
 		for _, limit := range window.operation.rule.listCaps(c.depot) {
-			if !c.countExemption(exemptCapHistoryWindow, c.depot.nodes[limit.node].maxBaseLoadAmps > 0) {
-				window.addExcesses(sumsByNode[limit.node], limit.amps)
+			excesses := &window.excesses
+			if c.countExemption(exemptCapHistoryWindow, c.depot.nodes[limit.node].maxBaseLoadAmps > 0) {
+				excesses = &window.baseLoadExcesses
 			}
+			*excesses = window.appendExcesses(*excesses, sumsByNode[limit.node], window.operation.rule.getGrossCap(c.depot, limit.node))
 		}
 	}
 	c.capWindows = windows
@@ -81,24 +86,38 @@ func addTotalExcesses(checkers []*depotChecker, o *operation, results *checkResu
 	sums := sumSeries(checkers, o.rule, limits[0], func(l *feederLoad) series { return l.exposure })
 	for _, c := range checkers {
 		for index := range c.capWindows {
-			if c.capWindows[index].operation == o {
-				c.capWindows[index].addExcesses(sums, limits[0].value)
+			if window := &c.capWindows[index]; window.operation == o {
+				window.excesses = window.appendExcesses(window.excesses, sums, limits[0].value)
 			}
 		}
 	}
 }
 
+// listSumChanges returns each node's exposure plus base load, on its highest phase.
 func (c *depotChecker) listSumChanges(exposures []exposureChange) []series {
 	byNode := make([]series, len(c.depot.nodes))
-	sums, current := make(phaseSums, len(c.depot.nodes)), make([]int32, len(c.depot.chargers))
+	sums, current := slices.Clone(c.depot.maxBaseLoad), make([]int32, len(c.depot.chargers))
+	addPoints := func(nodes []int, now int64) {
+		for _, node := range nodes {
+			byNode[node] = append(byNode[node], point{now, sums.getHighest(node)})
+		}
+	}
+	baseLoad, baseLoads := c.depot.maxBaseLoad, c.listReferenceBaseLoads()
+	applyBaseLoads := func(until int64) {
+		for ; len(baseLoads) > 0 && baseLoads[0].time <= until; baseLoads = baseLoads[1:] {
+			sums.replaceBaseLoad(baseLoad, baseLoads[0].baseLoad)
+			baseLoad = baseLoads[0].baseLoad
+			addPoints(c.depot.circuitsChildrenFirst, baseLoads[0].time)
+		}
+	}
 	for _, change := range exposures {
+		applyBaseLoads(change.time)
 		changed := c.depot.chargers[change.charger]
 		sums.add(changed, change.amps-current[change.charger])
 		current[change.charger] = change.amps
-		for _, node := range changed.path {
-			byNode[node] = append(byNode[node], point{change.time, sums.getHighest(node)})
-		}
+		addPoints(changed.path, change.time)
 	}
+	applyBaseLoads(c.run.span.end)
 	return byNode
 }
 
@@ -122,7 +141,7 @@ func (c *depotChecker) appendCapWindows(windows []capWindow, o *operation) []cap
 	return windows
 }
 
-func (w *capWindow) addExcesses(sums series, capAmps int32) {
+func (w *capWindow) appendExcesses(excesses []excessPiece, sums series, capAmps int32) []excessPiece {
 	first := max(sort.Search(len(sums), func(i int) bool { return sums[i].time > w.start })-1, 0)
 	for index := first; index < len(sums) && sums[index].time < w.end; index++ {
 		piece := excessPiece{interval{max(sums[index].time, w.start), w.end}, sums[index].value - capAmps}
@@ -130,15 +149,16 @@ func (w *capWindow) addExcesses(sums series, capAmps int32) {
 			piece.end = min(piece.end, sums[index+1].time)
 		}
 		if piece.amps > 0 && piece.start < piece.end {
-			w.excesses = append(w.excesses, piece)
+			excesses = append(excesses, piece)
 		}
 	}
+	return excesses
 }
 
-// joinExcesses returns the times at which any of the version's caps was exceeded.
-func (w *capWindow) joinExcesses() intervalSet {
+// joinExcesses returns the union of their intervals.
+func joinExcesses(excesses []excessPiece) intervalSet {
 	var intervals []interval
-	for _, piece := range w.excesses {
+	for _, piece := range excesses {
 		intervals = append(intervals, piece.interval)
 	}
 	return newIntervalSet(intervals)
@@ -155,7 +175,7 @@ func (w *capWindow) getHighestExcess(within interval) (amps int32) {
 }
 
 func (w *capWindow) listLastingExcesses() intervalSet {
-	return slices.DeleteFunc(w.joinExcesses(), func(joined interval) bool { return joined.end-joined.start < minListedExcess })
+	return slices.DeleteFunc(joinExcesses(w.excesses), func(joined interval) bool { return joined.end-joined.start < minListedExcess })
 }
 
 func (w *capWindow) appendLastingExcesses(excesses []CapExcess, depotID string) []CapExcess {

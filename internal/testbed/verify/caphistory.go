@@ -78,7 +78,7 @@ func (c *depotChecker) compareCapHistory(windows []capWindow) {
 	missingSet := newIntervalSet(missing)
 	for index := range windows {
 		window, ruleID := &windows[index], windows[index].operation.ruleID
-		excessesByRule[ruleID] = append(excessesByRule[ruleID], window.joinExcesses()...)
+		excessesByRule[ruleID] = append(excessesByRule[ruleID], joinExcesses(slices.Concat(window.excesses, window.baseLoadExcesses))...)
 		checked := interval{window.start + maxStampError, window.end - maxStampError}
 		if !exported.Until.IsZero() {
 			checked.end = min(checked.end, exported.Until.UnixNano()-maxReportAge)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -63,4 +64,20 @@ func TestExportedHistoryIsComparedWithTheChargersAccount(t *testing.T) {
 		}
 		assert.Equal(t, test.expectedCheck, failedCheck, name)
 	}
+}
+
+func TestBaseLoadExplainsARecordedExcess(t *testing.T) {
+	listDisagreements := func(readingAmps string) []string {
+		s := newScenario(t)
+		s.putReading("north", readingAmps, http.StatusOK)
+		s.putRule("curtail", `{"tier": "utility", "scope": {"depot": "north"}, "max_amps": 50}`)
+		s.advance(5 * time.Second)
+		s.setLimit("b", 20)
+		recorded := RecordedInterval{Start: scenarioStart, End: scenarioStart.Add(time.Minute), State: "exceeded", Rule: "curtail"}
+		return s.finish(Options{CapHistory: map[string]CapHistory{"north": {Intervals: []RecordedInterval{recorded}}}}).CapAccount.Disagreements
+	}
+	assert.Empty(t, listDisagreements("0, 11, 0"), "the chargers hold 40 A")
+	disagreements := listDisagreements("10, 10, 10")
+	require.Len(t, disagreements, 1)
+	assert.Contains(t, disagreements[0], checkHistoryCauses)
 }
