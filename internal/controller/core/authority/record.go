@@ -48,6 +48,10 @@ const (
 	unknownStepDelay = time.Duration(unit.DistantFuture)
 )
 
+// A record's step delay is rounded up to stepDelayResolution. While the owner's clock is stalled, the delay
+// grows with every confirmation, and the exact value would need a write on every round trip.
+const stepDelayResolution = time.Second
+
 // GetGoal returns the charger's latest goal, which at first is the stored one.
 func (c *Charger) GetGoal() Goal {
 	return c.goal
@@ -85,7 +89,7 @@ func (c *Charger) buildRecord(now unit.Instant) (r record, requiredAmps unit.Amp
 		c.addStepCeilings(now, &r.ceiling)
 	}
 	if steps := r.ceiling.Steps; len(steps) > 0 && steps[len(steps)-1].From != ledger.ReadingsEnd {
-		r.stepDelay = (c.account.GetStepDelay() + time.Millisecond - 1).Truncate(time.Millisecond)
+		r.stepDelay = (c.account.GetStepDelay() + stepDelayResolution - 1).Truncate(stepDelayResolution)
 	}
 	return r, requiredAmps
 }

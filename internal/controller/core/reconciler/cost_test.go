@@ -63,3 +63,21 @@ func TestReadingsOfOneStepShareOnePassOverTheDepot(t *testing.T) {
 	}
 	require.Less(t, measureBytesPerReading(1500), 2*measureBytesPerReading(15))
 }
+
+func TestStalledClockCausesAtMostAFewWritesASecond(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.putRule(&wire.Rule{
+		Id: "night", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(24)),
+		StartUnixMicros: new(int64(f.readStoreClock().Add(20 * time.Second))),
+	})
+	f.run(2 * time.Second)
+	// The step of a now waits for headroom, so every committed write reviews its record.
+	f.devices["b"].dropsDownlink = true
+	f.setDemand("b", 0)
+	f.clearLogs()
+	for f.stallDuration < 10*time.Second {
+		f.stallDuration += stepDuration
+		f.advance(0)
+	}
+	require.Less(t, f.writeCount, 20)
+}
