@@ -15,11 +15,13 @@ func (o *ocpp) Describe() Description {
 		Protocol:         cmp.Or(o.status.GetOcpp().GetVersion(), string(topology.ProtocolOCPP)),
 		Fault:            strings.Join(o.listFaults(), "; "),
 		Warning:          strings.Join(o.listWarnings(), "; "),
-		ExplainsOverdraw: o.hasLostProfiles(),
+		ExplainsOverdraw: o.hasLostProfiles() || o.hasUnsetClock(),
 	}
 	switch {
 	case o.hasLostProfiles():
 		description.UncontrolledReason = "it may lose its profiles again, and no admin has reset it since"
+	case o.hasUnsetClock() && o.Authority.IsOverdrawing():
+		description.UncontrolledReason = "it has charged with an unset clock, by which no profile applies, and no admin has reset it since"
 	case o.Authority.IsConfigured() || o.getConfig().Draining && o.status == nil:
 	default:
 		description.UncontrolledReason = cmp.Or(o.distrust, o.setupFailure, "its guard profile has not been installed")
@@ -58,6 +60,9 @@ func (o *ocpp) listWarnings() (warnings []string) {
 	reported := o.status.GetOcpp()
 	if reported.GetLacksClock() && o.getConfig().OCPP.Trust == topology.TrustLeased {
 		warnings = append(warnings, "does not show its clock in GetCompositeSchedule, so the end of its lease frees no current")
+	}
+	if reported.GetLacksClock() && reported.ScheduledAmps == nil && reported.ScheduledWatts == nil && o.Authority.IsConfigured() {
+		warnings = append(warnings, "does not show its limit in GetCompositeSchedule, so only its meter would show a loss of its profiles")
 	}
 	if amps, isShown := o.getShownLimit(); isShown && amps == 0 && o.status.LimitAmps > 0 && reported.ExpiresAt > o.status.Clock {
 		warnings = append(warnings, "shows 0 A in GetCompositeSchedule under a higher limit, so its clock or another profile may stop the vehicle")

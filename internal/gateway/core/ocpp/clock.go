@@ -204,10 +204,25 @@ func (s *Session) recordReading(now time.Time, r *reading, schedule compositeSch
 	if c.lacksClock && now.Add(-c.timestamps.confirmed).Before(guardStart) && c.timestamps.candidate > zoneStep {
 		// Only the timestamps of its messages show that the clock is unset.
 		c.offsetSeconds = -int64(c.timestamps.confirmed / time.Second)
-	} else if c.lacksClock && now.Add(-c.timestamps.candidate).Before(guardStart) {
+	} else if c.hasUnsetTimestamp(now) {
 		s.requestStatuses() // That takes a second timestamp, which a charger without samples may never send.
 	}
 	s.correctClock(now)
+	s.scheduleUnsetClockCheck(now)
+}
+
+// scheduleUnsetClockCheck shortens the period while a vehicle charges under a hidden clock that seems unset. No
+// profile limits it then (A3), and it takes several readings to show that the clock cannot be set.
+func (s *Session) scheduleUnsetClockCheck(now time.Time) {
+	c, dueAt := &s.clock, now.Add(correctionTimeout)
+	if c.hasUnsetTimestamp(now) && !c.isStuck && s.station.isCharging() && dueAt.Before(c.readingDueAt) {
+		c.readingDueAt = dueAt
+	}
+}
+
+// hasUnsetTimestamp reports whether the clock is hidden, and the latest message was dated before the guard's start.
+func (c *clockState) hasUnsetTimestamp(now time.Time) bool {
+	return c.lacksClock && now.Add(-c.timestamps.candidate).Before(guardStart)
 }
 
 // followsUTC reports whether the limit in a reading is the one that the accepted profile has by UTC, and not
@@ -241,11 +256,17 @@ func (s *Session) showsClock(r *reading, start time.Time) bool {
 func (s *Session) correctClock(now time.Time) {
 	c := &s.clock
 	c.isCorrecting = c.isCorrecting && c.offsetSeconds != 0
-	// Only a reading under a lease can show that the profiles run by that clock.
+	// Only a reading under a lease can show that the profiles run by that clock. A hidden one has no such
+	// reading, so it counts as soon as a vehicle charges.
 	isUnderLease := c.acceptedBefore.GetLimitAmps() > c.acceptedBefore.GetFallbackAmps()
-	c.isStuck = c.isCorrecting && (c.isStuck || isUnderLease && c.readAt.Sub(c.correctedAt) >= correctionTimeout)
+	affectsLimit := isUnderLease || c.lacksClock && s.station.isCharging()
+	c.isStuck = c.isCorrecting && (c.isStuck || affectsLimit && c.readAt.Sub(c.correctedAt) >= correctionTimeout)
 	interval := minCorrectionInterval
-	if c.lacksClock && !c.isCorrecting {
+	switch {
+	case !c.lacksClock || c.isCorrecting:
+	case c.offsetSeconds != 0:
+		interval = 0 // The hidden clock has just been found unset.
+	default:
 		// A hidden clock that has jumped ahead ends each lease at once, so every periodic reading sets it.
 		interval = s.getReadingPeriod() / 2
 	}

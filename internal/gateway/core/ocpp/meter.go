@@ -215,7 +215,7 @@ func (s *station) findNewestSample() (newest time.Time) {
 
 // isChargingAt reports whether current should flow through the meter of o, which may be the whole station.
 func (s *station) isChargingAt(o *outlet) bool {
-	return o.isCharging || o == &s.outlets[0] && slices.ContainsFunc(s.outlets, func(other outlet) bool { return other.isCharging })
+	return o.isCharging || o == &s.outlets[0] && s.isCharging()
 }
 
 // getUnsampledDuration returns for how long neither the outlet's meter nor the station's has had a

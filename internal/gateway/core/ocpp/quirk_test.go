@@ -209,6 +209,23 @@ func TestHiddenClockThatIsWrong(t *testing.T) {
 	})
 }
 
+func TestHiddenUnsetClockIsFoundSoonAfterAVehicleStarts(t *testing.T) {
+	for _, limitAmps := range []int32{0, 20} {
+		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.LacksTrigger))
+		h.connect() // This connection has no status from the simulated charger, whose clock is set.
+		h.encoding.ReadingPeriodSeconds = 30
+		h.sendGrant(limitAmps, 0)
+		h.advance(11 * time.Second)
+		for _, seconds := range []int{0, 5} {
+			require.False(t, h.status.Ocpp.IsClockStuck)
+			h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Charging","timestamp":"1970-01-01T00:00:%02dZ"}]`, seconds)
+			h.advance(5 * time.Second)
+		}
+		h.advance(6 * time.Second)
+		require.True(t, h.status.Ocpp.IsClockStuck, limitAmps)
+	}
+}
+
 func TestChargerThatNeverReplacesAProfileIsNamed(t *testing.T) {
 	for acceptedCount := range 3 {
 		h := newHarness(t, ocpp.Version16)

@@ -89,6 +89,10 @@ func (s *station) hasVehicle() bool {
 	return len(s.outlets) > 1 && slices.ContainsFunc(s.outlets[1:], func(o outlet) bool { return o.demand == demandMaximum })
 }
 
+func (s *station) isCharging() bool {
+	return slices.ContainsFunc(s.outlets, func(o outlet) bool { return o.isCharging })
+}
+
 // report has the fields of all the calls that the session observes, in both versions.
 type report struct {
 	FirmwareVersion lenientString `json:"firmwareVersion"`
@@ -149,6 +153,7 @@ func (s *Session) handleCall(now time.Time, frame Frame) (isQueuedBilling bool) 
 		isQueuedBilling = added.isBilling && decoded.isQueued
 		if !added.repeats(s.outage.failedRequest) {
 			observe(s, now, decoded)
+			s.scheduleUnsetClockCheck(now)
 			s.isStatusDue = s.isStatusDue || !isQueuedBilling
 		}
 	}
