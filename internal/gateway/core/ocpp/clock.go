@@ -282,7 +282,7 @@ func (c *clockState) getWarning() string {
 	if !c.lacksClock || c.printsOtherTime || c.offsetSeconds != 0 || !t.isCandidateSteady || t.candidate.Abs() <= maxSampleAge {
 		return ""
 	}
-	return fmt.Sprintf("does not show its clock in %s and has timestamps that are off by %+.0f s, so its profiles may begin late or end early",
+	return fmt.Sprintf("does not show its clock in %s and has timestamps that are off by %+.0f s, so its limits and scheduled caps may apply at the wrong time",
 		readingAction, -t.candidate.Seconds())
 }
 

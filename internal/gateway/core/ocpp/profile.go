@@ -83,7 +83,8 @@ func (f profileForm) newProfile(grant *chargerpb.Grant) Profile {
 		profile.ID = singleProfileID
 		profile.Level = guardLevel
 	}
-	if f.isSingle || f.lacksClock {
+	// A clock that is behind would take a step late, so with a scheduled cap it is left at the guard's 0 A.
+	if f.isSingle || f.lacksClock && len(grant.Steps) == 0 {
 		profile.Start = anchor.Add(-zoneBackdating)
 	}
 	if f.isConstant {

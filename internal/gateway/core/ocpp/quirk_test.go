@@ -209,6 +209,17 @@ func TestHiddenClockThatIsWrong(t *testing.T) {
 	})
 }
 
+func TestHiddenClockThatIsBehindMissesNoStep(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.StuckClock))
+	h.charger.StepClock(-2 * time.Hour)
+	h.sendGrant(20, 6)
+	grant := h.newGrant(20, 6)
+	grant.Steps = []*chargerpb.Step{{Clock: h.now.Add(10 * time.Second).UnixMicro(), MaxAmps: 6}}
+	h.session.HandleGrant(h.now, grant)
+	h.advance(11 * time.Second)
+	require.LessOrEqual(t, h.charger.GetState().LimitAmps, int32(6))
+}
+
 func TestHiddenUnsetClockIsFoundSoonAfterAVehicleStarts(t *testing.T) {
 	for _, limitAmps := range []int32{0, 20} {
 		h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.ShortScheduleError, ocppcharger.LacksTrigger))
