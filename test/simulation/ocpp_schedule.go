@@ -221,20 +221,3 @@ func (w *world) getOCPPStepLead() (lead time.Duration) {
 	}
 	return lead
 }
-
-// replugStoppedVehicles is what drivers must do after a restore, or the loss of both owner and gateway,
-// which may lose the record that a session was stopped for a cap.
-func (w *world) replugStoppedVehicles() {
-	for _, s := range w.stations {
-		if w.hasLostHandovers {
-			s.replugIfStopped()
-		}
-	}
-}
-
-func (s *station) replugIfStopped() {
-	if s.charger.IsStopped(0) {
-		s.setDemand(0)
-		s.setDemand(ocppMaxAmps)
-	}
-}

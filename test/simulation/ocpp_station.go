@@ -28,6 +28,8 @@ type station struct {
 	// silenceTimeout is when it gives up a connection that brings nothing.
 	silenceTimeout time.Duration
 	lastMessageAt  time.Duration
+	// stop is nil unless a gateway has ended the session of its vehicle.
+	stop *sessionStop
 }
 
 // ocppConnection is the gateway's end of a station's connection.
@@ -108,6 +110,10 @@ func (s *station) step() {
 	if state := s.charger.GetState(); state != previous {
 		s.logf(s, "has %+v in force", state)
 		s.oracle.observeStationOrder(s, previous, state)
+		if state.Epoch != previous.Epoch || state.Sequence != previous.Sequence {
+			s.observation.acceptedOn = s.connection
+			s.oracle.checkStationWithdrawal(s.device, state)
+		}
 	}
 	next := min(deadline.Sub(startOfDay), s.reconnectAt)
 	if s.connection != nil {
@@ -311,6 +317,7 @@ func (o *oracle) observeStationOrder(s *station, previous, current ocppcharger.S
 func (o *oracle) checkStation(s *station) {
 	seen, state := &s.observation, s.charger.GetState()
 	seen.exposureAmps, seen.placement = state.LimitAmps, s.slot.placement
+	s.observeSessionStop()
 	seen.grants = slices.DeleteFunc(seen.grants, func(g *chargerpb.Grant) bool {
 		isSuperseded := g.Epoch < state.Epoch || g.Epoch == state.Epoch && g.Sequence <= state.Sequence
 		return isSuperseded || s.connection == nil || g.BootId != s.connection.ocpp.connectionID

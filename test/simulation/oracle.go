@@ -93,6 +93,10 @@ type observation struct {
 	grants        []*chargerpb.Grant
 	latestGrant   *chargerpb.Grant
 	latestGrantAt time.Duration
+	// acceptedOn is the connection on which an OCPP charger last accepted a grant. needlessWithdrawal is
+	// nil, or a grant with requires_idle that would stop its vehicle for no reason.
+	acceptedOn         *connection
+	needlessWithdrawal *chargerpb.Grant
 	// repeatedAt is 0, or when a latestFrame was first repeated since an owner last received a Status.
 	// stallEndedAt is the latest receipt that a gateway had delayed by more than maxGatewayDelay.
 	latestFrame              *chargerpb.Downlink

@@ -63,52 +63,11 @@ func (o *oracle) observeCommand(d *device, previousAmps int32) {
 	o.reportViolation(PropertyNoStop, "%v stops its vehicle, although there is room for its minimum of %d A:%s", d, lowerAmps, o.formatExposures())
 }
 
-// checkStationGrant judges an OCPP charger's stop when it is sent, since a reboot or a step of its clock stops it too.
-func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
-	state := d.observation.getState()
-	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && !slices.Contains(d.observation.grants, grant)
-	// After an outage or a restore its owner may not know its limit, and above a cap only 0 A is then sure to be no increase (O5).
-	isLimitUnknown := d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable) || len(o.restoreTimes) > 0 && grant.Sequence == 1
-	isOnlySafeLimit := isNewStop && isLimitUnknown && (o.wasPendingSince(&o.pendingAt, d.slot.placement, d.findOldestInput(o.now)) || o.lacksHeadroom(d))
-	// Its lease may also have ended meanwhile, and begun a minimum pause.
-	outageStart := d.findOldestInput(o.now) + o.getMaxInputAge()
-	mayContinuePause := d.slot.minPause > 0 && state.fallbackAmps == 0 && o.now-outageStart >= shortestRemainingLease
-	// A stop that it has refused may be in force all the same, and its increase interval then delays the restart.
-	oldestStop := min(d.findOldestInput(o.now), o.now-topology.DefaultOCPPMinIncreaseIntervalSeconds*time.Second)
-	isRepeatedStop := d.observation.hadState(oldestStop, (*deviceState).hasUnansweredStop) && state.grantedAmps == 0
-	if isNewStop && !isRepeatedStop && !isOnlySafeLimit && !mayContinuePause && state.demand.MaxAmps > 0 && !state.isPaused() && state.isReachable && !o.mayPause(d, o.now, false) && !o.observeStopOnArrival(d) {
-		o.reportViolation(PropertyNoStop, "%v is sent 0 A, although there is room for its vehicle:%s", d, o.formatExposures())
-	}
-}
-
-// lacksHeadroom reports whether d's minimum does not fit if each neighbour whose limit no owner knows counts at its stored ceiling (S5).
-func (o *oracle) lacksHeadroom(d *device) bool {
-	p := pauseInputs{oracle: o, paused: d, start: d.findOldestInput(o.now)}
-	reserved := *o.computeHighestBaseLoad(p.start)
-	for _, other := range o.listAllDevices() {
-		seen := &other.observation
-		amps := seen.exposureAmps
-		isUnknown := seen.hadState(p.start, func(s *deviceState) bool { return !s.isReachable || s.uncontrolledAmps > 0 || s.isDraining })
-		if other == d {
-			amps = getLowerAmps(d.demand)
-		} else if isUnknown || other.logic == nil && len(seen.listTakeovers(p.start-2*maxLease)) > 0 {
-			amps = max(amps, other.slot.record.GetLimitCeilingAmps())
-		}
-		reserved.add(other.slot.placement, amps)
-	}
-	for installed, activeRules := range p.listRuleChoices {
-		if allowed := o.site.computeLimits(installed, activeRules, &reserved); allowed.headroom.getLowest(d.slot.placement) < 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // observeStopOnArrival reports whether the vehicle may have arrived while its standby current was being
 // withdrawn. Old firmware and OCPP chargers cannot discard that grant, and none may discard a safety cut,
 // so checkPause requires a prompt restart instead.
 func (o *oracle) observeStopOnArrival(d *device) bool {
-	d.observation.isStoppedOnArrival = d.observation.hadState(d.findOldestInput(o.now), (*deviceState).isIdle)
+	d.observation.isStoppedOnArrival = d.observation.hadState(d.findOldestInput(o.now), func(s *deviceState) bool { return s.isIdle() || s.isUnreported })
 	return d.observation.isStoppedOnArrival
 }
 
@@ -116,7 +75,7 @@ func (o *oracle) observeStopOnArrival(d *device) bool {
 func (o *oracle) checkPause(d *device) {
 	seen := &d.observation
 	// An OCPP charger also pauses by itself, while its clock is unset.
-	if state := seen.getState(); !state.isPaused() || !state.isReachable || o.store.isUnconfirmed || d.logic == nil && !seen.isStoppedOnArrival {
+	if state := seen.getState(); !state.isPaused() || !state.isReachable || state.isUnreported || o.store.isUnconfirmed || d.logic == nil && !seen.isStoppedOnArrival {
 		seen.pauseCheckedAt = o.now
 		return
 	}

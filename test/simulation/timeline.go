@@ -43,6 +43,8 @@ type deviceState struct {
 	limitCeilingAmps, fallbackCeilingAmps int32
 	epoch                                 uint64
 	isActive, isDraining, isReachable     bool
+	// isUnreported is set while an OCPP charger's report of its vehicle waits behind its other calls.
+	isUnreported bool
 }
 
 // recordState runs after every event, once the device's exposure is known.
@@ -52,6 +54,9 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 		limitAmps: limitAmps, exposureAmps: d.observation.exposureAmps, fallbackAmps: fallbackAmps, uncontrolledAmps: d.getUncontrolledAmps(),
 		limitCeilingAmps: d.slot.record.GetLimitCeilingAmps(), fallbackCeilingAmps: d.slot.record.GetFallbackCeilingAmps(),
 		epoch: d.slot.epoch, isActive: d.isActive(), isDraining: d.slot.isDraining, isReachable: acceptsGrants && d.isReachable(),
+	}
+	if c := d.connection; c != nil && c.ocpp != nil {
+		state.isUnreported = c.ocpp.station.charger.HasUnreportedVehicle(0)
 	}
 	state.grantedFallbackAmps = d.observation.latestGrant.GetFallbackAmps()
 	if state.grantedAmps = d.observation.latestGrant.GetLimitAmps(); o.now-d.observation.latestGrantAt > o.getLongestHold(d) {

@@ -3,6 +3,7 @@ package ocppcharger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -48,6 +49,13 @@ func (c *Charger) SetVehicle(index int, vehicle Vehicle) {
 // IsStopped reports whether the vehicle at a connector waits for a new transaction.
 func (c *Charger) IsStopped(index int) bool {
 	return c.connectors[index].stopReason != ""
+}
+
+// HasUnreportedVehicle reports whether the server has yet to answer the start of the transaction of the vehicle at a connector.
+func (c *Charger) HasUnreportedVehicle(index int) bool {
+	o := &c.connectors[index]
+	isQueued := slices.ContainsFunc(c.link.queue, func(queued call) bool { return queued.startedConnector == o })
+	return o.vehicle.isPlugged() && o.stopReason == "" && (isQueued || !o.isRunning())
 }
 
 func (v Vehicle) isPlugged() bool {
