@@ -20,7 +20,7 @@ const (
 
 // ocpp is the machine of docs/ocpp.md. Its Status comes from a gateway's session, and a
 // boot id there names a connection. This file handles what is reported, ocpp_trust.go what
-// follows from it for the charger's trust, and ocpp_grants.go what is sent.
+// follows from it for the charger's trust, and ocpp_grants.go and ocpp_steps.go what is sent.
 type ocpp struct {
 	Progress
 	// encoding is shared with the grants, so it is replaced and never modified.

@@ -13,8 +13,6 @@ import (
 const (
 	// clockResolution is the second to which a charger may round its time.
 	clockResolution = time.Second
-	// maxOCPPStepCount keeps a profile within four periods, which even small firmware stores.
-	maxOCPPStepCount = 2
 	// reconnectSpread is the longest backoff between a native charger's attempts to connect.
 	reconnectSpread = 2 * time.Second
 	// maxCeilingDelay is far above the time of a write, and leaves a cut within P4.
@@ -31,6 +29,8 @@ type ocppLease struct {
 	// isTrusted is set if its acceptance releases the hardware maximum.
 	isTrusted   bool
 	renewsGuard bool
+	// firstStep is nil unless the grant has a step before its lease ends.
+	firstStep *chargerpb.Step
 }
 
 // getLeaseDuration returns the time from its anchor at which a profile goes to the
@@ -70,7 +70,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) {
+	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) || o.awaitsStoreTime(now, allowedAmps, &terms) {
 		return
 	}
 	lane, isDue := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now)), o.isGrantDue(now, &terms)
@@ -153,51 +153,6 @@ func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	return a.RoundToMinimum(a.ClampIncrease(limitAmps, max(o.getKnownAmps(now), o.admission.freeAmps)))
 }
 
-func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) ledger.Profile {
-	terms := o.Authority.Offer(limitAmps, from.receivedAt.Add(GetHold(o.getConfig())), false)
-	if len(terms.Steps) == 0 {
-		return terms
-	}
-	terms.TakeSteps(o.getImminentTime(now), unit.DistantPast)
-	terms.Steps = mergeSteps(terms.Steps, time.Duration(o.encoding.GetReadingPeriodSeconds())*time.Second)
-	return terms
-}
-
-// mergeSteps returns at most maxOCPPStepCount steps that allow no more than steps. The second has
-// the lowest current, so it must be replaced before it is due, which takes up to readingPeriod
-// from the first. A cap of 0 A that is hours away would otherwise stop a reachable vehicle.
-func mergeSteps(steps []ledger.Step, readingPeriod time.Duration) []ledger.Step {
-	if len(steps) <= maxOCPPStepCount {
-		return steps
-	}
-	last, next := len(steps)-1, 1
-	for next < last && steps[next].From.Nominal.Sub(steps[0].From.Nominal) <= readingPeriod {
-		next++
-	}
-	return []ledger.Step{ledger.NewStep(steps[0].From, steps[next-1].Amps), ledger.NewStep(steps[next].From, steps[last].Amps)}
-}
-
-// getImminentTime returns the store time up to which steps count as taken. A step is
-// early by its hold, and by the margin for drift since the renewal before.
-func (o *ocpp) getImminentTime(now unit.Instant) ledger.Breakpoint {
-	return ledger.Breakpoint{Nominal: o.depot.Clock.GetStoreTime(now.Add(getStepLead(o.getConfig()) + o.answerTime))}
-}
-
-func getStepLead(config *layout.Charger) time.Duration {
-	return getPeriodHold(config, 2*clockResolution) + getLeaseDuration(config)/50
-}
-
-// GetLongestStepLead returns how long before a scheduled cap the first of the depot's
-// OCPP chargers steps down, or 0 if it has none.
-func GetLongestStepLead(depot *layout.Layout) (lead time.Duration) {
-	for index := range depot.Chargers {
-		if config := &depot.Chargers[index]; config.OCPP != nil {
-			lead = max(lead, getStepLead(config))
-		}
-	}
-	return lead
-}
-
 // needsRenewal is true from a third of the lease on. A constant limit is never renewed,
 // because each grant is written to flash.
 func (o *ocpp) needsRenewal(now unit.Instant) bool {
@@ -207,7 +162,7 @@ func (o *ocpp) needsRenewal(now unit.Instant) bool {
 	}
 	// The reading that is due then may come a little early.
 	renewalAge := time.Duration(config.OCPP.LeaseSeconds)*time.Second/3 - 2*clockResolution
-	return o.anchors.newest != o.lease.anchor && o.anchors.getAge(now, o.lease.anchor) >= renewalAge
+	return o.anchors.newest != o.lease.anchor && (o.anchors.getAge(now, o.lease.anchor) >= renewalAge || o.hasEarlyStep())
 }
 
 // getProfileFallback is below that of terms for a charger whose lease is not relied on.
@@ -237,7 +192,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 	grant.RequiresIdle = a.IsTrusted() && !o.hasUnusableClock() && o.requiresIdle(terms.LimitAmps, lane)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 
-	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard}
+	o.lease = ocppLease{terms, from, sequence, now, grant.Ocpp.IsSetup, a.IsTrusted(), o.needsGuard, findStepWithinLease(grant)}
 	o.GrantedAmps, o.needsGrant, o.retryAt, o.unacceptedSince = terms.LimitAmps, false, unit.DistantFuture, min(o.unacceptedSince, now)
 	o.admission.recordGrant(terms.LimitAmps)
 	o.lowestUnacceptedAmps = min(o.lowestUnacceptedAmps, terms.LimitAmps)
@@ -248,7 +203,7 @@ func (o *ocpp) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane, 
 
 // buildGrant puts terms on the charger's clock, and on the owner's for the ledger.
 func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (*chargerpb.Grant, ledger.Profile) {
-	a, config := o.Authority, o.getConfig()
+	config := o.getConfig()
 	grant := &chargerpb.Grant{
 		RuleVersion:  uint64(o.depot.Revision),
 		LimitAmps:    int32(terms.LimitAmps),
@@ -271,19 +226,8 @@ func (o *ocpp) buildGrant(now unit.Instant, terms ledger.Profile, from anchor) (
 	if o.status.Ocpp.Handover == nil {
 		grant.Ocpp.Handover, o.handoverConnectionID = o.handover, from.bootID
 	}
-	reservation := terms
-	reservation.Steps = nil
-	for _, step := range terms.Steps {
-		// The hold of the period before must have ended when the cap starts.
-		delay := o.depot.Clock.GetTimeUntil(from.receivedAt, step.From.Nominal)/103*100 - getClockMargin(config)
-		heldUntil := from.receivedAt.Add(getPeriodHold(config, delay))
-		if a.KeepsLimit() {
-			heldUntil = unit.DistantFuture
-		}
-		reservation.Steps = append(reservation.Steps, ledger.Step{From: step.From, Latest: heldUntil, Amps: step.Amps})
-		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: from.clock + delay.Microseconds(), MaxAmps: int32(step.Amps)})
-	}
-	return grant, reservation
+	terms.Steps = o.timeSteps(grant, terms.Steps, from)
+	return grant, terms
 }
 
 func (o *ocpp) isNearExpiry(now unit.Instant) bool {

@@ -217,3 +217,24 @@ func TestEditOfTheModelKeepsEvidenceThatIsNotStoredYet(t *testing.T) {
 	f.run(3 * time.Second)
 	require.False(t, f.getRecord(0).IsConfigured)
 }
+
+func TestStepThatWasTimedFromAnOldReadingIsPostponed(t *testing.T) {
+	const readingAge = 20 * time.Second
+	f := newOCPPFixture(t, &wire.ChargerRecord{TargetAmps: 32, LimitCeilingAmps: 32, DemandMaxAmps: 32, Responsive: true}, &chargerpb.OcppStatus{})
+	f.putRule(&wire.Rule{
+		Id: "stop", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(0)),
+		StartUnixMicros: new(startTime.Add(2 * time.Minute).UnixMicro()),
+	})
+	f.run(3 * stepDuration)
+	first := f.deliveries[0].Frame.Grant
+	require.True(t, first.Ocpp.NeedsReading)
+
+	d, readAt := f.devices["a"], startTime.Add(readingAge)
+	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+		BootId: 1, Clock: readAt.UnixMicro(), Epoch: first.Epoch, Sequence: first.Sequence, LimitAmps: first.LimitAmps,
+		Ocpp: &chargerpb.OcppStatus{ReadingCount: 2, Anchor: readAt.Unix(), ExpiresAt: first.ExpiresAt},
+	})
+	f.run(2 * time.Second)
+	second := f.deliveries[len(f.deliveries)-1].Frame.Grant
+	require.InDelta(t, readingAge.Microseconds(), second.Steps[0].Clock-first.Steps[0].Clock, 1e6)
+}

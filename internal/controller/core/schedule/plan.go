@@ -117,16 +117,29 @@ func NewPlan(depot *layout.Layout, active *policy.Policy, scheduled Rules, calen
 }
 
 // getLatestIncludedStart returns the latest start whose caps the newest horizon has. The last
-// horizon has all, so it must not be near before the others have started: after a burst of mild
+// horizon has all, so it must not be near before the first has passed: after a burst of mild
 // caps, one of 0 A that is hours away would otherwise stop reachable vehicles.
 func (p *Plan) getLatestIncludedStart(startsAt, finalStart unit.StoreTime) unit.StoreTime {
-	if len(p.Horizons) == MaxHorizonCount {
+	burstEnd := max(startsAt, p.Horizons[0].From.Nominal.Add(p.getNearDuration()))
+	switch freeCount := p.countFreeHorizons(); {
+	case freeCount == 0:
 		return finalStart
-	}
-	if burstEnd := startsAt.Add(p.getNearDuration()); len(p.Horizons) == MaxHorizonCount-1 && finalStart > burstEnd {
+	case freeCount == 1 && finalStart > burstEnd:
 		return burstEnd
 	}
 	return startsAt
+}
+
+// countFreeHorizons allows more of them within the step lead of OCPP chargers. Those take the
+// step of a horizon before the earlier ones have passed, and so before its caps could be separated.
+func (p *Plan) countFreeHorizons() int {
+	leadEnd, extraCount := p.Horizons[0].From.Nominal.Add(delivery.GetLongestStepLead(p.layout)), 0
+	for _, h := range p.Horizons[1:] {
+		if h.From.Nominal <= leadEnd {
+			extraCount++
+		}
+	}
+	return MaxHorizonCount + min(extraCount, MaxHorizonCount) - len(p.Horizons)
 }
 
 func (p *Plan) getNearDuration() time.Duration {

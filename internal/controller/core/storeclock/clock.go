@@ -60,6 +60,14 @@ func (c *Clock) GetStoreTime(instant unit.Instant) unit.StoreTime {
 	return c.storeTime.Add(instant.Sub(c.confirmedAt))
 }
 
+// GetUncertainty returns the most by which GetStoreTime is ahead.
+func (c *Clock) GetUncertainty() time.Duration {
+	if !c.IsKnown() {
+		return 0
+	}
+	return c.receivedAt.Sub(c.confirmedAt)
+}
+
 // GetLatestStoreTime is GetStoreTime for an owner's clock that may be 1% slow.
 func (c *Clock) GetLatestStoreTime(now unit.Instant) unit.StoreTime {
 	return c.storeTime.Add(c.getMaxAdvance(now))

@@ -1,0 +1,115 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// This file times the steps of an OCPP charger's grants (O4).
+
+const (
+	// maxOCPPStepCount keeps a profile within four periods, which even small firmware stores.
+	maxOCPPStepCount = 2
+	// maxStepError is how much earlier than necessary a step may be. Anchors are whole seconds.
+	maxStepError = 2 * clockResolution
+)
+
+func (o *ocpp) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) ledger.Profile {
+	terms := o.Authority.Offer(limitAmps, from.receivedAt.Add(GetHold(o.getConfig())), false)
+	if len(terms.Steps) == 0 {
+		return terms
+	}
+	terms.TakeSteps(o.getImminentTime(now), unit.DistantPast)
+	terms.Steps = mergeSteps(terms.Steps, time.Duration(o.encoding.GetReadingPeriodSeconds())*time.Second)
+	return terms
+}
+
+// mergeSteps returns at most maxOCPPStepCount steps that allow no more than steps. The second has
+// the lowest current, so it must be replaced before it is due, which takes up to readingPeriod
+// from the first. A cap of 0 A that is hours away would otherwise stop a reachable vehicle.
+func mergeSteps(steps []ledger.Step, readingPeriod time.Duration) []ledger.Step {
+	if len(steps) <= maxOCPPStepCount {
+		return steps
+	}
+	last, next := len(steps)-1, 1
+	for next < last && steps[next].From.Nominal.Sub(steps[0].From.Nominal) <= readingPeriod {
+		next++
+	}
+	return []ledger.Step{ledger.NewStep(steps[0].From, steps[next-1].Amps), ledger.NewStep(steps[next].From, steps[last].Amps)}
+}
+
+// getImminentTime returns the store time up to which steps count as taken. A step is
+// early by its hold, and by the margin for drift since the renewal before.
+func (o *ocpp) getImminentTime(now unit.Instant) ledger.Breakpoint {
+	return ledger.Breakpoint{Nominal: o.depot.Clock.GetStoreTime(now.Add(getStepLead(o.getConfig()) + o.answerTime))}
+}
+
+func getStepLead(config *layout.Charger) time.Duration {
+	return getPeriodHold(config, 2*clockResolution) + getLeaseDuration(config)/50
+}
+
+// GetLongestStepLead returns how long before a scheduled cap the first of the depot's
+// OCPP chargers steps down, or 0 if it has none.
+func GetLongestStepLead(depot *layout.Layout) (lead time.Duration) {
+	for index := range depot.Chargers {
+		if config := &depot.Chargers[index]; config.OCPP != nil {
+			lead = max(lead, getStepLead(config))
+		}
+	}
+	return lead
+}
+
+// timeSteps puts steps on the charger's clock in grant, and returns them with their release times.
+func (o *ocpp) timeSteps(grant *chargerpb.Grant, steps []ledger.Step, from anchor) (timed []ledger.Step) {
+	for _, step := range steps {
+		delay := o.getStepDelay(step, from)
+		step.Latest = from.receivedAt.Add(getPeriodHold(o.getConfig(), delay))
+		if o.Authority.KeepsLimit() {
+			step.Latest = unit.DistantFuture
+		}
+		timed = append(timed, step)
+		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: from.clock + delay.Microseconds(), MaxAmps: int32(step.Amps)})
+	}
+	// A gateway hands a new owner its last reading, whose age makes the step that much early. Only the next reading shows it.
+	grant.Ocpp.NeedsReading = grant.Ocpp.NeedsReading || o.lease.sequence == 0 && findStepWithinLease(grant) != nil
+	return timed
+}
+
+// getStepDelay returns the time from an anchor to a step. The hold of the period before must have ended when the cap starts.
+func (o *ocpp) getStepDelay(step ledger.Step, from anchor) time.Duration {
+	return o.depot.Clock.GetTimeUntil(from.receivedAt, step.From.Nominal)/103*100 - getClockMargin(o.getConfig())
+}
+
+func findStepWithinLease(grant *chargerpb.Grant) *chargerpb.Step {
+	if len(grant.Steps) == 0 || grant.Steps[0].Clock >= grant.ExpiresAt {
+		return nil
+	}
+	return grant.Steps[0]
+}
+
+// hasEarlyStep reports whether a renewal from the newest anchor would postpone a step of the lease.
+func (o *ocpp) hasEarlyStep() bool {
+	granted, newest := o.lease.firstStep, o.anchors.newest
+	return granted != nil && newest.clock+(o.getStepDelay(o.lease.terms.Steps[0], newest)-maxStepError).Microseconds() > granted.Clock
+}
+
+// awaitsStoreTime holds back a grant in which a step has lowered limitAmps, unless that step is certainly imminent.
+// After a confirmation that took 6 s, the owner's estimate of the store's clock may be 6 s ahead.
+func (o *ocpp) awaitsStoreTime(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile) bool {
+	excess := o.depot.Clock.GetUncertainty() - maxStepError
+	if excess <= 0 || terms.LimitAmps >= o.GrantedAmps || o.Authority.ExceedsSafetyCap() {
+		return false
+	}
+	certain := o.Authority.Offer(limitAmps, terms.HeldUntil, false)
+	certain.TakeSteps(o.getImminentTime(now.Add(-excess)), unit.DistantPast)
+	if certain.LimitAmps < o.GrantedAmps {
+		return false
+	}
+	o.depot.Unanchored.Add(o.Index)
+	o.depot.NeedsConfirmation = true
+	return true
+}
