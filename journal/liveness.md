@@ -70,8 +70,6 @@ stalled. That change was reverted, and the fault is a scenario in `needless_stop
 These remain too. A link whose round trip is above 3 s still looks silent to a new owner. And a successor pauses a vehicle at the start
 of a cap if a silent charger's stored step ceiling leaves no room, although that charger may really draw less. The simulation also still finds these:
 
-- A successor times an OCPP charger's step from a gateway's cached reading, so the step is early by that reading's age (seed 556402621).
-- After a restore, an OCPP charger whose limit is unknown is sent 0 A if no headroom appears within a lease, or a rating is pending (1636605230).
 
 ## Slow chargers in later runs
 

@@ -31,10 +31,12 @@ The first check for lost profiles withdrew the setup after every boot whose read
 because a charger whose current had gone to others was suddenly counted at its maximum and set up again. Now the guard is renewed silently, and only a limit that a rewrite corrects proves a loss.
 A model that loses its profiles and has no usable composite schedule therefore keeps its trust. Only `charger qualify` or its meter finds it.
 A model that shows its maximum while idle was then wrongly distrusted in 2 of 5 runs, when a vehicle arrived between the two readings. Comparing the transaction's state at both
-would not have helped, because the start was reported 30 ms after the second. So a vehicle without a known transaction now voids the proof, which can miss a real loss.
+would not have helped, because the start was reported 30 ms after the second. So a vehicle without a known transaction voids the proof, unless the device has shown its limit while it was vacant.
 
 Renewing the guard has its own risk. In one simulated schedule that write failed and deleted it, and the next failed write deleted the lease: 22 A on a rating of 18 A.
-Holding back all grants but cuts was not enough, since a cut from 9 A to 8 A did the same. Now only a cut that the neighbours cannot make up for goes ahead.
+Holding back all grants but cuts was not enough, since a cut from 9 A to 8 A did the same. Holding back cuts too, until the neighbours had made room for the hardware maximum,
+delayed safety cuts by a lease and did not cover a setup that a restore repeats. Now the gateway writes the guard before the lease, and refuses the grant if that fails. This delays no cut that could have succeeded.
+A first setup is exempt, because a failing flash looks exactly like a model with one profile slot, which must still get its leases.
 
 ## Chargers without trust
 

@@ -51,6 +51,22 @@ which affects only who is paused first. The workloads give OCPP vehicles no ener
 - Current was released before the setup was stored, so a successor repeated the setup on a charger whose current had gone to others.
 - The limit that a long-dead connection had reported passed for the one in force.
 
+Later runs of several million schedules left 20 failures of OCPP chargers. They had these causes:
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| An abandoned connection had the higher id, because its gateway's clock was ahead. | 3 | Connections are ordered by id plus the time up to which the charger has answered calls. The arrival of a message would not do, because a stalled link delivers it late. |
+| A charger with an unknown limit waited a lease for headroom that a neighbour could spare, and was then sent 0 A. | 2 | After 3 s, the neighbours are lowered as far as that pauses none. |
+| Standby current was withdrawn before the new connection had reported its vehicle. | 2 | The gateway asks first, and a queued start counts as a vehicle. |
+| With over five starts, a cap shared the horizon of an earlier one. That is harmless only for a charger that steps just before a start. | 2 | Up to five more horizons within the step lead. |
+| A confirmation took 6 s, so a step seemed imminent 6 s early. | 1 | The grant waits for the next confirmation. |
+| A new owner ignored the handover of a connection that it had not used yet. | 1 | The store has the handover's connection, and only earlier ones are ignored. |
+| Two failed writes deleted both profiles. | 1 | [The guard is written first.](ocpp-quirks.md#trust) |
+| The oracle expected what no owner can know: a vehicle whose report waits in the charger (4), a limit during an unconfirmed restore (2), or a stop that never reached the store (2). | 8 | The oracle was corrected. These remain [known faults](../docs/known-faults.md). |
+
+The limit in `GetCompositeSchedule` would have settled the second row without any cut. It is not used, because P1 would then depend on a value that many models compute wrongly.
+Any change to a session's messages shifts the schedule's random latencies, so several seeds passed before their cause was fixed. The corrected oracle was therefore also run against the old product.
+
 ## Independent clients
 
 MicroOcpp 1.2.0 and libocpp 0.31.1 shared a 40 A circuit of `dev` over 1.6J, both `leased` for 30 s with a fallback of 6 A. MicroOcpp's limit drove a simulated
