@@ -72,13 +72,14 @@ A further run found faults in that rewrite, and some older ones:
 | The first division omitted the base load below the root, and a charger was cut off with the share of 0 A that this gave it. | The store adds up the tree. |
 | After a jump of the clock, nobody stepped lower for a silent charger whose step was late: 68 A under 60 A for 0.2 s, on real processes. | It counts at the start without that step. |
 
-Later runs had five more stops of this kind, and one depot that never converged. Each division had gone by a figure that was not the depot's present need:
+Later runs had six more stops of this kind, and one depot that never converged. Each division had gone by a figure that was not the depot's present need:
 
 | Fault | Now |
 |---|---|
 | The fixed current came from the depot's first budget. That report was withheld after a step (16 A instead of 9), was clamped at that budget's 13 A and not at the sum ceiling of 12 A, or included a step that a stalled clock had only seemed to delay. | The demand has one fixed current for all active budgets, by the planner's own definition. Current that is about to end lowers other depots only to their minimums. |
 | A first division counted a silent charger whose lease had ended 0.3 s earlier. | Until a depot has reported, only its silent chargers' fallbacks can pause a vehicle. Such a total takes one division longer. |
 | A silent charger answered, and the owner stopped two vehicles under the budget that had been divided for its fixed 7 A. | A budget that lacks room says what would fit. That replaced a field which covered only a budget of 0 A. |
+| An owner was cut off from the store before its first budget of 27 A arrived. The depot held all of it, although its ceilings were far lower. | An unreported depot holds its present budget or its ceilings. Its owner learns of a higher ceiling only after that budget. |
 | Targets that exceeded a budget were not recomputed when a kept vehicle turned out to have stopped at a step. | They are recomputed at each change of exposure. |
 
 Sending each budget the need that it was divided by would also show that it is outdated, but under a deep total each arrival would then resend it.

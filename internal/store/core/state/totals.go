@@ -10,8 +10,8 @@ import (
 
 // A total caps the sum over several depots (S16). The store gives each depot a budget,
 // which its owner gets as an ordinary cap, and counts what each depot may still hold.
-// A budget rises only into what those counts leave of the total, and a count falls only
-// by the owner's report of a version after which the budget has not risen.
+// A budget rises only into what those counts leave of the total, and a reported count
+// falls only by the owner's report of a version after which the budget has not risen.
 
 // divisionInterval spaces the divisions that follow demand. Current moves from one depot
 // to another in two of them: one lowers a budget, and one raises the other.

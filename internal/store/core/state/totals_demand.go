@@ -123,6 +123,11 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget, isVersion3 bool) {
 		if isVersion3 { // After a restore, the backup's report still includes a reading above the maximum.
 			baseLoadAmps = max(d.loads.baseLoadAmps, budget.MaxBaseLoadAmps)
 		}
+		// An owner learns that a later ceiling is stored only after it has received the present budget, so an earlier and
+		// higher budget holds nothing. A report on a scheduled start goes on counting, because it may have secured the total.
+		if isVersion3 && budget.HeldFromUnixMicros == 0 {
+			budget.HeldAmps = budget.Amps
+		}
 		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())
 		budget.FixedAmps = baseLoadAmps + d.getSilentAmps()
 	}

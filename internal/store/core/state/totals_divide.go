@@ -159,6 +159,9 @@ func (s *State) divideTotals() {
 		if budget.Amps > previousAmps[index] || budget.RaisedVersion == 0 {
 			budget.RaisedVersion = revision
 		}
+		if entry.isVersion3 && budget.Amps < previousAmps[index] && budget.ReportedVersion == 0 {
+			s.totals.scheduleDivision() // The next estimate releases current without a report.
+		}
 		budget.Version, budget.IsEnforcing = revision, free.GetHeadroom(entry.weights) < 0
 		s.sendBudget(revision, entry.total, budget, getBudgetPhase(budget))
 	}

@@ -177,6 +177,17 @@ func TestStoredCeilingOfASilentChargerPausesNoVehicleBeforeItsOwnerReports(t *te
 	require.False(t, h.getBudget("south").FitsMinimums)
 }
 
+func TestBudgetThatItsOwnerNeverReportedOnHoldsOnlyTheCeilings(t *testing.T) {
+	h := newFleetHarness(t)
+	require.True(t, h.writeCeilings("north", "n1", 6, 6, ""))
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(30)))
+	h.requireBudgets(15, 9)
+	for range 3 {
+		h.reportEnforced("south", 32)
+	}
+	h.requireBudgets(6, 24)
+}
+
 func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 	h := newFleetHarness(t)
 	for index := range state.MaxTotalsPerDepot {
