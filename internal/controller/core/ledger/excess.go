@@ -66,9 +66,13 @@ type Excess struct {
 // ComputeExcess is the one test of whether a cap holds. For now it goes by the chargers'
 // exposure. For a later breakpoint it goes by their stored ceilings, which bind every owner.
 func (v *View) ComputeExcess(c Constraint) Excess {
+	return v.computeLoad(c).subtractCap(c.Amps)
+}
+
+func (v *View) computeLoad(c Constraint) load {
 	present := v.getLoad(c.Counter)
 	if c.From == (Breakpoint{}) {
-		return present.subtractCap(c.Amps)
+		return present
 	}
 	later, at, lacksShares := load{baseLoadAmps: present.baseLoadAmps}, c.From, false
 	if at.IsAfterReadings {
@@ -94,16 +98,21 @@ func (v *View) ComputeExcess(c Constraint) Excess {
 	if c.LaterBound != nil {
 		later.chargerAmps, later.isEstimate = min(later.chargerAmps, *c.LaterBound), later.isEstimate || present.isEstimate
 	}
-	return later.subtractCap(c.Amps)
+	return later
 }
 
-// ComputePeakExcess returns the highest excess that a present constraint has had from since on.
+// ComputePeakExcess returns the highest excess that a constraint has had from since on.
 // since is at most caphistory.MaxConfirmationInterval before the latest confirmation.
+// For a start that has passed, it counts the chargers' ceilings at that start beside the highest base load.
 func (v *View) ComputePeakExcess(c Constraint, since unit.Instant) Excess {
-	highest := v.ComputeExcess(c)
+	counted := v.computeLoad(c)
+	highest := counted.subtractCap(c.Amps)
 	for _, p := range slices.Backward(v.counters[c.Counter].peaks) {
 		if p.until < since {
 			break
+		}
+		if c.From != (Breakpoint{}) {
+			p.chargerAmps = counted.chargerAmps
 		}
 		if excess := p.subtractCap(c.Amps); excess.Amps > highest.Amps {
 			highest = excess

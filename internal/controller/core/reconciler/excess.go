@@ -30,6 +30,8 @@ type uncheckedChanges struct {
 	since       unit.Instant
 	puts        []rulePuts
 	includesAll bool
+	// startedBudgets has the scheduled budgets that the store has activated.
+	startedBudgets []*wire.Rule
 	// addedBaseLoadAmps is the most by which new readings have raised the base load of any counter.
 	addedBaseLoadAmps unit.Amps
 }
@@ -52,22 +54,11 @@ type openExcess struct {
 
 // checkChanges opens the excesses that have begun, and reports whether all of them fit into a report.
 func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete bool) {
+	if !r.checkPutRules(now) {
+		return false
+	}
 	u := &r.history.unchecked
 	recent := newHistoryPeriod(u.since)
-	isExceeded := func(rule *wire.Rule) bool {
-		return r.measureRule(rule, newHistoryPeriod(u.since.Add(-caphistory.MaxConfirmationInterval))).Amps > 0
-	}
-	for _, puts := range u.puts {
-		rules := puts.own
-		if puts.wide != nil && slices.ContainsFunc(puts.wide.ListLowestPutRules(), isExceeded) {
-			rules = slices.Collect(puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone))
-		}
-		for _, rule := range rules {
-			if rule.HasCapHistory() && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
-				return false
-			}
-		}
-	}
 	if u.includesAll {
 		raised = make([]int32, r.layout.GetCounterCount())
 		for counter := range raised {
@@ -80,6 +71,26 @@ func (r *Reconciler) checkChanges(now unit.Instant, raised []int32) (isComplete 
 	for rule := range r.policy.IterateExceededRules(raised, func(counter int32) unit.Amps { return r.getHighestLoad(counter, recent) }) {
 		if m, _ := r.measureRecentExcess(rule, u.since); !r.observeExcess(now, rule, m, u.storeTime, false) {
 			return false
+		}
+	}
+	return true
+}
+
+// checkPutRules is checkChanges for the rules that were saved or have started.
+func (r *Reconciler) checkPutRules(now unit.Instant) (isComplete bool) {
+	u := &r.history.unchecked
+	isExceeded := func(rule *wire.Rule) bool {
+		return r.measureRule(rule, newHistoryPeriod(u.since.Add(-caphistory.MaxConfirmationInterval))).Amps > 0
+	}
+	for _, puts := range u.puts {
+		rules := puts.own
+		if puts.wide != nil && slices.ContainsFunc(puts.wide.ListLowestPutRules(), isExceeded) {
+			rules = slices.Collect(puts.wide.IteratePutRules(puts.revision, r.labels, r.schedule.timeZone))
+		}
+		for _, rule := range rules {
+			if rule.HasCapHistory() && !r.checkPutRule(now, rule, rule.Version > puts.revision) {
+				return false
+			}
 		}
 	}
 	return true
@@ -106,7 +117,7 @@ func (r *Reconciler) measureRecentExcess(rule *wire.Rule, since unit.Instant) (m
 	if !exists || startsAt > r.clock.GetPassedTime() {
 		return m, math.MaxInt64
 	}
-	if bound := r.measureRule(rule, period{from: startsAt, since: unit.DistantFuture}); bound.Amps < m.Amps {
+	if bound := r.measureRule(rule, period{from: startsAt, since: r.clock.GetEarliest(startsAt)}); bound.Amps < m.Amps {
 		bound.IsEstimate = m.IsEstimate
 		return bound, startsAt
 	}

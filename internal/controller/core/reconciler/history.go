@@ -68,7 +68,7 @@ func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bo
 	heartbeatPeriod := unit.StoreTime(caphistory.HeartbeatPeriod.Microseconds())
 	h.isHeartbeatDue = h.isHeartbeatDue || storeTime/heartbeatPeriod > h.observedUntil/heartbeatPeriod
 	h.observedUntil = max(h.observedUntil, storeTime)
-	if u := &h.unchecked; u.includesAll || len(u.puts) > 0 || r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters() {
+	if u := &h.unchecked; u.includesAll || len(u.puts)+len(u.startedBudgets) > 0 || r.meters.isAdvanceDue(storeTime) || r.authority.HasRaisedCounters() {
 		return true
 	}
 	r.dateExcesses()
@@ -88,6 +88,20 @@ func (r *Reconciler) observePeakBaseLoad(now unit.Instant, peak layout.Counters)
 	r.authority.RaisePeaks(now, u.since, peak)
 }
 
+// checkRulesBeforeEdit measures new rules by the layout that they first applied to.
+// An edit in the same batch of updates may rename a rule's circuit, or move its chargers away.
+func (r *Reconciler) checkRulesBeforeEdit(now unit.Instant) {
+	if h := &r.history; r.failure == nil && h.observedUntil != 0 && !r.checkPutRules(now) {
+		h.recordOverflow()
+	}
+}
+
+// recordOverflow makes the time of excesses that do not fit into a report a gap.
+func (h *capHistory) recordOverflow() {
+	h.observedFrom, h.gapCause = h.observedUntil, wire.CapGap_CAUSE_DISPLACED
+	h.interrupt(h.gapCause)
+}
+
 // updateHistory precedes the grants and the plan of a Step.
 func (r *Reconciler) updateHistory(now unit.Instant) {
 	h, raised := &r.history, r.authority.TakeRaisedCounters()
@@ -95,11 +109,13 @@ func (r *Reconciler) updateHistory(now unit.Instant) {
 		return
 	}
 	if !r.checkChanges(now, raised) {
-		h.observedFrom, h.gapCause = h.observedUntil, wire.CapGap_CAUSE_DISPLACED
-		h.interrupt(h.gapCause)
+		h.recordOverflow()
 	}
 	if len(raised) > 0 || h.unchecked.includesAll {
 		r.checkLoadRise()
+	}
+	for _, budget := range h.unchecked.startedBudgets {
+		r.checkStartedBudget(budget)
 	}
 	r.measureOpenExcesses(now)
 	r.dateExcesses()

@@ -169,3 +169,43 @@ func TestWindowThatEndsBeforeItsActivationIsAGap(t *testing.T) {
 	require.Len(t, intervals, 1)
 	require.NotNil(t, intervals[0].Gap, "excess: %v", intervals[0].Excess)
 }
+
+// scheduleRule saves rule as the utility rule "cap", which starts after delay.
+func (f *fixture) scheduleRule(rule *wire.Rule, delay time.Duration) {
+	rule.Id, rule.Tier, rule.StartUnixMicros = "cap", "utility", new(int64(f.readStoreClock().Add(delay)))
+	f.putRule(rule)
+}
+
+func TestHistoryMeasuresARuleBeforeAnEditRenamesItsCircuit(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.putRule(&wire.Rule{Id: "cap", Tier: "utility", Scope: &wire.Scope{Depot: "north", Circuit: "main"}, MaxAmps: new(int32(10))})
+	f.now = f.now.Add(stepDuration)
+	f.depot.Circuits[0].Id, f.depot.Chargers[0].Circuit = "renamed", "renamed"
+	f.putTopology()
+	require.Equal(t, 22, f.getHighestExcess())
+}
+
+func TestHistoryCountsAReadingThatIsReplacedJustAfterAStart(t *testing.T) {
+	f := newCappedMeteredFixture(t, false)
+	f.devices["a"].dropsDownlink = true
+	f.saveReading("main", 10, 10, 10)
+	f.scheduleRule(&wire.Rule{Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(50))}, time.Second)
+	f.saveReading("main", 25, 25, 25)
+	f.run(time.Second - stepDuration)
+	f.now = f.now.Add(50 * time.Millisecond)
+	f.saveReading("main", 2, 2, 2)
+	require.Equal(t, 7, f.getHighestExcess())
+}
+
+func TestHistoryOfATotalCountsALoadAtItsStartWhoseReportWasLost(t *testing.T) {
+	f := newCappedMeteredFixture(t, false)
+	f.scheduleRule(&wire.Rule{Scope: &wire.Scope{Fleet: true}, TotalMaxAmps: new(int32(50))}, 3*time.Second)
+	f.run(2 * time.Second)
+	f.dropsWrites, f.devices["a"].dropsDownlink = true, true
+	f.saveReading("main", 25, 25, 25)
+	f.run(2 * time.Second)
+	f.saveReading("main", 2, 2, 2)
+	f.run(time.Second)
+	f.dropsWrites = false
+	require.Equal(t, 7, f.getHighestExcess())
+}

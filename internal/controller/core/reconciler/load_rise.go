@@ -3,6 +3,7 @@ package reconciler
 import (
 	"slices"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -16,10 +17,12 @@ type loadRise struct {
 	record *wire.LoadRise
 	// reportedAmps is the lowest held_amps of an active budget in the latest budget report, or 0.
 	reportedAmps unit.Amps
+	// budgetReport exists until the store has that report.
+	budgetReport unsavedChange
 }
 
 func (l *loadRise) setReported(report *wire.BudgetReport) {
-	l.reportedAmps = unit.Unlimited
+	l.reportedAmps, l.budgetReport = unit.Unlimited, unsavedChange{exists: true}
 	for _, usage := range report.Usages {
 		if usage.HeldFromUnixMicros == 0 {
 			l.reportedAmps = min(l.reportedAmps, unit.Amps(usage.HeldAmps))
@@ -52,17 +55,9 @@ func (r *Reconciler) checkLoadRise() {
 	h, budgetAmps := &r.history, unit.Unlimited
 	rise := &wire.LoadRise{Start: int64(h.unchecked.storeTime)}
 	for _, id := range r.totals.budgetIDs {
-		totalID, _ := wire.ParseBudgetID(id)
-		budget, total := r.policy.GetRule(id), r.policy.GetRule(totalID)
-		switch {
-		case budget == nil || !total.HasCapHistory():
-			continue
-		case total.IsSafety():
-			rise.SafetyTotalIds = append(rise.SafetyTotalIds, totalID)
-		default:
-			rise.UtilityTotalIds = append(rise.UtilityTotalIds, totalID)
+		if budget := r.policy.GetRule(id); budget != nil && r.addTotal(rise, id) {
+			budgetAmps = min(budgetAmps, unit.Amps(*budget.MaxAmps))
 		}
-		budgetAmps = min(budgetAmps, unit.Amps(*budget.MaxAmps))
 	}
 	countedAmps, peakAmps, addedAmps := max(budgetAmps, h.rise.reportedAmps), unit.Amps(0), h.unchecked.addedBaseLoadAmps
 	for counter := range r.layout.IterateCounters(r.layout.Root) {
@@ -75,4 +70,34 @@ func (r *Reconciler) checkLoadRise() {
 		h.rise.add(rise)
 		r.authority.RequestWrite()
 	}
+}
+
+// checkStartedBudget reports what the depot held at a budget's start, if the store may have an outdated report on it.
+// That report is replaced after the chargers' cuts, so the store would never learn of a higher load at the start.
+func (r *Reconciler) checkStartedBudget(budget *wire.Rule) {
+	h := &r.history
+	if !h.rise.budgetReport.exists {
+		return
+	}
+	m, startsAt := r.measureRecentExcess(budget, h.unchecked.since.Add(-caphistory.MaxConfirmationInterval))
+	heldAmps := int32(m.capAmps + m.Amps)
+	rise := &wire.LoadRise{Start: int64(startsAt), PeakAmps: heldAmps, AddedAmps: heldAmps, IsEstimate: m.IsEstimate}
+	if m.Amps > 0 && startsAt <= r.clock.GetPassedTime() && r.addTotal(rise, budget.Id) {
+		h.rise.add(rise)
+		r.authority.RequestWrite()
+	}
+}
+
+// addTotal names a budget's total in rise, and reports whether that total has a history.
+func (r *Reconciler) addTotal(rise *wire.LoadRise, budgetID string) (hasHistory bool) {
+	totalID, _ := wire.ParseBudgetID(budgetID)
+	switch total := r.policy.GetRule(totalID); {
+	case !total.HasCapHistory():
+		return false
+	case total.IsSafety():
+		rise.SafetyTotalIds = append(rise.SafetyTotalIds, totalID)
+	default:
+		rise.UtilityTotalIds = append(rise.UtilityTotalIds, totalID)
+	}
+	return true
 }

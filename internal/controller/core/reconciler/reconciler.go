@@ -158,6 +158,7 @@ func (r *Reconciler) GetClaim() *wire.Claim {
 func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	defer r.recoverFailure()
 	if update.Assignment != nil {
+		r.checkRulesBeforeEdit(now)
 		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
 		r.applyAssignment(now, update, wide)
 		return

@@ -66,7 +66,9 @@ func (r *Reconciler) updateSchedule(now unit.Instant, update *wire.DepotUpdate, 
 	started, hasChanged := s.rules.Apply(update)
 	s.isStale = s.isStale || hasChanged
 	for _, rule := range started {
-		r.handleRuleStart(now, rule)
+		if r.handleRuleStart(now, rule); rule.IsBudget() {
+			r.history.unchecked.startedBudgets = append(r.history.unchecked.startedBudgets, rule)
+		}
 	}
 	if s.hasHorizons() && s.plan.IsNear() {
 		mayEnd := func(rule *wire.Rule) bool { return rule.EndUnixMicros != nil || rule.Daily != nil }

@@ -34,6 +34,6 @@ func (r *Reconciler) resolveWrite(now unit.Instant, number uint64) {
 	}
 }
 
-func (r *Reconciler) listUnsavedChanges() [2]*unsavedChange {
-	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange}
+func (r *Reconciler) listUnsavedChanges() [3]*unsavedChange {
+	return [...]*unsavedChange{&r.meters.expiry, &r.history.rise.unsavedChange, &r.history.rise.budgetReport}
 }
