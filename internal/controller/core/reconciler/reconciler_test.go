@@ -292,6 +292,16 @@ func TestADrainingChargerCountsUntilItAcknowledgesZero(t *testing.T) {
 	require.Empty(t, f.takeSnapshot().Depots[0].Draining)
 }
 
+func TestASilentDrainingChargerKeepsNoMinimum(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
+	f.devices["b"].dropsUplink = true
+	f.run(10 * time.Second)
+	f.depot.Chargers = f.depot.Chargers[:1]
+	f.putTopology()
+	f.run(3 * time.Second)
+	f.requireLimits(32, 0)
+}
+
 // Its own depot's owner may take 11 s to drain it, and this owner hears nothing of it meanwhile.
 func TestAForeignChargerHasTimeToDrainBeforeAVehicleIsPaused(t *testing.T) {
 	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")

@@ -184,9 +184,10 @@ func (r *Reconciler) getWorstCaseExposure(index int) unit.Amps {
 	return r.ledger.GetAccount(index).GetExposureAt(ledger.Breakpoint{Nominal: r.clock.GetSteadyTime(), IsAfterReadings: true})
 }
 
+// isRunning reports whether a target of 0 A would stop a vehicle that P8 protects. A draining charger must stop its vehicle (S13).
 func (r *Reconciler) isRunning(index int) bool {
 	progress := r.chargers[index].progress
-	return progress.Demand.MaxAmps > 0 && progress.GrantedAmps >= max(progress.Demand.MinAmps, 1)
+	return !r.layout.Chargers[index].Draining && progress.Demand.MaxAmps > 0 && progress.GrantedAmps >= max(progress.Demand.MinAmps, 1)
 }
 
 // setStepTargets accepts a nil previous. Steps only go down, so no target exceeds that of the horizon before.
