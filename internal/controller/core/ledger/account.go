@@ -100,6 +100,11 @@ func (a *Account) GetExposureAfter(instant unit.Instant) unit.Amps {
 	return a.computeExposure(Breakpoint{Nominal: a.clock.GetSteadyTime()}, max(instant, a.clock.GetConfirmedAt()), true)
 }
 
+// GetExposureFrom is GetDelayedExposureAt from the breakpoint or from instant, whichever is later.
+func (a *Account) GetExposureFrom(at Breakpoint, instant unit.Instant) unit.Amps {
+	return a.computeExposure(at, max(instant, a.clock.GetEarliest(at.Nominal)), true)
+}
+
 // computeExposure counts each step as late by the jumps since its grant, if isDelayed.
 func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelayed bool) unit.Amps {
 	amps := a.floorAmps

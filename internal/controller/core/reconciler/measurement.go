@@ -21,13 +21,15 @@ type depotView struct {
 	// outlastingLoads has the most that chargers and base load may draw from the end of a stale reading until that
 	// of another meter's. It is nil without a stale reading, and is replaced, never modified.
 	outlastingLoads layout.Counters
+	// staleEnd is when the first of the stale readings ends.
+	staleEnd unit.Instant
 }
 
 // period is the time about which a measurement is.
 type period struct {
 	// from is the start of a scheduled cap, or 0 for now.
 	from unit.StoreTime
-	// since, unless it is unit.DistantFuture, extends now into the recent past.
+	// since, unless it is unit.DistantFuture, extends now, or a start that has passed, into the recent past.
 	since unit.Instant
 	// isForHistory counts no more after the readings than the chargers could draw. A stored share that was
 	// never granted keeps a cap from being enforced, because a successor may grant it, but exceeds nothing.
@@ -48,13 +50,8 @@ func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledge
 	baseLoadAmps := v.ledger.GetBaseLoad(counter)
 	// While the reading is valid, the excess beside it is the one that is really possible.
 	isStale := baseLoadAmps < v.policy.BaseLoad.Get(counter)
-	// Limits that fitted the earlier caps without the stale reading no longer end with it, and may exceed a new cap then.
-	if outlastingAmps := v.outlastingLoads.Get(counter) - capAmps; isStale && outlastingAmps > excess.Amps {
-		addedAmps := v.policy.BaseLoad.Get(counter) - baseLoadAmps
-		later := v.ledger.ComputeExcess(ledger.Constraint{Counter: counter, From: constraint.From, Amps: capAmps - addedAmps})
-		if amps := min(later.Amps, outlastingAmps); amps > excess.Amps {
-			excess = ledger.Excess{Amps: amps, ChargerAmps: min(later.ChargerAmps, amps), BaseLoadAmps: baseLoadAmps + addedAmps, IsEstimate: later.IsEstimate}
-		}
+	if isStale {
+		excess = getHigherExcess(excess, v.measureAfterStaleReading(constraint, p))
 	}
 	if isStale || excess.ChargerAmps == 0 && baseLoadAmps < v.policy.WorstBaseLoad.Get(counter) {
 		constraint.From.IsAfterReadings = true
@@ -64,12 +61,43 @@ func (v *depotView) measureCap(counter int32, capAmps unit.Amps, p period) ledge
 		case p.isForHistory:
 			constraint.LaterBound = new(v.ledger.GetBound(counter))
 		}
-		if later := v.ledger.ComputeExcess(constraint); later.Amps > excess.Amps && (isStale || later.ChargerAmps > 0) {
-			later.ChargerAmps = max(later.ChargerAmps, excess.ChargerAmps)
-			return later
+		if later := v.ledger.ComputeExcess(constraint); isStale || later.ChargerAmps > 0 {
+			excess = getHigherExcess(excess, later)
 		}
 	}
 	return excess
+}
+
+// getHigherExcess keeps the chargers' part of both. Otherwise an excess of the
+// base load alone would hide one of the chargers, and the cap would pass for enforced.
+func getHigherExcess(first, second ledger.Excess) ledger.Excess {
+	if second.Amps <= first.Amps {
+		return first
+	}
+	second.ChargerAmps = max(second.ChargerAmps, first.ChargerAmps)
+	return second
+}
+
+// measureAfterStaleReading returns the excess from the end of a stale reading until that of another meter's.
+// Limits that fitted the earlier caps without the stale reading no longer end with it, and may exceed a new cap then.
+func (v *depotView) measureAfterStaleReading(c ledger.Constraint, p period) ledger.Excess {
+	outlastingAmps := v.outlastingLoads.Get(c.Counter) - c.Amps
+	if outlastingAmps <= 0 {
+		return ledger.Excess{}
+	}
+	// A limit outlasts the reading only with steps that fit the scheduled caps without it. Those of
+	// earlier grants end with the reading, so they must not withdraw a cap that is secured.
+	if p.from != 0 && p.since == unit.DistantFuture {
+		c.LaterBound = new(unit.Amps)
+		for index := range v.layout.IterateChargers(c.Counter) {
+			*c.LaterBound += v.ledger.GetAccount(index).GetExposureFrom(c.From, v.staleEnd)
+		}
+	}
+	baseLoadAmps := v.policy.BaseLoad.Get(c.Counter)
+	c.Amps -= baseLoadAmps - v.ledger.GetBaseLoad(c.Counter)
+	later := v.ledger.ComputeExcess(c)
+	amps := min(later.Amps, outlastingAmps)
+	return ledger.Excess{Amps: amps, ChargerAmps: min(later.ChargerAmps, amps), BaseLoadAmps: baseLoadAmps, IsEstimate: later.IsEstimate}
 }
 
 // getHighestLoad returns the lowest cap on a counter for which measureCap finds no excess.

@@ -81,7 +81,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 
 // updateOutlastingLoads precedes the grants that may run past the end of a stale reading. They do once their sum fits the caps.
 func (r *Reconciler) updateOutlastingLoads(progress meter.Progress) {
-	if progress.StaleEnd == unit.DistantFuture {
+	if r.staleEnd = progress.StaleEnd; r.staleEnd == unit.DistantFuture {
 		r.outlastingLoads = nil
 	}
 	if progress.StaleEnd >= progress.End {
