@@ -228,3 +228,19 @@ func TestBriefEstimateUnderARuleThatChangesConstantlyIsAGap(t *testing.T) {
 	lines := h.formatTimeline("viewer", &wire.CapHistoryFilter{RuleId: "churn"})
 	assert.Equal(t, []string{"Jan 7 13:39:00 59.99s north enforced", "Jan 7 13:39:59 10ms north UNCONFIRMED_LIMITS"}, lines[len(lines)-2:])
 }
+
+func TestHistoryHasARuleThatWasSavedWhileTheClockWasAhead(t *testing.T) {
+	h := newFleetHarness(t)
+	h.now = h.now.Add(24 * time.Hour)
+	h.requireSaved(newRuleWrite("utility", "curtail", newRule("utility", northScope)))
+	h.reportCaps("north", &wire.CapReport{})
+	h.now = h.now.Add(-24 * time.Hour)
+	h.applyEntry(&wire.Entry{})
+	h.now = h.now.Add(time.Minute)
+	filter := &wire.CapHistoryFilter{RuleId: "curtail"}
+	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north UNREPORTED"}, h.formatTimeline("viewer", filter))
+
+	h.reportCaps("north", &wire.CapReport{})
+	h.requireSaved(newRuleWrite("utility", "curtail", nil))
+	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north enforced"}, h.formatTimeline("viewer", filter))
+}

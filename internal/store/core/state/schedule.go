@@ -179,6 +179,9 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	if !isHeld {
 		s.clock.unixMicros = unixMicros
 	}
+	if s.clock.unixMicros < previous.unixMicros && s.IsVersionAtLeast(Version3) {
+		s.rewindCapHistory()
+	}
 	hasNewOffsets := s.clock.mergeOffsets(offsets, isHeld)
 	dueMicros := s.clock.unixMicros
 	if hasNewOffsets || s.clock.unixMicros < previous.unixMicros {
