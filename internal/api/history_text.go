@@ -75,7 +75,9 @@ func convertCapInterval(interval caphistory.Interval) client.CapInterval {
 		converted.Excess = convertCapExcess(interval.Excess, period.Rule)
 		converted.Detail = describeExcess(converted.Excess)
 	case client.CapBrieflyExceeded:
-		brief := client.BriefExcesses{Count: period.BriefExcessCount, TotalMs: float64(period.BriefExcessMicros) / 1000, HighestAmps: period.BriefExcessAmps}
+		brief := client.BriefExcesses{
+			Count: period.BriefExcessCount, TotalMs: float64(period.BriefExcessMicros) / 1000, HighestAmps: period.BriefExcessAmps, HighestWatts: period.BriefExcessWatts,
+		}
 		converted.BriefExcesses = &brief
 		converted.Detail = fmt.Sprintf("Enforced, apart from excesses of less than a second: %d, of %.0f ms in all.", brief.Count, brief.TotalMs)
 	}

@@ -184,8 +184,9 @@ type ExcessCharger struct {
 type BriefExcesses struct {
 	Count   uint64  `json:"count"`
 	TotalMs float64 `json:"total_ms"`
-	// HighestAmps leaves out the excesses of a total.
-	HighestAmps int32 `json:"highest_amps"`
+	// HighestWatts is the highest excess of total_max_watts, and HighestAmps that of any other cap.
+	HighestAmps  int32 `json:"highest_amps"`
+	HighestWatts int64 `json:"highest_watts,omitempty"`
 }
 
 // GetCapHistory also finds rules and depots that have been deleted.

@@ -67,12 +67,11 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 		isOfRule := interval.Period == nil || interval.Period.Rule.Id == e.rule.Id && (interval.DepotID == e.depotID || e.rule.IsTotal() && interval.Gap != nil)
 		isSufficient := interval.Gap != nil || getRecordedAmps(interval.Excess) >= e.amps
 		// For a rule that changes often, the state briefly_exceeded stands for all excesses under a second.
-		// It has no amount for a total.
 		switch intervalEnd := o.store.getTime(interval.End); {
 		case !isOfRule || o.store.getTime(interval.Start) > coveredUntil:
 		case isSufficient:
 			coveredUntil = max(coveredUntil, intervalEnd)
-		case interval.Period.GetBriefExcessCount() > 0 && (e.rule.IsTotal() || interval.Period.BriefExcessAmps >= e.amps):
+		case max(interval.Period.GetBriefExcessAmps(), convertExcessWatts(interval.Period.GetBriefExcessWatts())) >= e.amps:
 			coveredUntil = max(coveredUntil, min(intervalEnd, coveredUntil+caphistory.MinLastingExcess))
 		}
 	}
@@ -82,13 +81,18 @@ func (o *oracle) checkExcessIsRecorded(e *excess, intervals []caphistory.Interva
 	}
 }
 
-// getRecordedAmps accepts a nil record. It rounds watts up, because getTotalAmps rounds the cap down.
+// convertExcessWatts rounds up, because getTotalAmps rounds the cap down.
+func convertExcessWatts(watts int64) (amps int32) {
+	return int32((watts + wattsPerAmp - 1) / wattsPerAmp)
+}
+
+// getRecordedAmps accepts a nil record.
 func getRecordedAmps(record *wire.CapExcess) int32 {
 	switch total := record.GetTotal(); {
 	case total == nil:
 		return record.GetExcessAmps()
 	case total.IsInWatts:
-		return int32((total.Excess + wattsPerAmp - 1) / wattsPerAmp)
+		return convertExcessWatts(total.Excess)
 	default:
 		return int32(total.Excess)
 	}

@@ -785,6 +785,8 @@ type CapPeriod struct {
 	BriefExcessCount  uint64 `protobuf:"varint,9,opt,name=brief_excess_count,json=briefExcessCount,proto3" json:"brief_excess_count,omitempty"`
 	BriefExcessMicros int64  `protobuf:"varint,10,opt,name=brief_excess_micros,json=briefExcessMicros,proto3" json:"brief_excess_micros,omitempty"`
 	BriefExcessAmps   int32  `protobuf:"varint,11,opt,name=brief_excess_amps,json=briefExcessAmps,proto3" json:"brief_excess_amps,omitempty"`
+	// The highest of those that exceeded total_max_watts.
+	BriefExcessWatts int64 `protobuf:"varint,13,opt,name=brief_excess_watts,json=briefExcessWatts,proto3" json:"brief_excess_watts,omitempty"`
 	// For a charger's rule: the depots that counted the charger at the start and at the end.
 	DepotIds      []string `protobuf:"bytes,12,rep,name=depot_ids,json=depotIds,proto3" json:"depot_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -894,6 +896,13 @@ func (x *CapPeriod) GetBriefExcessMicros() int64 {
 func (x *CapPeriod) GetBriefExcessAmps() int32 {
 	if x != nil {
 		return x.BriefExcessAmps
+	}
+	return 0
+}
+
+func (x *CapPeriod) GetBriefExcessWatts() int64 {
+	if x != nil {
+		return x.BriefExcessWatts
 	}
 	return 0
 }
@@ -1840,7 +1849,7 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\vexcess_amps\x18\x03 \x01(\x05R\n" +
 	"excessAmps\x12%\n" +
 	"\x0eis_unreachable\x18\x04 \x01(\bR\risUnreachable\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xe2\x03\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x90\x04\n" +
 	"\tCapPeriod\x12*\n" +
 	"\x04rule\x18\x01 \x01(\v2\x16.ampgrant.wire.v1.RuleR\x04rule\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -1854,7 +1863,8 @@ const file_ampgrant_wire_v1_cap_history_proto_rawDesc = "" +
 	"\x12brief_excess_count\x18\t \x01(\x04R\x10briefExcessCount\x12.\n" +
 	"\x13brief_excess_micros\x18\n" +
 	" \x01(\x03R\x11briefExcessMicros\x12*\n" +
-	"\x11brief_excess_amps\x18\v \x01(\x05R\x0fbriefExcessAmps\x12\x1b\n" +
+	"\x11brief_excess_amps\x18\v \x01(\x05R\x0fbriefExcessAmps\x12,\n" +
+	"\x12brief_excess_watts\x18\r \x01(\x03R\x10briefExcessWatts\x12\x1b\n" +
 	"\tdepot_ids\x18\f \x03(\tR\bdepotIdsB\x0e\n" +
 	"\f_lowest_ampsB\x0f\n" +
 	"\r_highest_amps\"\xed\x01\n" +

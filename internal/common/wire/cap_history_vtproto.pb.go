@@ -215,6 +215,7 @@ func (m *CapPeriod) CloneVT() *CapPeriod {
 	r.BriefExcessCount = m.BriefExcessCount
 	r.BriefExcessMicros = m.BriefExcessMicros
 	r.BriefExcessAmps = m.BriefExcessAmps
+	r.BriefExcessWatts = m.BriefExcessWatts
 	if rhs := m.LowestAmps; rhs != nil {
 		tmpVal := *rhs
 		r.LowestAmps = &tmpVal
@@ -900,6 +901,9 @@ func (this *CapPeriod) EqualVT(that *CapPeriod) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.BriefExcessWatts != that.BriefExcessWatts {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1891,6 +1895,11 @@ func (m *CapPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BriefExcessWatts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BriefExcessWatts))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.DepotIds) > 0 {
 		for iNdEx := len(m.DepotIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3021,6 +3030,9 @@ func (m *CapPeriod) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BriefExcessWatts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BriefExcessWatts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5011,6 +5023,25 @@ func (m *CapPeriod) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DepotIds = append(m.DepotIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BriefExcessWatts", wireType)
+			}
+			m.BriefExcessWatts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BriefExcessWatts |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,7 +43,8 @@ type RecordedInterval struct {
 		} `json:"total"`
 	} `json:"excess"`
 	BriefExcesses struct {
-		HighestAmps int32 `json:"highest_amps"`
+		HighestAmps  int32 `json:"highest_amps"`
+		HighestWatts int32 `json:"highest_watts"`
 	} `json:"brief_excesses"`
 }
 
@@ -109,10 +110,8 @@ func (c *depotChecker) compareWindow(window *capWindow, checked interval, interv
 		case recorded.Excess.Total != nil:
 			recordedAmps = recorded.Excess.Total.Excess
 		case recorded.State != "briefly_exceeded" || lasting.overlaps(compared):
-		case o.rule.isTotal():
-			recordedAmps = amps // The count of a total's brief excesses has no amount.
 		default:
-			recordedAmps = recorded.BriefExcesses.HighestAmps
+			recordedAmps = max(recorded.BriefExcesses.HighestAmps, recorded.BriefExcesses.HighestWatts)
 		}
 		if recorded.State != "gap" {
 			c.countComparison(checkHistoryExcesses, recordedAmps >= amps, "rule %s version %d was exceeded by %d, but the history has %s by %d from %s to %s",

@@ -111,14 +111,23 @@ func mergePeriods(run, next *wire.CapPeriod) *wire.CapPeriod {
 	} else {
 		*run.LowestAmps, *run.HighestAmps = min(*run.LowestAmps, *next.LowestAmps), max(*run.HighestAmps, *next.HighestAmps)
 	}
-	addBriefExcesses(run, next.BriefExcessCount, next.BriefExcessMicros, next.BriefExcessAmps)
+	run.BriefExcessCount += next.BriefExcessCount
+	run.BriefExcessMicros += next.BriefExcessMicros
+	run.BriefExcessAmps, run.BriefExcessWatts = max(run.BriefExcessAmps, next.BriefExcessAmps), max(run.BriefExcessWatts, next.BriefExcessWatts)
 	return run
 }
 
-func addBriefExcesses(period *wire.CapPeriod, count uint64, micros int64, highestAmps int32) {
-	period.BriefExcessCount += count
-	period.BriefExcessMicros += micros
-	period.BriefExcessAmps = max(period.BriefExcessAmps, highestAmps)
+func (s *State) countBriefExcess(period *wire.CapPeriod, excess *wire.CapExcess) {
+	period.BriefExcessCount++
+	period.BriefExcessMicros += excess.End - excess.Start
+	switch total := excess.Total; {
+	case total == nil || !s.IsVersionAtLeast(Version3):
+		period.BriefExcessAmps = max(period.BriefExcessAmps, excess.ExcessAmps)
+	case total.IsInWatts:
+		period.BriefExcessWatts = max(period.BriefExcessWatts, total.Excess)
+	default:
+		period.BriefExcessAmps = max(period.BriefExcessAmps, int32(total.Excess))
+	}
 }
 
 // completePeriods returns the run, if any, and the current period with their rules.
@@ -153,15 +162,14 @@ func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire
 	record := &wire.CapRecord{DepotId: depotID, Excess: excess, Class: lastingExcess, IsSafety: excess.IsSafety}
 	hasRun := open.GetRun() != nil && excess.Version >= open.Run.FirstVersion
 	isInRun := hasRun && excess.Version <= open.Run.LastVersion
-	durationMicros := excess.End - excess.Start
-	isBrief := durationMicros < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
+	isBrief := excess.End-excess.Start < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
 	switch {
 	case isBrief && hasRun && !excess.IsEstimate: // An estimate is shown as a gap, which a count cannot express.
 		period := open.Current
 		if isInRun {
 			period = open.Run
 		}
-		addBriefExcesses(period, 1, durationMicros, excess.ExcessAmps)
+		s.countBriefExcess(period, excess)
 		return true
 	case isBrief:
 		record.Class = briefExcess

@@ -44,3 +44,23 @@ func TestLateRiseAddsToWhatTheDepotsHeldAtItsTime(t *testing.T) {
 		})
 	}
 }
+
+func TestCountOfATotalsBriefExcessesHasTheHighestAmountInEachUnit(t *testing.T) {
+	h := newFleetHarness(t)
+	var version uint64
+	for range 20 {
+		h.now = h.now.Add(time.Second)
+		version = h.requireSaved(newRuleWrite("utility", "dispatch", newRule("utility", northScope)))
+	}
+	h.now = h.now.Add(time.Second)
+	report := &wire.CapReport{}
+	for _, total := range []*wire.TotalExcess{{Excess: 7}, {Excess: 690, IsInWatts: true}, {Excess: 3}} {
+		excess := h.newExcess("dispatch", version, time.Millisecond)
+		excess.ExcessAmps, excess.Total = 0, total
+		report.EndedExcesses, report.EndedCount = append(report.EndedExcesses, excess), report.EndedCount+1
+	}
+	h.reportCaps("north", report)
+	period := decodeSnapshot(t, h.state.TakeSnapshot()).OpenCapPeriods[0].Current
+	require.EqualValues(t, 7, period.BriefExcessAmps)
+	require.EqualValues(t, 690, period.BriefExcessWatts)
+}
