@@ -20,8 +20,8 @@ type promise struct {
 	savedAmps, enforcedAmps int32
 	// reportedRevision is that which the latest report is known to include.
 	reportedRevision uint64
-	// enforcedAt is the latest confirmation of the owner that first reported enforcedAmps, which may have been deposed since.
-	enforcedAt time.Duration
+	// reportedAt is when an owner first reported enforcedAmps. It may have been deposed since confirmedAt, its latest confirmation.
+	confirmedAt, reportedAt time.Duration
 	capSchedule
 }
 
@@ -95,7 +95,7 @@ func (o *oracle) updateCaps(revision uint64) {
 
 func (p *promise) inherit(old *promise) {
 	p.enforcedAmps, p.reportedRevision, p.capSchedule = max(p.savedAmps, old.enforcedAmps), old.reportedRevision, old.capSchedule
-	p.enforcedAt = old.enforcedAt
+	p.confirmedAt, p.reportedAt = old.confirmedAt, old.reportedAt
 }
 
 // withdraw forgets all reports.
@@ -249,7 +249,7 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 		case c.enforcedAmps != c.savedAmps:
 			if o.isEnforcedIn(c, depot, getSnapshot()) {
 				o.logf(owner, "reports %s enforced at %d A", c.name, c.savedAmps)
-				c.enforcedAmps, c.reportedRevision, c.enforcedAt = c.savedAmps, owner.revision, depot.confirmedAt
+				c.enforcedAmps, c.reportedRevision, c.confirmedAt, c.reportedAt = c.savedAmps, owner.revision, depot.confirmedAt, o.now
 				o.statistics.EnforcedCapCount++
 			}
 		case isReviewDue && o.keepsEnforcement && c.rule != nil:

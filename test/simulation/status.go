@@ -52,7 +52,7 @@ func (o *oracle) mayLackEvidence(c *capacity) bool {
 			savedTimes = append(savedTimes, run.lastSavedAt)
 		}
 	}
-	return hasTakeover(c.enforcedAt, c.enforcedAt+maxStoreDelay) || slices.ContainsFunc(savedTimes, func(savedAt time.Duration) bool {
+	return hasTakeover(c.confirmedAt, c.reportedAt+maxStoreDelay) || slices.ContainsFunc(savedTimes, func(savedAt time.Duration) bool {
 		// An owner that inherits a valid reading counts the limits on it for a whole reading's duration.
 		heldUntil := savedAt + maxReadingAge
 		for _, at := range takeovers {

@@ -128,9 +128,10 @@ func (g *gateway) isRelayingTo(c *controller) bool {
 }
 
 // getMaxInputAge bounds the age of what an owner knows of a reachable device. A successor
-// starts from stored demands, and a frame that a fault has lost is repeated within seconds.
+// starts from stored demands, and a frame that a fault has lost is repeated within seconds,
+// by a clock that may be 1% slow.
 func (w *world) getMaxInputAge() time.Duration {
-	return charger.StatusPeriod + 2*(w.longestResponse+w.maxRoundTrip)
+	return charger.StatusPeriod*100/99 + 2*(w.longestResponse+w.maxRoundTrip)
 }
 
 // findOldestInput returns the time of the device's oldest state that its owner may take for current at the given time.
