@@ -76,6 +76,20 @@ confirmations now end readings by the store's clock. And the history counted sha
 excess a gap was tried first, and also hid real excesses, because stored shares lag behind every cut. The history now counts no more than the chargers may draw at present.
 A scheduled rule that was replaced 34 ms after its start, before the store had activated it, read `enforced`. Such a window is now a gap.
 
+Three more seeds, of several million, were all in the moments between a start and the owner's next step:
+
+| What happened | What the history said | Now |
+|---|---|---|
+| An edit renamed the rule's circuit 13 ms after the start, in the same batch of updates | `enforced` | New rules are measured before the edit is applied. |
+| A reading of 27 A was replaced by one of 23 A before the activation arrived | 1 A instead of 5 A | The ceilings at the start count beside the highest base load since. |
+| The report of an overdraw under a scheduled budget was lost until after the cuts | 14 A instead of 18 A | A budget that starts while its report is uncommitted causes a load rise. |
+
+## A clock that is set back
+
+The simulation skipped the history of every schedule with a clock jump. It now skips only the dates that were wrong or repeated, and at once found a
+rule missing: it was saved while the clock was 156 s ahead, so its period began in the future. The store now moves the dates of open records back with its clock.
+Closing and reopening every open period would also keep the repeated dates of older rules, but 400,000 rules would displace the retained records. That was not built.
+
 ## Status
 
 `unreachable` first meant the delivery state `Silent`, which a safety cap reaches after one late answer. It now needs a second without a reply. Removing the

@@ -28,3 +28,18 @@ increases, although it causes no cut.
 
 With a margin of 1%, the ledger could release a step only about 190 ms after the start, which is the whole budget of the `schedule` workload. Within a lease the margin is therefore 2%.
 A renewal in the last moment would raise a charger that has just stepped, so from 0.5 s before the start a grant has the step as its limit.
+
+## Withdrawals of `secured` beside meters
+
+The simulation accepted any withdrawal in the last 11 s before a start on a metered site, and any at all after a clock jump or an overdraw. Without the first
+exemption, 4 of 40,000 schedules failed. Those and later ones had four causes:
+
+| Cause | Verdict |
+|---|---|
+| A reading rises. | The withdrawal is right, since the cap now depends on a cut. |
+| One of two meters stops, and steps that end with its reading were counted beside the maximum base load. | Fixed: only the exposure after that reading's end counts. |
+| Writes fail or the owner is new, so the stored ceilings still rest on an old reading. | Known fault. Going by the exposures instead would be wrong under a successor, which may grant those ceilings. |
+| A cap was secured by the worst-case shares 11.5 s before its start, and 0.7 s later a charger had not confirmed its step. | Known fault. Judging distant starts by the readings too would let every rise withdraw them. |
+
+The first version of the fix broke P1 in 1 of 15,000 schedules. With the chargers' part gone, the base load's larger excess replaced a real one of the chargers.
+A report that follows a jump or an overdraw must now stay too, which found nothing.

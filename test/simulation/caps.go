@@ -38,6 +38,13 @@ type capacity struct {
 	excess   *excess
 }
 
+func (c *capacity) getDepotIndex() int {
+	if c.slot != nil {
+		return c.slot.placement.depotIndex
+	}
+	return c.depotIndex
+}
+
 // circuitTimes is indexed by site and fuse.
 type circuitTimes [maxDepotCount][circuitCount]time.Duration
 
@@ -239,12 +246,8 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 				o.recordSecured(&c.promise, owner, owner.revision, depot.confirmedAt)
 			}
 		case !c.isActive:
-			// Limits that rest on a reading can reach a near start, so there the report follows the readings.
-			followsReadings := o.HasMeters && c.secured.startsAt-o.now < maxReadingAge+pollPeriod
-			if isReviewDue && !followsReadings && o.mayWithdrawUntil < c.secured.confirmedAt && depot.isConfirmed {
-				if report := getSnapshot().GetEnforcement(c.rule); report.Scheduled && !report.Secured {
-					o.reportViolation(PropertyStatus, "%v reports %s as not secured, although it was secured", owner, c.name)
-				}
+			if isReviewDue && depot.isConfirmed {
+				o.checkStaysSecured(owner, depot, c, getSnapshot().GetEnforcement(c.rule))
 			}
 		case c.enforcedAmps != c.savedAmps:
 			if o.isEnforcedIn(c, depot, getSnapshot()) {

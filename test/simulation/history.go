@@ -35,9 +35,9 @@ func (o *oracle) observeExcess(open *excess, p *promise, depotID string, loadAmp
 	return open
 }
 
-// checkHistory ends a schedule. A clock that was set gives two instants the same time.
+// checkHistory ends a schedule.
 func (o *oracle) checkHistory() {
-	if o.store.hasClockJumped || o.violation != nil {
+	if o.store.clockError != 0 || o.violation != nil {
 		return
 	}
 	filter := &wire.CapHistoryFilter{Until: o.store.readWallClock()}
@@ -49,7 +49,9 @@ func (o *oracle) checkHistory() {
 			o.store.getTime(interval.Start), o.store.getTime(interval.End), interval.Period.GetRule().GetId(), interval.DepotID, interval.Excess, interval.Gap)
 	}
 	for _, e := range o.excesses {
-		o.checkExcessIsRecorded(e, intervals)
+		if o.store.hasUniqueDates(e.start-maxReportAge, e.end+maxReportAge) {
+			o.checkExcessIsRecorded(e, intervals)
+		}
 	}
 	for _, interval := range intervals {
 		if interval.Excess != nil && interval.Excess.Total == nil && !interval.Period.IsRun() {
@@ -103,6 +105,9 @@ func getRecordedAmps(record *wire.CapExcess) int32 {
 func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 	// An excess has one amount, its peak, even if the timeline shows it in several intervals.
 	start, end := o.store.getTime(interval.Excess.Start), o.store.getTime(cmp.Or(interval.Excess.End, o.store.readWallClock()))+caphistory.HeartbeatPeriod
+	if !o.store.hasUniqueDates(start, end) {
+		return
+	}
 	var boundAmps int32
 	for _, circuits := range o.computeHighestBaseLoad(0) {
 		boundAmps = max(boundAmps, slices.Max(circuits[0][:]))

@@ -4,11 +4,34 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
 
 // clockJump is a step of the store's clock. size is not negative.
 type clockJump struct {
 	at, size time.Duration
+}
+
+func (s *store) recordClockError(clockError time.Duration) {
+	s.clockError, s.clockErrors = clockError, append(s.clockErrors, timelineEntry[time.Duration]{s.now, clockError})
+}
+
+// hasUniqueDates reports whether the store's clock was right from start to end, and those dates denote no other time.
+func (s *store) hasUniqueDates(start, end time.Duration) bool {
+	overlaps := func(from, until time.Duration) bool { return from <= end && start <= until }
+	var previous timelineEntry[time.Duration]
+	for _, jump := range s.clockErrors {
+		if offset := previous.value; offset != 0 && (overlaps(previous.since, jump.since) || overlaps(previous.since+offset, jump.since+offset)) {
+			return false
+		}
+		// A clock that is set back repeats earlier dates. After a small step, the state machine's clock stands still instead.
+		isRepeated := jump.value < previous.value && overlaps(jump.since+jump.value, jump.since+previous.value)
+		if isRepeated && (start < jump.since || previous.value-jump.value <= state.MaxClockHold) {
+			return false
+		}
+		previous = jump
+	}
+	return true
 }
 
 // jumpObservation is what one epoch can know of the jumps of the store's clock.

@@ -109,6 +109,11 @@ func (w *world) sendReading(m *circuitMeter) {
 	case latest.meterState == state && w.now-latest.lastSavedAt < 2*meterPeriod:
 		latest.lastSavedAt = w.now
 	default:
+		for phase, amps := range m.amps {
+			if amps > latest.amps[phase] {
+				w.oracle.readingRisenAt[m.depotIndex] = w.now
+			}
+		}
 		m.runs = append(m.runs, timelineEntry[readingRun]{w.now, readingRun{state, revision, w.now}})
 		if w.oracle.markSitePending(m.depotIndex); slices.Max(m.amps[:]) > w.computeMaxBaseLoad()[m.depotIndex][m.circuitIndex][0] {
 			w.oracle.allowWithdrawal(w.now)

@@ -77,10 +77,13 @@ type oracle struct {
 	pendingAt, safetyPendingAt circuitTimes
 	// mayWithdrawUntil is the time of the latest event for which an owner may withdraw an earlier report of secured.
 	mayWithdrawUntil time.Duration
+	// readingRisenAt is when each site last saved a reading that was above its meter's previous one on any phase.
+	readingRisenAt [maxDepotCount]time.Duration
 	// reportsOutdatedAt is the time of the latest event that raised what a depot holds without a grant.
-	reportsOutdatedAt time.Duration
-	excesses          []*excess
-	violation         *Violation
+	// Every owner has had time to report since reportsRenewedAt.
+	reportsOutdatedAt, reportsRenewedAt time.Duration
+	excesses                            []*excess
+	violation                           *Violation
 }
 
 // observation is the oracle's knowledge of one device.
@@ -126,6 +129,8 @@ type observation struct {
 	isStoppedOnArrival bool
 	// overdrawAmps is the device's maximum while the store knows that it ignores its limits.
 	overdrawAmps int32
+	// hasUnstoredOverdraw is set from an overdraw until the store knows of it. Its owner may notice it at any time between.
+	hasUnstoredOverdraw bool
 }
 
 func (o *oracle) reportViolation(property Property, format string, arguments ...any) {

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ func (w *world) ignoreLimits(until time.Duration) {
 func (d *device) startOverdraw(until time.Duration) {
 	d.logf(d, "ignores its limits")
 	d.isOverdrawing, d.slot.hasOverdrawn = true, true
-	d.oracle.allowWithdrawal(math.MaxInt64)
+	d.observation.hasUnstoredOverdraw = true
 	d.schedule(until, nil, func() { d.isOverdrawing = false })
 }
 
@@ -67,7 +66,10 @@ func (o *oracle) observeOverdraw(d *device) int32 {
 		}
 		o.withdrawReports(d.slot)
 	}
-	seen.overdrawAmps = amps
+	if seen.hasUnstoredOverdraw || amps > seen.overdrawAmps {
+		o.allowWithdrawal(o.now)
+	}
+	seen.overdrawAmps, seen.hasUnstoredOverdraw = amps, (seen.hasUnstoredOverdraw || d.isOverdrawing) && amps == 0
 	return max(seen.exposureAmps, amps)
 }
 

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
@@ -24,8 +23,8 @@ type capSchedule struct {
 // securedWindow is a time in which a cap must hold, by the store's clock.
 type securedWindow struct {
 	startMicros, endMicros int64
-	// confirmedAt is the time of the reporter's latest confirmation.
-	confirmedAt time.Duration
+	// These are the times of the reporters' confirmations before the first report and before the latest.
+	firstConfirmedAt, confirmedAt time.Duration
 	// startsAt is the latest true time that startMicros has denoted since the report. A charger that is cut off steps no sooner.
 	startsAt time.Duration
 }
@@ -103,7 +102,7 @@ func (w *world) scheduleNextBoundary() {
 
 // setStoreClock steps the clock by which rules start, as a leader with another clock does.
 func (w *world) setStoreClock(time.Duration) {
-	// A jump ends the check of the history, so most schedules with this action go without.
+	// The history is not checked while the clock is wrong, so most schedules with this action go without.
 	if w.options.Seed%4 == 0 {
 		w.store.setClockError(drawOne[time.Duration](w.scheduler, -1, 1) * w.drawLogDuration(100*time.Millisecond, 30*time.Hour))
 	}
@@ -112,7 +111,8 @@ func (w *world) setStoreClock(time.Duration) {
 func (s *store) setClockError(clockError time.Duration) {
 	s.logf(s, "has a clock error of %v", clockError)
 	s.clockJumps = append(s.clockJumps, clockJump{s.now, (clockError - s.clockError).Abs()})
-	s.clockError, s.hasClockJumped = clockError, true
+	s.hasClockJumped = true
+	s.recordClockError(clockError)
 	s.oracle.observeClockJump()
 	s.scheduleNextBoundary()
 	s.sendOrdered(&s.log, func() { s.commit(&wire.Entry{}) })
@@ -178,7 +178,7 @@ func (o *oracle) isStoreInPhase(p *promise) bool {
 func (o *oracle) recordSecured(p *promise, reporter fmt.Stringer, revision uint64, confirmedAt time.Duration) {
 	o.logf(reporter, "reports %s secured at %d A", p.name, p.savedAmps)
 	startMicros := p.nextChangeMicros
-	p.secured, p.reportedRevision = &securedWindow{startMicros, findNextChange(p.rule, startMicros), confirmedAt, o.store.getTime(startMicros)}, revision
+	p.secured, p.reportedRevision = &securedWindow{startMicros, findNextChange(p.rule, startMicros), confirmedAt, confirmedAt, o.store.getTime(startMicros)}, revision
 }
 
 // allowWithdrawal lets owners take back what they have reported as secured without a confirmation after until. It must still hold.
@@ -189,7 +189,7 @@ func (o *oracle) allowWithdrawal(until time.Duration) {
 // observeClockJump keeps what was secured. It still holds from its start by the slower of the two clocks.
 func (o *oracle) observeClockJump() {
 	o.reportsOutdatedAt = o.now
-	o.allowWithdrawal(math.MaxInt64)
+	o.allowWithdrawal(o.now)
 	for p := range o.listPromises {
 		if p.isScheduled() {
 			p.nextChangeMicros = 0

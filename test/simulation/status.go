@@ -26,16 +26,39 @@ func (o *oracle) checkBlockers(depot *ownedDepot, report *wire.Enforcement) {
 	}
 }
 
+// checkStaysSecured reviews a later report on a cap that was secured. One that confirms it ends the effect of earlier reasons for a withdrawal.
+func (o *oracle) checkStaysSecured(owner *controller, depot *ownedDepot, c *capacity, report *wire.Enforcement) {
+	switch {
+	case report.Secured:
+		c.secured.confirmedAt = max(c.secured.confirmedAt, depot.confirmedAt)
+	case report.Scheduled && o.mayWithdrawUntil < c.secured.confirmedAt && !o.mayRestOnOutdatedReading(c):
+		o.reportViolation(PropertyStatus, "%v reports %s as not secured, although it was secured: {%v}", owner, c.name, report)
+	}
+}
+
+// mayRestOnOutdatedReading reports whether a cap starts so soon that limits on a reading
+// can last until then, and its owner cannot be certain that these fit it.
+func (o *oracle) mayRestOnOutdatedReading(c *capacity) bool {
+	window, oldest := c.secured, o.now-maxReadingAge-maxStoreDelay
+	if !o.HasMeters || window.startsAt-o.now >= maxReadingAge+pollPeriod {
+		return false
+	}
+	// After a higher reading, the cap holds only if the cuts arrive. The other two cases are in docs/known-faults.md.
+	hasReadingRisen := o.readingRisenAt[c.getDepotIndex()] >= window.confirmedAt
+	wasJustSecuredByShares := window.firstConfirmedAt > oldest && window.startsAt-window.firstConfirmedAt > maxReadingAge
+	mayHaveOutdatedCeilings := slices.ContainsFunc(o.listAllDevices(), func(d *device) bool {
+		return d.slot.placement.depotIndex == c.getDepotIndex() && !d.observation.hadOneServingOwner(oldest)
+	})
+	return hasReadingRisen || wasJustSecuredByShares || mayHaveOutdatedCeilings
+}
+
 // maxStoreDelay is the time in which an owner must store the ceilings that show a cut.
 const maxStoreDelay = 1500 * time.Millisecond
 
 // mayLackEvidence reports whether a takeover came too soon for the store to show that an enforced cap holds.
 // The successor then knows that only from the chargers, and must not claim it before.
 func (o *oracle) mayLackEvidence(c *capacity) bool {
-	depotIndex := c.depotIndex
-	if c.slot != nil {
-		depotIndex = c.slot.placement.depotIndex
-	}
+	depotIndex := c.getDepotIndex()
 	var takeovers []time.Duration
 	for _, d := range o.devices {
 		if d.slot.placement.depotIndex == depotIndex {

@@ -40,6 +40,7 @@ type store struct {
 	clockError     time.Duration
 	hasClockJumped bool
 	clockJumps     []clockJump
+	clockErrors    timeline[time.Duration]
 	// confirmedRevisions has the revisions that the present leader has confirmed.
 	confirmedRevisions timeline[uint64]
 }
@@ -287,7 +288,7 @@ func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
 // restoreBackup loses every entry after the backup.
 func (s *store) restoreBackup(backup *wire.Snapshot) {
 	s.loadSnapshot(backup)
-	s.clockError = 0 // A restore takes its revision from the clock, and the admin checks that first.
+	s.recordClockError(0) // A restore takes its revision from the clock, and the admin checks that first.
 	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readWallClock()), true
 	checkError(s.state.StartGeneration(s.readWallClock(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
 	s.publishState()

@@ -44,7 +44,8 @@ type deviceState struct {
 	epoch                                 uint64
 	isActive, isDraining, isReachable     bool
 	// isUnreported is set while an OCPP charger's report of its vehicle waits behind its other calls.
-	isUnreported bool
+	isUnreported   bool
+	isOwnerServing bool
 }
 
 // recordState runs after every event, once the device's exposure is known.
@@ -58,6 +59,7 @@ func (o *oracle) recordState(d *device, limitAmps, fallbackAmps int32, acceptsGr
 	if c := d.connection; c != nil && c.ocpp != nil {
 		state.isUnreported = c.ocpp.station.charger.HasUnreportedVehicle(0)
 	}
+	state.isOwnerServing = d.slot.owner != nil && d.slot.owner.isServing()
 	state.grantedFallbackAmps = d.observation.latestGrant.GetFallbackAmps()
 	if state.grantedAmps = d.observation.latestGrant.GetLimitAmps(); o.now-d.observation.latestGrantAt > o.getLongestHold(d) {
 		state.grantedAmps = state.grantedFallbackAmps
@@ -149,6 +151,11 @@ func (d *device) findOldestInput(at time.Duration) time.Duration {
 		}
 	}
 	return oldest
+}
+
+// hadOneServingOwner reports whether the device's depot has had the same owner, and that owner a working store, from start on.
+func (o *observation) hadOneServingOwner(start time.Duration) bool {
+	return !o.hadState(start, func(s *deviceState) bool { return !s.isOwnerServing || s.epoch != o.getState().epoch })
 }
 
 // listTakeovers returns the times since start at which the device's depot got another epoch.

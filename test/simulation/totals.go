@@ -288,9 +288,12 @@ func (w *world) findTotalMismatch() string {
 }
 
 // mayHaveOutdatedReports reports whether the store may still go by reports from before a clock jump,
-// a reading above its maximum, or a charger's loss of control.
+// a reading above its maximum, or a charger's loss of control. An owner needs no charger to renew its report.
 func (o *oracle) mayHaveOutdatedReports() bool {
-	return o.reportsOutdatedAt > 0 && slices.ContainsFunc(o.listAllDevices(), func(d *device) bool {
-		return d.isActive() && d.findOldestInput(o.now) < o.reportsOutdatedAt
-	})
+	start := o.now - o.getMaxInputAge()
+	lacksOwner := func(d *device) bool { return d.isActive() && !d.observation.hadOneServingOwner(start) }
+	if o.reportsRenewedAt < o.reportsOutdatedAt && !slices.ContainsFunc(o.listAllDevices(), lacksOwner) {
+		o.reportsRenewedAt = start
+	}
+	return o.reportsRenewedAt < o.reportsOutdatedAt
 }
