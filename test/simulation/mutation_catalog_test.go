@@ -151,7 +151,7 @@ var mutations = []mutation{
 		{generationFile, "depot.areSumCeilingsOutdated = true", ""},
 	}},
 	{"S7 sum ceiling outlasts a rewiring", []edit{
-		{sumCeilingsFile, "if records[index].record.isDrained() ||", "if true ||"},
+		{sumCeilingsFile, "if r.isDrained() ||", "if true ||"},
 	}},
 	{"S7 sum ceiling falls to a pending cap", []edit{
 		{writerFile, "max(a.ledger.GetBound(counter), a.policy.Caps[counter])", "a.policy.Caps[counter]"},
