@@ -74,6 +74,7 @@ func (c *Connection) Deliver(frame *chargerpb.Downlink) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.closeReason = frame.Close.Reason
+		c.session.HandleFrame(time.Now(), frame)
 	} else if toCharger, toUpstream := c.step(func(now time.Time) { c.session.HandleFrame(now, frame) }); toCharger != nil || toUpstream != nil {
 		go flushBoth(toCharger, toUpstream)
 	}

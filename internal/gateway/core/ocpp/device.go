@@ -60,6 +60,7 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	switch {
 	case now.Sub(latest.sentAt) > crashTimeout:
 		history.readingCrashCount = 0
+	case s.isClosedByRouter:
 	case latest.kind == readingCall && !s.clock.hasReadingReply:
 		history.readingCrashCount++
 	case slices.Contains(s.calls.unanswered, latest.overtaken):

@@ -407,6 +407,19 @@ func TestChargerThatDisconnectsAtEachReadingGetsALimit(t *testing.T) {
 	require.Zero(t, h.countSent("GetCompositeSchedule"))
 }
 
+func TestGatewaysOwnCloseIsNotBlamedOnAReading(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.isStalled = true
+	for range 2 {
+		h.connect()
+		h.session.HandleFrame(h.now, &chargerpb.Downlink{Close: &chargerpb.Close{}})
+		h.config.History = h.session.GetDeviceHistory(h.now)
+	}
+	h.isStalled = false
+	h.connect()
+	require.False(t, h.status.Ocpp.LacksClock)
+}
+
 func TestNonstandardStatusKeepsTheDemandOfAPausedVehicle(t *testing.T) {
 	h := newHarness(t, ocpp.Version16)
 	h.plug()

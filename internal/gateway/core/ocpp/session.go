@@ -78,8 +78,10 @@ type Session struct {
 	malformedWarning string
 	// closeWarning is that of the DeviceHistory.
 	closeWarning string
-	isStatusDue  bool
-	statusClock  int64
+	// isClosedByRouter is set for a close that the charger has not caused, as in a drain.
+	isClosedByRouter bool
+	isStatusDue      bool
+	statusClock      int64
 	// receivedAt is the time of the charger's latest message, or of the connection.
 	receivedAt time.Time
 	// aliveAt is the latest time at which the charger had certainly not given up the connection.
@@ -122,11 +124,13 @@ func (s *Session) HandleMessage(now time.Time, message []byte) {
 	}
 }
 
-// HandleFrame processes a frame from the depot's owner, and retains it.
+// HandleFrame processes a frame from the depot's owner or the router, and retains it.
 func (s *Session) HandleFrame(now time.Time, frame *chargerpb.Downlink) {
 	switch {
 	case frame.Grant != nil:
 		s.HandleGrant(now, frame.Grant)
+	case frame.Close != nil:
+		s.isClosedByRouter = true
 	case frame.OcppBootAcceptance != nil && frame.OcppBootAcceptance.FirmwareVersion == s.boot.firmwareVersion:
 		s.boot.awaitsOwner = false
 	}
