@@ -312,7 +312,7 @@ func (p *Progress) awaitSequence(sequence unit.Sequence) {
 // at imminent is not 0 A. A higher grant then only waits for a write, an acknowledgement or headroom (P8).
 func (p *Progress) wouldStopNeedlessly(limitAmps unit.Amps, terms *ledger.Profile, imminent ledger.Breakpoint) bool {
 	a := p.Authority
-	if terms.LimitAmps > 0 || a.RoundToMinimum(min(p.GrantedAmps, a.GetAccount().GetStandingLimit())) == 0 || a.ExceedsSafetyCap() {
+	if terms.LimitAmps > 0 || p.GrantedAmps == 0 || a.RoundToMinimum(a.GetAccount().GetStandingLimit()) == 0 || a.ExceedsSafetyCap() {
 		return false
 	}
 	// If 0 A is the only limit allowed, it is needed to get a silent charger's answer, or to make
