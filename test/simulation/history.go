@@ -119,8 +119,8 @@ func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 		for _, entry := range d.observation.states.listSince(oldest) {
 			if state := &entry.value; entry.since <= end {
 				highestAmps = max(highestAmps, state.exposureAmps, state.fallbackCeilingAmps)
-				// An edit cannot lower what such a charger counts for, and a restore ends the trust in an OCPP charger.
-				if state.uncontrolledAmps > 0 || d.slot.hasOverdrawn || d.logic == nil && len(o.restoreTimes) > 0 {
+				// An edit cannot lower what such a charger counts for.
+				if state.uncontrolledAmps > 0 || d.slot.hasOverdrawn {
 					highestAmps = max(highestAmps, d.getHardwareMaxAmps())
 				}
 				if !isRestored || state.limitCeilingAmps < d.slot.maxAmps || entry.since < o.restoreTimes[0] {
