@@ -25,8 +25,9 @@ func (s *store) hasUniqueDates(start, end time.Duration) bool {
 			return false
 		}
 		// A clock that is set back repeats earlier dates. After a small step, the state machine's clock stands still instead.
+		// And a backup from before the step has a future date, so no restore can know that it loses the time until then.
 		isRepeated := jump.value < previous.value && overlaps(jump.since+jump.value, jump.since+previous.value)
-		if isRepeated && (start < jump.since || previous.value-jump.value <= state.MaxClockHold) {
+		if isRepeated && (start < jump.since || previous.value-jump.value <= state.MaxClockHold || len(s.oracle.restoreTimes) > 0) {
 			return false
 		}
 		previous = jump

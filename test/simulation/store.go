@@ -288,7 +288,10 @@ func (s *store) loadSnapshot(snapshot *wire.Snapshot) {
 // restoreBackup loses every entry after the backup.
 func (s *store) restoreBackup(backup *wire.Snapshot) {
 	s.loadSnapshot(backup)
-	s.recordClockError(0) // A restore takes its revision from the clock, and the admin checks that first.
+	if s.clockError != 0 { // A restore takes its revision from the clock, and the admin checks that first.
+		s.recordClockError(0)
+		s.oracle.observeClockJump()
+	}
 	s.tokenID, s.isUnconfirmed = fmt.Sprintf("recovery-%d", s.readWallClock()), true
 	checkError(s.state.StartGeneration(s.readWallClock(), &wire.Token{Id: s.tokenID, Role: token.RoleAdmin}))
 	s.publishState()
