@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -36,11 +37,21 @@ type profileIDHistory struct {
 	// acceptedID is that of the latest accepted grant, or 0.
 	acceptedID     int
 	hasReplacedOne bool
+	// refusalCount counts the refused grants since then.
+	refusalCount int
 }
 
 func (h *profileIDHistory) recordAcceptance(id int) {
 	h.hasReplacedOne = h.hasReplacedOne || id == h.acceptedID
-	h.acceptedID = id
+	h.acceptedID, h.refusalCount = id, 0
+}
+
+// getWarning returns "" until the second refusal in a row, because one may be a failed write.
+func (h *profileIDHistory) getWarning() string {
+	if h.acceptedID == 0 || h.hasReplacedOne || h.refusalCount < 2 {
+		return ""
+	}
+	return fmt.Sprintf("has accepted profile id %d only once, so it may be unable to replace a profile", h.acceptedID)
 }
 
 // GetDeviceHistory returns Config.History for the next connection. This one has ended at now.

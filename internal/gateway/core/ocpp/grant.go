@@ -224,21 +224,13 @@ func (s *Session) recordRefusal(now time.Time, grant *chargerpb.Grant, reply Fra
 		s.grants.mayBePaused = false // The charger may never have held a profile.
 	}
 	s.isStatusDue = true
+	s.grants.profileIDs.refusalCount++
 	s.grants.refusal = &chargerpb.OcppRefusal{
 		Epoch:         grant.Epoch,
 		Sequence:      grant.Sequence,
 		IsUnsupported: isUnsupported(reply),
-		Description:   s.grants.describeRefusal(reply),
+		Description:   fmt.Sprintf("%s: %s", setProfileAction, reply.GetStatus()),
 	}
-}
-
-// describeRefusal suspects the profile's id only from the second refusal in a row, because one may be a failed write.
-func (g *grantState) describeRefusal(reply Frame) string {
-	description := fmt.Sprintf("%s: %s", setProfileAction, reply.GetStatus())
-	if ids := g.profileIDs; g.refusal != nil && ids.acceptedID != 0 && !ids.hasReplacedOne {
-		description += fmt.Sprintf("; it accepted profile id %d only once, so it may be unable to replace a profile", ids.acceptedID)
-	}
-	return description
 }
 
 func isUnsupported(reply Frame) bool {

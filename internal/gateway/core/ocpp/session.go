@@ -244,7 +244,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
 			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.outage.getFault(), s.station.findResumeFault()}, isEmpty),
-			Warnings:             slices.DeleteFunc([]string{s.outage.getWarning(), s.clock.getWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning}, isEmpty),
+			Warnings:             s.listWarnings(),
 		},
 	}
 	if s.boot.firmwareVersion == "" {
@@ -253,6 +253,13 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 	s.fillDemand(status)
 	s.fillMeasurement(now, status.Ocpp)
 	return status
+}
+
+func (s *Session) listWarnings() []string {
+	return slices.DeleteFunc([]string{
+		s.outage.getWarning(), s.clock.getWarning(), s.grants.profileIDs.getWarning(),
+		s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning,
+	}, isEmpty)
 }
 
 func isEmpty(value string) bool {
