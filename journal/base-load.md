@@ -89,7 +89,7 @@ The next runs of two million schedules had these:
 
 | Cause | Fix |
 |---|---|
-| After a restore with a dead meter, each charger kept its inherited grant until it had shown its share. Where that was 0 A, it showed it by stopping. | A charger without a fallback that must be cut anyway takes what the others' limits leave. One with a fallback still waits: it cannot stop, and an early cut could not be undone until the restore is confirmed. |
+| After a restore with a dead meter, each charger kept its inherited grant until it had shown its share. Where that was 0 A, it showed it by stopping. | A charger without a fallback takes what the others' limits leave. My first fix covered only one that had to be cut anyway. One with a fallback still waits: it cannot stop, and an early cut could not be undone until the restore is confirmed. |
 | A takeover lost the grant that gave firmware without steps its share, and the successor had under a second left. | That grant leaves 4 s before the reading ends, instead of 2 s. |
 | A safety cut was timed from a Status that was 14 s old, so its step to 0 A was due at once. | It waits for one confirmation if any step would be due within 2 s. That had applied only to a reading's step. |
 | Under a total, a starting cap stopped the wrong one of two vehicles. The test of whether a budget causes a stop left out the vehicle that depended on a reading, and so found room for the other. | That vehicle is left out after the allocation, and not before. |

@@ -21,7 +21,7 @@ const (
 	// truncationLead is the same for a charger without steps. Its lease ends at the
 	// step, so the lower limit must arrive before that.
 	truncationLead = 2 * time.Second
-	// takeoverMargin lets a successor repeat the grant of a worst-case share that a takeover has lost.
+	// takeoverMargin is the time for a successor to fence the reachable chargers and repeat a grant that the takeover has lost.
 	takeoverMargin = 2 * time.Second
 	// meteredRenewalLead is the time before its reading ends from which a grant moves to a later
 	// reading. It outlasts a takeover, and costs a grant every 4 to 5 s and not one for each reading.
@@ -284,14 +284,15 @@ func (n *native) keepsInheritedGrant(now unit.Instant, limitAmps unit.Amps) bool
 	}
 	a := n.Authority
 	heldAmps := min(n.Reported.LimitAmps, a.GetAccount().GetStandingLimit())
-	switch {
-	case a.GetWorstCaseShare() >= min(limitAmps, heldAmps):
+	if a.GetWorstCaseShare() >= min(limitAmps, heldAmps) {
 		return false
-	case limitAmps >= heldAmps:
-		return true
 	}
-	// Without a fallback, a share that a restore has lost may be 0 A. If the charger must be
-	// cut anyway, it takes what the others' limits leave, so that its vehicle does not stop.
-	mayStop := a.RoundToMinimum(n.Reported.FallbackAmps) == 0
-	return a.AwaitsShare() && (!mayStop || n.getUsableShare() == 0)
+	isCut := limitAmps < heldAmps
+	if !a.AwaitsShare() {
+		return !isCut
+	}
+	// Without a fallback, a share that a restore has lost may be 0 A. Such a charger takes what the
+	// others' limits leave, at once if it must be cut anyway, and otherwise when they have had time to answer.
+	avoidsStop := a.RoundToMinimum(n.Reported.FallbackAmps) == 0 && n.getUsableShare() > 0
+	return !avoidsStop || !isCut && now.Sub(n.fenceAnchor.receivedAt) < takeoverMargin
 }
