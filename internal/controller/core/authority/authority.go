@@ -40,6 +40,8 @@ type Authority struct {
 	isUnconfirmed bool
 	// isFromBackup is set if no owner had written to the depot between a restore and this authority.
 	isFromBackup bool
+	// horizonJumpSum is the clock's sum of jumps at the latest followJumps.
+	horizonJumpSum time.Duration
 
 	layout   *layout.Layout
 	policy   *policy.Policy
@@ -132,5 +134,6 @@ func (a *Authority) Advance(now unit.Instant) (lowered []int, expiryCount int) {
 	lowered, expiryCount = a.ledger.Advance(now)
 	a.caps.advancedAt = a.clock.GetConfirmedAt()
 	a.updatePendingCaps(now)
+	a.followJumps()
 	return lowered, expiryCount
 }

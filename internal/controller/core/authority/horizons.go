@@ -58,18 +58,34 @@ func (a *Authority) SetHorizons(horizons []*Horizon) {
 // getCeilingAmps returns an account's part of the sums. A step that a jump of the store's clock has
 // made late frees no current, because a silent charger still takes it at its original time.
 func (h *horizon) getCeilingAmps(account *ledger.Account) unit.Amps {
-	ceiling, at := account.GetCeiling(), h.at
-	at.Nominal = max(at.Nominal.Add(-account.GetStepDelay()), 0)
-	amps := ceiling.GetAmpsAt(at, unit.DistantPast)
-	if h.From == ledger.ReadingsEnd { // The shares protect the ratings, which must also survive a jump that nobody detects.
-		amps = max(amps, account.GetExposureAt(h.From))
+	ceiling, at, delay := account.GetCeiling(), h.at, account.GetStepDelay()
+	switch {
+	case h.From == ledger.ReadingsEnd: // The shares protect the ratings, which must also survive a jump that nobody detects.
+		at.Nominal = max(at.Nominal.Add(-delay), 0)
+		return max(ceiling.GetAmpsAt(at, unit.DistantPast), account.GetExposureAt(h.From))
+	case delay > 0:
+		return max(ceiling.GetAmpsAt(at, unit.DistantPast), account.GetDelayedExposureAt(at))
 	}
-	return amps
+	return ceiling.GetAmpsAt(at, unit.DistantPast)
+}
+
+// followJumps updates the horizons' sums if a jump of the store's clock has made steps later.
+func (a *Authority) followJumps() {
+	if jumpSum := a.clock.GetJumpSum(); jumpSum != a.horizonJumpSum && len(a.horizons) > 0 {
+		a.horizonJumpSum = jumpSum
+		for index := range a.chargers {
+			a.chargers[index].updateHorizonSums()
+		}
+	}
 }
 
 func (c *Charger) setHighestCeiling(now unit.Instant, ceiling ledger.Profile) {
+	c.authority.ledger.SetCeiling(now, c.index, ceiling, c.share == shareStored)
+	c.updateHorizonSums()
+}
+
+func (c *Charger) updateHorizonSums() {
 	a := c.authority
-	a.ledger.SetCeiling(now, c.index, ceiling, c.share == shareStored)
 	for index := range a.horizons {
 		h := &a.horizons[index]
 		addedAmps := h.getCeilingAmps(c.account) - h.sums[a.layout.GetChargerCounter(c.index)]

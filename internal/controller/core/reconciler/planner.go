@@ -92,6 +92,14 @@ func (p *planner) allocate(limits *policy.Limits, loads []load) *policy.Limits {
 	return limits
 }
 
+// stopsFurtherVehicle reports whether lowered stops a running vehicle that limits keep. It overwrites the targets.
+func (p *planner) stopsFurtherVehicle(limits, lowered *policy.Limits, loads []load) bool {
+	p.allocate(limits, loads)
+	kept := slices.Clone(p.targets)
+	p.allocate(lowered, loads)
+	return containsIndex(len(loads), func(index int) bool { return loads[index].isRunning && kept[index] > 0 && p.targets[index] == 0 })
+}
+
 // allocateBesideSilent takes what silent chargers may draw as a fixed load. The target of
 // such a charger is what it would get if all answered, but at most its exposure.
 func (p *planner) allocateBesideSilent(limits *policy.Limits, loads []load, targets []unit.Amps, getFixed func(*load) unit.Amps) {

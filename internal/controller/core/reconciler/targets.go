@@ -44,7 +44,7 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 		return
 	}
 	r.loads = r.appendLoads(r.loads[:0])
-	grantable, frozen := r.findGrantableLimits(allowed)
+	grantable, frozen := r.findGrantableLimits(p, allowed)
 	limits := p.allocate(grantable, r.loads)
 	if frozen != nil {
 		// Beside current that is reserved but not drawn, all keep what they have. They
@@ -88,10 +88,10 @@ func (r *Reconciler) keepSilentVehicles(p *planner, limits *policy.Limits) {
 // findGrantableLimits returns the limits within which the authority grants every increase once the
 // cuts are in force. frozen is nil unless it grants none on some circuit whose cap holds. It then has
 // no cap for those circuits, and the present limits as the caps of their chargers.
-func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, frozen *policy.Limits) {
+func (r *Reconciler) findGrantableLimits(p *planner, allowed *policy.Limits) (grantable, frozen *policy.Limits) {
 	a := r.authority
 	grantable = allowed
-	var frozenCounters []int32
+	var frozenCounters, loweredCounters []int32
 	// After a restore, an allocation without the chargers that have yet to answer may pause a vehicle that the full one keeps.
 	awaitsAnswers := a.IsUnconfirmed() && containsIndex(len(r.loads), func(index int) bool {
 		return r.loads[index].condition != silent && !a.GetCharger(index).IsFenced()
@@ -111,11 +111,16 @@ func (r *Reconciler) findGrantableLimits(allowed *policy.Limits) (grantable, fro
 			}
 			if unreleasedAmps > 0 {
 				grantable.Caps[counter] -= unreleasedAmps
+				loweredCounters = append(loweredCounters, counter)
 			}
 			if r.ledger.GetReserved(counter) > allowed.Caps[counter] {
 				frozenCounters = append(frozenCounters, counter)
 			}
 		}
+	}
+	// Current that is reserved but no longer drawn must not let a floor or an arrival displace a running vehicle.
+	if len(loweredCounters) > 0 && p.stopsFurtherVehicle(allowed, grantable, r.loads) {
+		frozenCounters = append(frozenCounters, loweredCounters...)
 	}
 	if len(frozenCounters) == 0 && !a.IsUnconfirmed() {
 		return grantable, nil
