@@ -83,7 +83,7 @@ one fault, a budget of 11 s that was too tight. That guess was wrong: in each, t
 | A grant of 0 A was held back for 20 s, for a vehicle whose minimum was above its limit. | Only a running vehicle is protected. |
 | A slow charger with a dead downlink stayed late for 30 s, because its periodic `Status` passed for an answer. An arriving vehicle waited meanwhile. | A periodic `Status` answers no repetition that is over 2 s old. In the scenario the vehicle starts after 11 s. |
 | After a stall of 4 s, the owner timed a step from a `Status` from before the stall, and so 4 s early. | After a jump of over 500 ms it probes first. A cut does not wait for that, and nor does a late charger. |
-| Slow firmware without steps could not answer a fence and a grant before its shortened lease ended. | If its fence was slow, its first grant has the steps of the next 15 s as its limit, unless they stop the vehicle. |
+| Slow firmware without steps could not answer a fence and a grant before its shortened lease ended. | If it has no fallback, its first grant has the steps of the next 15 s as its limit, unless they stop the vehicle. Doing so only after a slow fence missed a charger with no grant pending. |
 | A successor saw a slow charger pass through the predecessor's stop, and began a minimum pause. | Only a fenced charger's report ends a run. |
 | The stored targets of silent chargers were a second old and added up to more than a rating. The targets for a start then stopped a vehicle. | A cap that is known to hold is left out of those targets, as it was of the present ones. |
 

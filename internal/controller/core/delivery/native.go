@@ -24,8 +24,7 @@ type native struct {
 	anchors   anchors
 	lease     lease
 	// fenceAnchor is that of the answer to the fence.
-	fenceAnchor  anchor
-	wasFenceSlow bool
+	fenceAnchor anchor
 
 	// heardJumpSum is the clock's sum of jumps at the arrival of the newest Status.
 	heardJumpSum time.Duration
@@ -113,7 +112,6 @@ func (n *native) acceptFence(now unit.Instant) {
 	// The cut before a shortened lease's end is timed by grants' answers only. That to a fence
 	// would make it too late for slow firmware, and too early after an outage.
 	if n.recordAnswer(now); n.LacksSteps {
-		n.wasFenceSlow = n.IsSlow()
 		n.answerTime, n.usualAnswerTime = 0, 0
 	}
 	n.adoptReport(n.Authority.AcceptFence(now, n.Reported))

@@ -57,10 +57,11 @@ func (n *native) getImminentTime(now unit.Instant) ledger.Breakpoint {
 	lead := stepLead
 	if n.LacksSteps {
 		lead = truncationLead + n.usualAnswerTime
-		// A charger that was slow to answer its fence has no time left to answer one grant and apply
-		// another before its shortened lease ends. It gets the lower limit at once, unless that is a stop.
-		if earliest := n.getBreakpointAfter(now, maxAnswerTime); n.wasFenceSlow && n.usualAnswerTime == 0 && n.Authority.GetTargetAt(earliest) > 0 {
-			return earliest
+		// Until it has answered a grant, the charger may be too slow to apply a second one before its shortened
+		// lease ends. If that end would stop the vehicle and the lower limit does not, the first grant has that limit.
+		mayBeTooSlow := n.usualAnswerTime == 0 && n.Authority.RoundToMinimum(n.Reported.FallbackAmps) == 0
+		if latest := n.getBreakpointAfter(now, maxAnswerTime); mayBeTooSlow && n.Authority.GetTargetAt(latest) > 0 {
+			return latest
 		}
 	} else if !n.isAnswerTimeUncertain { // After an outage of 15 s, the vehicle would step down that much early.
 		lead += n.usualAnswerTime
