@@ -48,6 +48,8 @@ type Claim struct {
 	PreviousAmps int32
 	// CannotRise is set while no limit may rise, because a restore is not confirmed (S15).
 	CannotRise bool
+	// IsFromBackup is set until the depot has reported after that restore, which may have lost the readings that StageAmps rests on.
+	IsFromBackup bool
 
 	// UnconfirmedAmps is the part of StageFixed that the depot's first report may remove.
 	UnconfirmedAmps int32
@@ -75,10 +77,10 @@ func (c *Claim) FitsMinimums() bool {
 // Moving that current could pause a vehicle, and would start none in another depot.
 func (c *Claim) getKeptAmps(stage int) int32 {
 	switch {
+	case stage == StageWorstCaseMinimum && c.CannotRise, stage == StageMinimum && c.IsFromBackup:
+		return c.PreviousAmps
 	case stage == StageWorstCaseMinimum, stage == StageMinimum && c.CannotRise:
 		return min(c.StageAmps[stage], c.PreviousAmps)
-	case stage == StageVehicles && c.CannotRise:
-		return c.PreviousAmps
 	}
 	return 0
 }

@@ -20,6 +20,23 @@ func newClaim(fixedAmps, vanCount int32, limitIndexes ...int) *division.Claim {
 	return claim
 }
 
+func TestRestoredBudgetFallsOnlyForAReportedMinimum(t *testing.T) {
+	for name, test := range map[string]struct {
+		isFromBackup                   bool
+		otherMinimumAmps, expectedAmps int32
+	}{
+		"minimum":            {false, 6, 6},
+		"worst-case minimum": {false, 0, 12},
+		"before its report":  {true, 6, 12},
+	} {
+		restored, other := newClaim(0, 1, 0), newClaim(0, 1, 0)
+		restored.PreviousAmps, restored.CannotRise, restored.IsFromBackup = 12, true, test.isFromBackup
+		other.CannotRise, other.StageAmps[division.StageMinimum] = true, test.otherMinimumAmps
+		division.Divide(division.Free{12}, []*division.Claim{restored, other})
+		require.Equal(t, test.expectedAmps, restored.ShareAmps, name)
+	}
+}
+
 func TestDivide(t *testing.T) {
 	waiting, lowVoltage, highVoltage := newClaim(0, 1, 0), newClaim(0, 1, 0), newClaim(0, 1, 0)
 	waiting.Rank, lowVoltage.Weights[0].UnitsPerAmp, highVoltage.Weights[0].UnitsPerAmp = -1, 360, 690

@@ -69,6 +69,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 			}
 			if len(claim.Weights) == 0 {
 				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.recovery != nil
+				claim.IsFromBackup = claim.CannotRise && budget.ReportedVersion == 0
 			}
 			weights := depot.listWeights(total.rule, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
