@@ -60,8 +60,11 @@ func (c *Charger) isAboveCap() bool {
 // after a takeover or at the hardware maximum, that may be current which others really have (S5, O5).
 func (c *Charger) ClampIncrease(amps, keptAmps unit.Amps) unit.Amps {
 	a, exposureAmps := c.authority, c.account.GetExposure()
-	// The caps of a draining charger are those of its new depot, which this owner does not know.
-	if amps <= keptAmps || a.isUnconfirmed || c.config.Draining {
+	// Another depot may count a draining charger only until its present lease ends, so not even that is renewed (S13).
+	if c.config.Draining {
+		return 0
+	}
+	if amps <= keptAmps || a.isUnconfirmed {
 		return min(amps, keptAmps)
 	}
 	amps = min(amps, a.policy.Chargers[c.index].CapAmps)

@@ -160,8 +160,6 @@ func (c *Charger) addStepCeilings(now unit.Instant, ceiling *ledger.Profile) {
 		// written step for that would withdraw the later caps that it secures.
 		amps, h := c.account.GetExposureUnder(written, step.From), c.findHorizon(step.From)
 		switch {
-		// A charger's rules follow it to its new id or depot, while its grants still come from here. It must keep their steps.
-		case c.config.Draining && step.From.Nominal > a.clock.GetLatestStoreTime(now):
 		case h != nil && (step.From != ledger.ReadingsEnd || c.canStoreShare()):
 			allowedAmps := c.getAllowedAmps(h, step.From)
 			if amps = max(amps, min(h.Targets[c.index], allowedAmps)); allowedAmps < h.Targets[c.index] {
