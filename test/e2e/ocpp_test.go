@@ -99,6 +99,10 @@ func TestFaultsOfATrustedChargerAreReportedAndReleaseNothing(t *testing.T) {
 	depot := newDepot("north", 40, "ocpp", "native")
 	useOCPP(depot, 0, topology.OCPPModel{Trust: topology.TrustLeased, FirmwareVersion: "1.0"})
 	c := startUnverifiedCluster(t, depot)
+	// The native charger gets 32 A only once the other is trusted. That one has 32 A before its setup too.
+	c.plug("native")
+	c.waitForLimits(limits{"native": 32})
+	c.patchCharger("native", object{"demand_max_amps": 0})
 	c.plug("ocpp")
 	c.waitForLimits(limits{"ocpp": 32})
 
