@@ -92,6 +92,7 @@ The next runs of two million schedules had these:
 | After a restore with a dead meter, each charger kept its inherited grant until it had shown its share. Where that was 0 A, it showed it by stopping. | A charger without a fallback takes what the others' limits leave. My first fix covered only one that had to be cut anyway. One with a fallback still waits: it cannot stop, and an early cut could not be undone until the restore is confirmed. |
 | A takeover lost the grant that gave firmware without steps its share, and the successor had under a second left. | That grant leaves 4 s before the reading ends, instead of 2 s. |
 | A safety cut was timed from a Status that was 14 s old, so its step to 0 A was due at once. | It waits for one confirmation if any step would be due within 2 s. That had applied only to a reading's step. |
+| One of two meters failed beside a charger that had been silent since a takeover. The planner counted it at its share and the authority at its ceiling, so no grant moved to the other reading. | Prompt neighbours are lowered by what the authority counts. |
 | Under a total, a starting cap stopped the wrong one of two vehicles. The test of whether a budget causes a stop left out the vehicle that depended on a reading, and so found room for the other. | That vehicle is left out after the allocation, and not before. |
 
 One kind is open, and is the last scenario of `failed_meter.txt`. One of two meters fails just as an owner takes over that cannot date its reading. A cut

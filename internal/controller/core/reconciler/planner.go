@@ -28,6 +28,9 @@ type load struct {
 	fixedAmps unit.Amps
 	// remainingAmps is what a charger that is not prompt may draw after the stale readings have ended.
 	remainingAmps unit.Amps
+	// outlastingAmps is what must fit beside grants that run past a stale reading. It is above remainingAmps for a
+	// charger that has been silent since a takeover, because the predecessor may have sent it such a grant too.
+	outlastingAmps unit.Amps
 	// isRunning is set if the charger has a vehicle, and was last granted enough for it.
 	isRunning bool
 	// lacksHeadroom is that of delivery.Progress.
@@ -155,8 +158,8 @@ func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load, targe
 			// But a foreign one may be cut off for 15 s before it counts as silent.
 			p.fixed[index] = 0
 		default:
-			p.fixed[index] = max(l.exposureAmps, allocatedAmps)
-			hasExcess = hasExcess || l.exposureAmps > allocatedAmps
+			p.fixed[index] = max(l.exposureAmps, l.outlastingAmps, allocatedAmps)
+			hasExcess = hasExcess || p.fixed[index] > allocatedAmps
 		}
 	}
 	if !hasExcess || !hasCandidate {
@@ -218,7 +221,7 @@ func (p *planner) allocateUnderSafetyCaps(limits *policy.Limits, loads []load) [
 	for index, l := range loads {
 		if fixed[index] == allocator.NotFixed && !l.isRunning {
 			fixed[index] = 0
-		} else if l.condition == lagging {
+		} else if l.condition != prompt {
 			fixed[index] = min(fixed[index], l.remainingAmps) // Its increase can wait.
 		}
 	}

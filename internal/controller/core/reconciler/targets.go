@@ -173,6 +173,7 @@ func (r *Reconciler) appendLoads(loads []load) []load {
 			l.remainingAmps = account.GetExposureAfter(r.meters.staleHoldEnd)
 		}
 		if c.condition == silent {
+			l.outlastingAmps = min(l.exposureAmps, r.authority.GetStaleSum(r.layout.GetChargerCounter(index)))
 			l.exposureAmps = l.remainingAmps
 			// Current from which a vehicle is settling, or which a slightly late step will end, is certain to become free.
 			standingAmps, _ := account.GetStanding(r.meters.staleHoldEnd)
