@@ -30,6 +30,9 @@ type ocpp struct {
 	connectedAt unit.Instant
 	anchors     anchors
 	lease       ocppLease
+	// readingCount counts the readings that this owner has received.
+	readingCount        int
+	hasRequestedReading bool
 	// clockMissingAt is when the newest anchor without the charger's time arrived (O10).
 	clockMissingAt unit.Instant
 
@@ -189,6 +192,7 @@ func (o *ocpp) addAnchor(now unit.Instant) {
 	if o.status.Ocpp.LacksClock {
 		o.clockMissingAt = now
 	}
+	o.readingCount++
 	o.anchors.add(added, o.depot.Clock.GetConfirmedAt())
 }
 

@@ -70,7 +70,7 @@ func (o *ocpp) Serve(now unit.Instant, limitAmps unit.Amps) {
 		return
 	}
 	terms := o.offerTerms(now, allowedAmps, o.anchors.newest)
-	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) || o.awaitsStoreTime(now, allowedAmps, &terms) {
+	if allowedAmps > 0 && o.wouldStopNeedlessly(allowedAmps, &terms, o.getImminentTime(now)) || o.awaitsStepTiming(now, allowedAmps, &terms) {
 		return
 	}
 	lane, isDue := o.chooseLane(terms.LimitAmps, o.isNearExpiry(now)), o.isGrantDue(now, &terms)
@@ -101,21 +101,24 @@ func (o *ocpp) isGrantDue(now unit.Instant, offered *ledger.Profile) bool {
 }
 
 // holdsBackStop reports whether a running vehicle keeps its profile although only 0 A may be granted now.
-// Its target then waits for headroom or a write (P8). The wait ends after one lease, because two chargers may
-// each wait for the current that only the other's accepted grant frees.
+// Its target then waits for headroom or a write (P8).
 func (o *ocpp) holdsBackStop(now unit.Instant, allowedAmps unit.Amps) bool {
 	a, targetAmps := o.Authority, o.Authority.GetGoal().TargetAmps
-	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 || a.ExceedsSafetyCap() {
+	if allowedAmps > 0 || min(o.GrantedAmps, targetAmps) == 0 {
 		o.stopHeldSince = unit.DistantFuture
 		return false
 	}
-	// A pending cap needs the cut, and a charger without a setup counts at its maximum until it accepts a grant.
-	if targetAmps < a.GetAccount().GetExposure() && (a.IsUnderPendingCap() || !a.IsConfigured() && !a.IsUnconfirmed()) {
-		return false
-	}
 	o.needsGrant, o.stopHeldSince = true, min(o.stopHeldSince, now)
-	// Until a restore is confirmed, a limit that the charger is not known to have cannot be renewed (S15).
-	return now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig()) || a.IsUnconfirmed()
+	// A charger without a setup counts at its maximum until it accepts a grant.
+	isCutAwaited := targetAmps < a.GetAccount().GetExposure() && (a.IsUnderPendingCap() || !a.IsConfigured() && !a.IsUnconfirmed())
+	switch {
+	case isCutAwaited || a.ExceedsSafetyCap():
+		return now.Sub(o.stopHeldSince) < maxCeilingDelay
+	case a.IsUnconfirmed(): // A limit that the charger is not known to have cannot be renewed (S15).
+		return true
+	}
+	// Two chargers may each wait for the current that only the other's accepted grant frees.
+	return now.Sub(o.stopHeldSince) < getLeaseDuration(o.getConfig())
 }
 
 // awaitsHeadroom holds back the first grant after a takeover, which would be a needless cut

@@ -45,7 +45,8 @@ func mergeSteps(steps []ledger.Step, readingPeriod time.Duration) []ledger.Step 
 // getImminentTime returns the store time up to which steps count as taken. A step is
 // early by its hold, and by the margin for drift since the renewal before.
 func (o *ocpp) getImminentTime(now unit.Instant) ledger.Breakpoint {
-	return ledger.Breakpoint{Nominal: o.depot.Clock.GetStoreTime(now.Add(getStepLead(o.getConfig()) + o.answerTime))}
+	lead := getStepLead(o.getConfig()) + min(o.usualAnswerTime, maxStepError) // A longer answer time may include an outage.
+	return ledger.Breakpoint{Nominal: o.depot.Clock.GetStoreTime(now.Add(lead))}
 }
 
 func getStepLead(config *layout.Charger) time.Duration {
@@ -74,8 +75,6 @@ func (o *ocpp) timeSteps(grant *chargerpb.Grant, steps []ledger.Step, from ancho
 		timed = append(timed, step)
 		grant.Steps = append(grant.Steps, &chargerpb.Step{Clock: from.clock + delay.Microseconds(), MaxAmps: int32(step.Amps)})
 	}
-	// A gateway hands a new owner its last reading, whose age makes the step that much early. Only the next reading shows it.
-	grant.Ocpp.NeedsReading = grant.Ocpp.NeedsReading || o.lease.sequence == 0 && findStepWithinLease(grant) != nil
 	return timed
 }
 
@@ -97,19 +96,46 @@ func (o *ocpp) hasEarlyStep() bool {
 	return granted != nil && newest.clock+(o.getStepDelay(o.lease.terms.Steps[0], newest)-maxStepError).Microseconds() > granted.Clock
 }
 
-// awaitsStoreTime holds back a grant in which a step has lowered limitAmps, unless that step is certainly imminent.
-// After a confirmation that took 6 s, the owner's estimate of the store's clock may be 6 s ahead.
-func (o *ocpp) awaitsStoreTime(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile) bool {
-	excess := o.depot.Clock.GetUncertainty() - maxStepError
-	if excess <= 0 || terms.LimitAmps >= o.GrantedAmps || o.Authority.ExceedsSafetyCap() {
-		return false
+// awaitsStepTiming holds back a grant of terms for limitAmps whose steps would be seconds early,
+// until the next reading or confirmation. No cut waits for that.
+func (o *ocpp) awaitsStepTiming(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile) bool {
+	confirmed, newest := o.anchors.confirmed, o.anchors.newest
+	var needsConfirmation bool
+	switch {
+	case len(terms.Steps) == 0 && terms.LimitAmps == limitAmps:
+	case limitAmps < o.GrantedAmps || o.Authority.IsUnderPendingCap() || o.Authority.ExceedsSafetyCap():
+	case terms.LimitAmps < o.GrantedAmps:
+		needsConfirmation = !o.isCutCertain(now, limitAmps, terms)
+	case len(terms.Steps) > 0 && o.getStepDelay(terms.Steps[0], newest) < getLeaseDuration(o.getConfig()):
+		if o.awaitsNewReading(now) {
+			return true
+		}
+		needsConfirmation = confirmed.bootID == newest.bootID && confirmed.getDelayOver(newest) > maxStepError
 	}
+	if needsConfirmation {
+		o.depot.Unanchored.Add(o.Index)
+		o.depot.NeedsConfirmation = true
+	}
+	return needsConfirmation
+}
+
+// isCutCertain reports whether a step lowers the charger even by the earliest time that the store's clock
+// may show. After a confirmation that took 6 s, the owner's estimate of that clock may be 6 s ahead.
+func (o *ocpp) isCutCertain(now unit.Instant, limitAmps unit.Amps, terms *ledger.Profile) bool {
 	certain := o.Authority.Offer(limitAmps, terms.HeldUntil, false)
-	certain.TakeSteps(o.getImminentTime(now.Add(-excess)), unit.DistantPast)
-	if certain.LimitAmps < o.GrantedAmps {
+	certain.TakeSteps(o.getImminentTime(now.Add(maxStepError-o.depot.Clock.GetUncertainty())), unit.DistantPast)
+	return certain.LimitAmps < o.GrantedAmps
+}
+
+// awaitsNewReading asks for a reading before this owner's first grant.
+// The gateway hands a new owner the last one, whose unknown age would make the steps that much early.
+func (o *ocpp) awaitsNewReading(now unit.Instant) bool {
+	if o.readingCount > 1 || o.frame != nil || now.Sub(o.connectedAt) >= maxStepError {
 		return false
 	}
-	o.depot.Unanchored.Add(o.Index)
-	o.depot.NeedsConfirmation = true
+	if !o.hasRequestedReading {
+		o.hasRequestedReading = true
+		o.notifyGateway(o.route, &chargerpb.Downlink{Fence: &chargerpb.Fence{Epoch: uint64(o.Authority.GetEpoch())}})
+	}
 	return true
 }

@@ -218,23 +218,32 @@ func TestEditOfTheModelKeepsEvidenceThatIsNotStoredYet(t *testing.T) {
 	require.False(t, f.getRecord(0).IsConfigured)
 }
 
-func TestStepThatWasTimedFromAnOldReadingIsPostponed(t *testing.T) {
+func TestStepIsTimedFromANewReadingAfterATakeover(t *testing.T) {
 	const readingAge = 20 * time.Second
-	f := newOCPPFixture(t, &wire.ChargerRecord{TargetAmps: 32, LimitCeilingAmps: 32, DemandMaxAmps: 32, Responsive: true}, &chargerpb.OcppStatus{})
-	f.putRule(&wire.Rule{
-		Id: "stop", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(0)),
-		StartUnixMicros: new(startTime.Add(2 * time.Minute).UnixMicro()),
-	})
-	f.run(3 * stepDuration)
-	first := f.deliveries[0].Frame.Grant
-	require.True(t, first.Ocpp.NeedsReading)
-
-	d, readAt := f.devices["a"], startTime.Add(readingAge)
-	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
-		BootId: 1, Clock: readAt.UnixMicro(), Epoch: first.Epoch, Sequence: first.Sequence, LimitAmps: first.LimitAmps,
-		Ocpp: &chargerpb.OcppStatus{ReadingCount: 2, Anchor: readAt.Unix(), ExpiresAt: first.ExpiresAt},
-	})
-	f.run(2 * time.Second)
-	second := f.deliveries[len(f.deliveries)-1].Frame.Grant
-	require.InDelta(t, readingAge.Microseconds(), second.Steps[0].Clock-first.Steps[0].Clock, 1e6)
+	// getStepClocks returns those of all grants, if the new reading arrives after delay.
+	getStepClocks := func(delay time.Duration) (clocks []int64) {
+		f := newOCPPFixture(t, &wire.ChargerRecord{TargetAmps: 32, LimitCeilingAmps: 32, DemandMaxAmps: 32, Responsive: true}, &chargerpb.OcppStatus{})
+		f.putRule(&wire.Rule{
+			Id: "stop", Tier: "utility", Scope: &wire.Scope{Charger: "a"}, MaxAmps: new(int32(0)),
+			StartUnixMicros: new(startTime.Add(2 * time.Minute).UnixMicro()),
+		})
+		f.run(delay)
+		require.NotNil(t, f.deliveries[0].Frame.Fence)
+		d, readAt := f.devices["a"], startTime.Add(readingAge+delay)
+		f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+			BootId: 1, Clock: readAt.UnixMicro(), Ocpp: &chargerpb.OcppStatus{ReadingCount: 2, Anchor: readAt.Unix()},
+		})
+		f.run(2 * time.Second)
+		for _, sent := range f.deliveries {
+			if grant := sent.Frame.Grant; grant != nil {
+				clocks = append(clocks, grant.Steps[0].Clock)
+			}
+		}
+		return slices.Compact(clocks)
+	}
+	prompt, late := getStepClocks(3*stepDuration), getStepClocks(3*time.Second)
+	require.Len(t, prompt, 1)
+	require.Len(t, late, 2)
+	require.InDelta(t, prompt[0]-readingAge.Microseconds(), late[0], 1e6)
+	require.InDelta(t, prompt[0], late[1], 1e6)
 }

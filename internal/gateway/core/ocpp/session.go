@@ -131,6 +131,8 @@ func (s *Session) HandleFrame(now time.Time, frame *chargerpb.Downlink) {
 		s.HandleGrant(now, frame.Grant)
 	case frame.Close != nil:
 		s.isClosedByRouter = true
+	case frame.Fence != nil: // A new owner needs a current anchor. Only its first grant fences the charger (O5).
+		s.clock.readingDueAt = now
 	case frame.OcppBootAcceptance != nil && frame.OcppBootAcceptance.FirmwareVersion == s.boot.firmwareVersion:
 		s.boot.awaitsOwner = false
 	}
