@@ -160,6 +160,9 @@ func (p *Progress) IsUnreachable(now unit.Instant) bool {
 		return !p.IsConnected
 	}
 	since := max(p.awaitedSince, p.repliedAt.Add(maxResendDelay))
+	if p.isProbe { // Its answer frees nothing, so a gateway may collect it with others.
+		since = since.Add(p.depot.Config.AcknowledgementTimeout)
+	}
 	return now.Sub(since) >= max(p.depot.Config.AcknowledgementTimeout, 2*p.answerTime)
 }
 
