@@ -734,9 +734,11 @@ type OcppHandover struct {
 	// The outlets whose transaction has ended and must not be resumed. Its end may still be in the charger's queue.
 	VetoedOutletIds []int32 `protobuf:"varint,10,rep,packed,name=vetoed_outlet_ids,json=vetoedOutletIds,proto3" json:"vetoed_outlet_ids,omitempty"`
 	// Why the latest write of the guard has failed, which may have deleted it, or empty.
-	GuardFailure  string `protobuf:"bytes,11,opt,name=guard_failure,json=guardFailure,proto3" json:"guard_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GuardFailure string `protobuf:"bytes,11,opt,name=guard_failure,json=guardFailure,proto3" json:"guard_failure,omitempty"`
+	// Those of vetoed_outlet_ids whose vehicle has left. The veto does not apply to the next one.
+	VacatedOutletIds []int32 `protobuf:"varint,12,rep,packed,name=vacated_outlet_ids,json=vacatedOutletIds,proto3" json:"vacated_outlet_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -844,6 +846,13 @@ func (x *OcppHandover) GetGuardFailure() string {
 		return x.GuardFailure
 	}
 	return ""
+}
+
+func (x *OcppHandover) GetVacatedOutletIds() []int32 {
+	if x != nil {
+		return x.VacatedOutletIds
+	}
+	return nil
 }
 
 type OcppTransaction struct {
@@ -1188,7 +1197,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicrosB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xf3\x03\n" +
+	"\x10_scheduled_watts\"\xa1\x04\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1203,7 +1212,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\rmay_be_paused\x18\t \x01(\bR\vmayBePaused\x12*\n" +
 	"\x11vetoed_outlet_ids\x18\n" +
 	" \x03(\x05R\x0fvetoedOutletIds\x12#\n" +
-	"\rguard_failure\x18\v \x01(\tR\fguardFailure\"\xd6\x01\n" +
+	"\rguard_failure\x18\v \x01(\tR\fguardFailure\x12,\n" +
+	"\x12vacated_outlet_ids\x18\f \x03(\x05R\x10vacatedOutletIds\"\xd6\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +

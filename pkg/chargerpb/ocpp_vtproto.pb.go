@@ -192,6 +192,11 @@ func (m *OcppHandover) CloneVT() *OcppHandover {
 		copy(tmpContainer, rhs)
 		r.VetoedOutletIds = tmpContainer
 	}
+	if rhs := m.VacatedOutletIds; rhs != nil {
+		tmpContainer := make([]int32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VacatedOutletIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -574,6 +579,15 @@ func (this *OcppHandover) EqualVT(that *OcppHandover) bool {
 	}
 	if this.GuardFailure != that.GuardFailure {
 		return false
+	}
+	if len(this.VacatedOutletIds) != len(that.VacatedOutletIds) {
+		return false
+	}
+	for i, vx := range this.VacatedOutletIds {
+		vy := that.VacatedOutletIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1240,21 +1254,14 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.GuardFailure) > 0 {
-		i -= len(m.GuardFailure)
-		copy(dAtA[i:], m.GuardFailure)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GuardFailure)))
-		i--
-		dAtA[i] = 0x5a
-	}
-	if len(m.VetoedOutletIds) > 0 {
+	if len(m.VacatedOutletIds) > 0 {
 		var pksize2 int
-		for _, num := range m.VetoedOutletIds {
+		for _, num := range m.VacatedOutletIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num1 := range m.VetoedOutletIds {
+		for _, num1 := range m.VacatedOutletIds {
 			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
@@ -1265,6 +1272,34 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x62
+	}
+	if len(m.GuardFailure) > 0 {
+		i -= len(m.GuardFailure)
+		copy(dAtA[i:], m.GuardFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GuardFailure)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.VetoedOutletIds) > 0 {
+		var pksize4 int
+		for _, num := range m.VetoedOutletIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.VetoedOutletIds {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -1289,23 +1324,23 @@ func (m *OcppHandover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if len(m.DisabledOutletIds) > 0 {
-		var pksize4 int
+		var pksize6 int
 		for _, num := range m.DisabledOutletIds {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize6
+		j5 := i
 		for _, num1 := range m.DisabledOutletIds {
 			num := uint64(num1)
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j5++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -1870,6 +1905,13 @@ func (m *OcppHandover) SizeVT() (n int) {
 	l = len(m.GuardFailure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.VacatedOutletIds) > 0 {
+		l = 0
+		for _, e := range m.VacatedOutletIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3685,6 +3727,82 @@ func (m *OcppHandover) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GuardFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType == 0 {
+				var v int32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.VacatedOutletIds = append(m.VacatedOutletIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.VacatedOutletIds) == 0 {
+					m.VacatedOutletIds = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.VacatedOutletIds = append(m.VacatedOutletIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VacatedOutletIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

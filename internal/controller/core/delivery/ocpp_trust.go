@@ -128,7 +128,6 @@ func (o *ocpp) prepareHandover(now unit.Instant) {
 	for _, transaction := range slices.Concat(handover.Running, handover.Interrupted) {
 		transaction.MayBeReplaced = transaction.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
 	}
-	handover.MayHaveStopped = handover.MayHaveStopped || o.admission.refusesTransactions
 	if o.status == nil {
 		handover.MayBePaused = min(config.FallbackAmps, o.GrantedAmps) == 0
 	} else if o.GrantedAmps == 0 && !o.hasAcceptedLatest() && o.Demand.MaxAmps > 0 && o.hasTransaction() {
@@ -157,8 +156,18 @@ func (o *ocpp) isUntrustedFirmware(version string) bool {
 
 func (o *ocpp) storeDeviceState() {
 	o.deviceState.RefusesTransactions = o.admission.refusesTransactions
+	// The gateway's report of a stop may be lost, so this must outlast the refusal.
+	if o.admission.refusesTransactions {
+		o.handover, o.deviceState.Handover = withMayHaveStopped(o.handover), withMayHaveStopped(o.deviceState.Handover)
+	}
 	encoded, _ := o.deviceState.MarshalVT() // The generated code has no failing path for this message.
 	o.Authority.SetDeviceState(encoded)
+}
+
+func withMayHaveStopped(handover *chargerpb.OcppHandover) *chargerpb.OcppHandover {
+	marked := cmp.Or(handover.CloneVT(), &chargerpb.OcppHandover{})
+	marked.MayHaveStopped = true
+	return marked
 }
 
 // handleBoot takes the Status of a charger that executes no call until its boot is accepted.

@@ -30,6 +30,9 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 			if t.isVetoed {
 				handover.VetoedOutletIds = append(handover.VetoedOutletIds, int32(id))
 			}
+			if t.isVetoed && t.hasVehicleLeft {
+				handover.VacatedOutletIds = append(handover.VacatedOutletIds, int32(id))
+			}
 			continue
 		}
 		known := &chargerpb.OcppTransaction{
@@ -66,9 +69,8 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	// A profile's limit never rises, so a reading with current rules out an earlier pause.
 	s.grants.mayBePaused = handover.GetMayBePaused() && !s.clock.schedule.allowsCurrent()
 	for _, id := range handover.GetVetoedOutletIds() {
-		// An outlet with a start or a vacancy on this connection has a later vehicle.
-		if o := s.station.getOutlet(id); o != nil && o.transaction.startedAt.IsZero() && o.vacantAt.IsZero() {
-			o.transaction.isVetoed = true
+		if o := s.station.getOutlet(id); o != nil {
+			o.inheritVeto(slices.Contains(handover.VacatedOutletIds, id))
 		}
 	}
 	for _, id := range handover.GetDisabledOutletIds() {
@@ -101,6 +103,13 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	s.judgeEndsAgain() // A transaction may have begun and ended offline at 0 A.
 	if s.config.Proxy != nil {
 		s.inheritOutage(now, handover)
+	}
+}
+
+func (o *outlet) inheritVeto(hasVehicleLeft bool) {
+	t := &o.transaction
+	if hasLaterVehicle := !t.startedAt.IsZero() || !o.vacantAt.IsZero() || hasVehicleLeft && t.isFinishing; !hasLaterVehicle {
+		t.isVetoed, t.hasVehicleLeft = true, hasVehicleLeft
 	}
 }
 

@@ -136,3 +136,19 @@ func TestVehicleChargesAgainAfterFailedWrites(t *testing.T) {
 		}
 	})
 }
+
+// The store has the handover from before the second vehicle, which a gateway has stopped since.
+func TestVetoOfADepartedVehicleDoesNotApplyToTheNext(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, withQuirks(ocppcharger.LacksTrigger))
+	h.plug()
+	h.sendGrant(20, 6)
+	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+	h.exchange()
+	h.sendGrant(0, 0)
+	require.NotEmpty(t, h.handover.VetoedOutletIds)
+	h.handover.MayHaveStopped = true
+	h.connectToNewOwner()
+	h.sendGrant(0, 0)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Finishing"}]`)
+	require.Len(t, h.handover.Interrupted, 1)
+}

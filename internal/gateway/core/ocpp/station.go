@@ -260,7 +260,7 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 	o.transaction.mayBeReplaced = true
 	o.transaction.isFinishing = false
 	if status != "Faulted" {
-		o.transaction, o.vacantAt = transaction{}, occurredAt
+		o.transaction, o.vacantAt = transaction{hasVehicleLeft: status == "Available"}, occurredAt
 	}
 }
 

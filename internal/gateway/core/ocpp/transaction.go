@@ -52,6 +52,8 @@ type transaction struct {
 	endedAt   time.Time
 	// isVetoed is set once the CSMS has refused or ended it, and if it had ended before a pause began.
 	isVetoed bool
+	// hasVehicleLeft is set from a vacancy until the next start.
+	hasVehicleLeft bool
 	// mayBeReplaced is set if the outlet has been unobserved for long enough to have another vehicle.
 	// In OCPP 1.6 that vehicle is not Finishing, unless its own transaction waits in the charger's queue.
 	mayBeReplaced, isFinishing bool
@@ -184,6 +186,9 @@ func (s *Session) observeEnd(_ time.Time, end *report) {
 func (s *Session) recordFinishing(now time.Time, o *outlet) {
 	t, end := &o.transaction, &report{Reason: "Local", occurredAt: now, isQueued: true}
 	o.isVacant, t.isFinishing = false, true
+	if t.state == transactionUnknown && t.hasVehicleLeft {
+		t.isVetoed, t.hasVehicleLeft = false, false // This vehicle has arrived unseen since.
+	}
 	if t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
 		if now.Sub(t.stopSentAt) <= maxStopDelay {
 			end.Reason = "Remote"
