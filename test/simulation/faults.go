@@ -245,7 +245,6 @@ func (w *world) deposeController(until time.Duration) {
 	c := w.drawController()
 	if w.drawBool(0.7) {
 		w.blockSide(1<<c.node|1<<(firstGatewayNode+w.random.IntN(gatewayCount)), until, true)
-		w.hasLostHandovers = true
 	}
 	if w.store.isAvailable() {
 		w.store.commitCommand(wire.ControllerCommand_ACTION_EXPIRE, c.getID())

@@ -54,7 +54,7 @@ func (o *oracle) mayContinueStop(d *device) bool {
 // a limit only by the acceptance of a profile, so none is known on a connection without one.
 func (o *oracle) isOnlySafeLimit(d *device) bool {
 	isLimitUnknown := d.observation.acceptedOn != d.connection || d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable)
-	return isLimitUnknown && (o.wasPendingSince(&o.pendingAt, d.slot.placement, d.findOldestInput(o.now)) || o.lacksHeadroom(d))
+	return isLimitUnknown && (o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, d.findOldestInput(o.now)) || o.lacksHeadroom(d))
 }
 
 // lacksHeadroom reports whether d's minimum does not fit if each neighbour whose limit no owner knows counts at its stored ceiling (S5).
@@ -65,6 +65,10 @@ func (o *oracle) lacksHeadroom(d *device) bool {
 	for _, other := range o.listAllDevices() {
 		seen := &other.observation
 		amps := seen.exposureAmps
+		// The acknowledgement of a cut may still be on its way.
+		for _, entry := range seen.states.listSince(o.now - other.linkDelay - o.maxRoundTrip) {
+			amps = max(amps, entry.value.exposureAmps)
+		}
 		isUnknown := seen.hadState(p.start, func(s *deviceState) bool { return !s.isReachable || s.uncontrolledAmps > 0 || s.isDraining })
 		if other == d && !o.store.isUnconfirmed {
 			amps = getLowerAmps(d.demand)
