@@ -274,23 +274,29 @@ func (s *State) applyBudgetUsage(depot *depot, budget *wire.Budget, usage *wire.
 		return hasRisen
 	}
 	heldAmps := max(usage.HeldAmps, budget.Amps)
-	// In version 2, a new owner reported its inherited ceilings, though the grants below them had fitted.
-	// Only a restore, chargers of another depot on these wires, or a base load can add to them.
-	mayHoldMore := s.IsVersionAtLeast(Version3) || budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots
-	// A scheduled budget counted as held from its start, which a jump of the clock may have brought forward.
-	if !mayHoldMore && heldAmps > budget.HeldAmps {
-		mayHoldMore = slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
-	}
-	if !mayHoldMore {
-		addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
-		heldAmps = min(heldAmps, budget.HeldAmps+addedAmps)
+	if !s.IsVersionAtLeast(Version3) {
+		heldAmps = s.limitVersion2Report(depot, budget, usage, heldAmps)
 	}
 	isEstimate := usage.IsEstimate && heldAmps > budget.Amps
-	hasChanged = hasRisen || heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || budget.ReportedVersion < budget.RaisedVersion || isEstimate != budget.IsEstimate
+	// Divisions go by the depot's present demand only from its first report after a scheduled start.
+	followsStart := usage.HeldFromUnixMicros != budget.HeldFromUnixMicros && s.IsVersionAtLeast(Version3)
+	hasChanged = hasRisen || followsStart || budget.ReportedVersion < budget.RaisedVersion ||
+		heldAmps != budget.HeldAmps || usage.FixedAmps != budget.FixedAmps || isEstimate != budget.IsEstimate
 	budget.IsEstimate = isEstimate
 	budget.HeldAmps, budget.HeldFromUnixMicros, budget.FixedAmps = heldAmps, usage.HeldFromUnixMicros, usage.FixedAmps
 	budget.ReportedVersion, budget.BaseLoadAmps, budget.MaxBaseLoadAmps = usage.Version, usage.BaseLoadAmps, usage.MaxBaseLoadAmps
 	return hasChanged
+}
+
+// limitVersion2Report returns what a reported heldAmps counts for in an entry of format version 2. A new owner
+// then reported its inherited ceilings, although the grants below them had fitted the budget.
+func (s *State) limitVersion2Report(depot *depot, budget *wire.Budget, usage *wire.BudgetUsage, heldAmps int32) int32 {
+	hasDelayedSteps := slices.ContainsFunc(depot.records, func(r record) bool { return r.stepDelayMillis > 0 })
+	if budget.IsScheduled || budget.ReportedVersion == 0 || s.recovery != nil || depot.loads.hasForeignSlots || hasDelayedSteps {
+		return heldAmps
+	}
+	addedAmps := max(usage.BaseLoadAmps-budget.BaseLoadAmps, usage.MaxBaseLoadAmps-budget.MaxBaseLoadAmps, 0)
+	return min(heldAmps, budget.HeldAmps+addedAmps)
 }
 
 // encode returns nil for an empty table.

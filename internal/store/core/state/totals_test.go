@@ -188,6 +188,26 @@ func TestBudgetThatItsOwnerNeverReportedOnHoldsOnlyTheCeilings(t *testing.T) {
 	h.requireBudgets(6, 24)
 }
 
+func TestFirstReportAfterAStartCausesADivision(t *testing.T) {
+	h := newFleetHarness(t)
+	rule, startMicros := newTotal(30), h.now.Add(10*time.Second).UnixMicro()
+	rule.StartUnixMicros = &startMicros
+	h.requireSaved(newRuleWrite("utility", "feeder", rule))
+	// Beside its reading, north needs 12 A instead of 40 A.
+	demand := newDemand(28, 2)
+	demand.LowestBudgetAmps = 12
+	reportFrom := func(fromMicros int64) {
+		north := h.readTotal().Budgets[0]
+		h.reportDemand("north", demand, &wire.BudgetUsage{Version: north.Version, HeldAmps: 30, FixedAmps: 28, HeldFromUnixMicros: fromMicros})
+	}
+	for range 12 {
+		reportFrom(startMicros)
+	}
+	require.False(t, h.getBudget("north").FitsMinimums)
+	reportFrom(0)
+	require.True(t, h.getBudget("north").FitsMinimums)
+}
+
 func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 	h := newFleetHarness(t)
 	for index := range state.MaxTotalsPerDepot {
