@@ -102,3 +102,39 @@ These are the runs of `chaos --protocol mixed --scale 0.02`, each with about 1,8
 
 The repeated 7 A was fixed afterwards, in `e04f3e5`, and only a unit test and the simulation have checked that. All five misses involved native chargers too.
 Two followed the restart of a store, one a controller's partition, one the restart of a gateway, and one a gateway's isolation. Earlier runs at a load of 250 missed P7 in every seed, and say little about it.
+
+## The five misses of P7
+
+They first passed for starvation. Their histories showed three causes that a busy machine only makes more likely.
+
+| Miss | Cause | Change |
+|---|---|---|
+| 3,057 ms, stores restarted in turn | Two restarted followers passed `/readyz` while they were still replaying their logs. Raft lets no node campaign with a configuration change unapplied, so the leader's transfer failed four times. | A store is ready once it has applied the index that the leader had at first contact. The index never rises, so continuous writes cannot keep it unready. After 15,000 writes that adds 0.13 to 0.18 s. |
+| 1,035 ms, a gateway cut off | A simulated charger moved its connection home, to that gateway, and asked the other for a standby session. The new connection's ticket replaced the key that would have opened the answer, so it had no path until its retry 1 s later. | The key stays with its request. In a rerun it had been replaced for 49 of 21,079 answers. |
+| 1,599 ms, gateways restarted in turn | The drain closed an OCPP connection 54 ms after the charger had applied a cut from 47 A to 10 A, and the answer was lost. The 37 A stayed reserved through two reconnects. | A drain skips a connection with an unanswered cut until its deadline. A crash can still lose such an answer, and the checker has no exemption for that. |
+| 1,045 ms, stores restarted in turn | Writes waited 1.0 s, and three stores were restarted within 0.8 s. Probably the first cause; not traced further. | |
+| 1,310 ms, a controller cut off from the store's leader | The store moved its depots after 0.27 s, and the slowest charger got its fence 0.49 s later. No step waited for a timeout. | None |
+
+For the second, the first guesses were a discarded grant and the notice of a sole path. The new `Status` exactly 1 s after the gap began pointed to the retry.
+
+## A second round of scripted chargers
+
+Four findings had only been written into the manual. They, and about 40 more variations of the quirks above, were run on real processes, nearly all on both versions.
+
+| The charger | Before | Now |
+|---|---|---|
+| Hides a clock that is an hour behind | 0 A with a share of 20 A, and nothing in status | 20 A, and a warning with the offset |
+| Hides a clock that is unset, and has no limit by it | 52 A for 23 s. Under a safety cap of 0 A it went on drawing 32 A, and status blamed its meter. | 52 A for 3 s. It is stopped 10 s after it starts under such a cap, and status names the clock. |
+| Sends kilowatts without a unit, or only zeros | Counted as drawing nothing | A warning after three samples, and no measurement |
+| Sends no samples | A warning only for a transaction that had begun on this connection and never had one | A warning after any 150 s of charging without one |
+| Rejects a profile id that it holds | "Rejects profiles" | A warning also names the id |
+| Is shed twice by its gateway during a clock reading | Taken for a model that crashes at readings, so the next 20 were skipped | The gateway's own close does not count |
+
+These were tried or considered, and dropped:
+
+- Beginning every profile for a hidden clock 15 hours early. The end of its lease frees nothing, but a review showed that a step for a scheduled cap would be late under a cap that reads `secured`. A profile with a step is no longer backdated.
+- Requesting missing samples with `TriggerMessage`. The answers are billing messages that the CSMS has not asked for, as the test of a day's outage showed.
+- Reading a small power as kilowatts. An idle vehicle's 7 W would then cost a correct charger its trust.
+- Clearing a profile before rewriting it. Each renewal would interrupt the vehicle, and a charger without a guard would have no limit if the write then failed. So that model still keeps its first limit.
+
+Messages with 95,000 distinct keys cost more than empty samples: with 80 such chargers, a gateway peaked at 1.2 GB instead of 330 MB, in one run each.
