@@ -212,8 +212,9 @@ func (c *Charger) Advance(now int64) Actions {
 	}
 
 	// Commands run one apply delay ahead, so that the fallback is in force by
-	// the end of the lease (S11).
-	actions := Actions{CommandAmps: c.predictTerms(now + c.applyDelayMicros).ActiveAmps}
+	// the end of the lease (S11). A shorter delay must not bring back a superseded command.
+	newest := c.getNewestTransition()
+	actions := Actions{CommandAmps: newest.advance(now + c.applyDelayMicros).ActiveAmps}
 	// A fallback is stored when it comes into force and not on acceptance, so a
 	// reboot in between does not raise the limit.
 	if bootAmps := c.inForce.getBootAmps(); !c.isPersisted || c.persistent.FallbackAmps != bootAmps {

@@ -187,7 +187,7 @@ var mutations = []mutation{
 			c.inForce.Epoch, c.inForce.Sequence, c.reporter.isDue = newest.Epoch, newest.Sequence, true`},
 	}},
 	{"S11 fallback is commanded only at expiry", []edit{
-		{chargerFile, "c.predictTerms(now + c.applyDelayMicros).ActiveAmps}", `c.predictTerms(now + c.applyDelayMicros).ActiveAmps}
+		{chargerFile, "newest.advance(now + c.applyDelayMicros).ActiveAmps}", `newest.advance(now + c.applyDelayMicros).ActiveAmps}
 			if len(c.pending) == 0 { actions.CommandAmps = c.inForce.ActiveAmps }`},
 	}},
 	{"S12 any device may use a charger id", []edit{
