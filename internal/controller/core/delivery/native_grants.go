@@ -69,8 +69,8 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	if knownAmps := n.getKnownAmps(now); limitAmps > knownAmps {
 		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, knownAmps))
 	}
-	if n.needsRenewalFirst(limitAmps) {
-		n.lease.isHeldBack = n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT)
+	if n.needsRenewalFirst(now, limitAmps) && n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT) {
+		n.lease.isHeldBack = true
 		return
 	}
 	terms := n.offerTerms(now, limitAmps, n.lease.anchor)
@@ -87,12 +87,22 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	}
 }
 
-// needsRenewalFirst reports whether the inherited lease must be renewed before standby current is withdrawn.
-// A charger that takes 11 s to answer has only 16 s of that lease left after its fence. If a vehicle
-// made it discard the withdrawal 6 s later, the next grant would come into force too late.
-func (n *native) needsRenewalFirst(limitAmps unit.Amps) bool {
-	return n.lease.sequence == 0 && n.IsSlow() && n.requiresIdle(limitAmps, n.chooseLane(limitAmps, false)) &&
-		n.Authority.ClampLimit(n.Reported.LimitAmps, n.GrantedAmps) == n.GrantedAmps
+// needsRenewalFirst reports whether a slow charger's lease must be renewed before its standby current is withdrawn.
+// If it takes 11 s to answer, a vehicle can void the withdrawal for that long, and the next grant takes as long again.
+func (n *native) needsRenewalFirst(now unit.Instant, limitAmps unit.Amps) bool {
+	if limitAmps >= n.GrantedAmps || n.frame.GetGrant().GetRequiresIdle() || !n.mayLoseLeaseByDiscard(now) {
+		return false
+	}
+	isKept := n.getKnownAmps(now) >= n.GrantedAmps && n.Authority.ClampLimit(n.GrantedAmps, n.GrantedAmps) == n.GrantedAmps
+	return isKept && n.requiresIdle(limitAmps, n.chooseLane(limitAmps, false))
+}
+
+func (n *native) mayLoseLeaseByDiscard(now unit.Instant) bool {
+	if n.lease.sequence == 0 { // The age of an inherited lease is unknown.
+		return n.IsSlow()
+	}
+	isVerySlow := n.answerTime > charger.StatusPeriod || n.state == Late && now.Sub(n.awaitedSince) > charger.StatusPeriod
+	return isVerySlow && n.state != Silent && n.canRenew(now) && n.chooseAnchor(now, n.GrantedAmps) == n.anchors.confirmed
 }
 
 // getKnownAmps returns the limit that the charger has, or will have once the latest grant arrives. The ledger
@@ -193,8 +203,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 
 	n.lease.earlierHeldAnchor = cmp.Or(n.getHeldAnchor(), from)
 	if from != n.lease.anchor {
-		// After a restart, a slow charger must answer a fence and a grant before this lease ends.
-		latestAge := min(max(maxRenewalAge+time.Second-2*n.answerTime, minRenewalAge), maxRenewalAge)
+		latestAge := n.getLatestRenewalAge()
 		n.lease.renewalAge = latestAge - n.depot.GetJitter(latestAge/14*5)
 		n.lease.anchor, n.lease.anchorSequence = from, sequence
 	}
@@ -233,10 +242,16 @@ func (n *native) mayExtendLease(now unit.Instant, limitAmps unit.Amps) bool {
 	}
 }
 
+// getLatestRenewalAge leaves a slow charger the time to answer a fence and a grant after a restart.
+func (n *native) getLatestRenewalAge() time.Duration {
+	return min(max(maxRenewalAge+time.Second-2*n.answerTime, minRenewalAge), maxRenewalAge)
+}
+
 // scheduleRenewal goes by the newest Status, because the lease's own anchor may have arrived late.
 func (n *native) scheduleRenewal() {
 	if newest := n.anchors.newest; n.lease.anchor.bootID == newest.bootID {
-		n.lease.renewAt = newest.receivedAt.Add(n.lease.renewalAge - n.anchors.getAge(newest.receivedAt, n.lease.anchor))
+		renewalAge := min(n.lease.renewalAge, n.getLatestRenewalAge()) // The charger may have turned out to be slow.
+		n.lease.renewAt = newest.receivedAt.Add(renewalAge - n.anchors.getAge(newest.receivedAt, n.lease.anchor))
 		if n.hasEarlySteps(newest) {
 			n.lease.renewAt = newest.receivedAt
 		}
