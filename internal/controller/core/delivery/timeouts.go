@@ -53,14 +53,11 @@ func (p *Progress) getTimeouts(isUrgent bool) (lateTimeout, silenceTimeout time.
 	if lateTimeout = p.depot.Config.AcknowledgementTimeout; isUrgent {
 		lateTimeout = min(lateTimeout, p.getUrgentTimeout())
 	}
-	// A foreign charger gets no repetition that would show whether it is only slow to drain.
-	switch isForeign, isForSafety := p.getConfig().IsForeign, isUrgent && p.Authority.IsUnderPendingSafetyCap(); {
-	case isForSafety && isForeign: // The prompt chargers cover for it meanwhile.
-		return lateTimeout, 3 * p.depot.Config.AcknowledgementTimeout
-	case isForSafety:
-		return lateTimeout, lateTimeout
-	case isForeign:
+	switch {
+	case p.getConfig().IsForeign: // It gets no repetition that would show whether it is only slow to drain. All others cover for it meanwhile.
 		return lateTimeout, maxAnswerTime + p.getConfig().Settle
+	case isUrgent && p.Authority.IsUnderPendingSafetyCap():
+		return lateTimeout, lateTimeout
 	case isUrgent && p.IsConnected && p.answerTime == 0: // Its link may be far slower than those that this owner has measured.
 		return lateTimeout, 3 * p.depot.Config.AcknowledgementTimeout
 	default:

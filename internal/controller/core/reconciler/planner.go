@@ -191,6 +191,22 @@ func (p *planner) lowerPromptChargers(limits *policy.Limits, loads []load, targe
 	return true
 }
 
+// lowerForForeignChargers is lowerPromptChargers for slow chargers too, if one that drains in another depot
+// is overdue. That one may be cut off, and then even a slow cut enforces a cap sooner than its timeout.
+func (p *planner) lowerForForeignChargers(limits *policy.Limits, loads []load) (dependsOnExposure bool) {
+	isOverdue := func(index int) bool { return loads[index].condition == lagging && p.layout.Chargers[index].IsForeign }
+	if !containsIndex(len(loads), isOverdue) {
+		return false
+	}
+	covering := slices.Clone(loads)
+	for index, l := range loads {
+		if l.condition == lagging && !isOverdue(index) {
+			covering[index].condition = prompt
+		}
+	}
+	return p.lowerPromptChargers(limits, covering, p.targets)
+}
+
 // lowerPromptShares is lowerPromptChargers for the time after the readings. Without it, a vehicle whose
 // worst-case share a slow charger still holds would stop with a meter, although the others could spare that share.
 func (p *planner) lowerPromptShares(limits *policy.Limits, loads []load) (dependsOnExposure bool) {

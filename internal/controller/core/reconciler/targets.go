@@ -64,6 +64,7 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 			limits = p.allocate(grantable, r.loads)
 		}
 	}
+	r.dependsOnExposure = p.lowerForForeignChargers(limits, r.loads) || r.dependsOnExposure
 	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads, p.targets) || r.dependsOnExposure
 	r.dependsOnExposure = p.lowerPromptShares(limits, r.loads) || r.dependsOnExposure
 	r.dependsOnExposure = p.lowerForUnknownLimits(grantable, r.loads) || r.dependsOnExposure
@@ -193,7 +194,11 @@ func (r *Reconciler) getWorstCaseExposure(index int) unit.Amps {
 // isRunning reports whether a target of 0 A would stop a vehicle that P8 protects. A draining charger must stop its vehicle (S13).
 func (r *Reconciler) isRunning(index int) bool {
 	progress := r.chargers[index].progress
-	return !r.layout.Chargers[index].Draining && progress.Demand.MaxAmps > 0 && progress.GrantedAmps >= max(progress.Demand.MinAmps, 1)
+	if r.layout.Chargers[index].Draining || progress.Demand.MaxAmps == 0 || progress.GrantedAmps == 0 {
+		return false
+	}
+	// The minimum may have risen above a cut that is not in force yet.
+	return progress.GrantedAmps >= progress.Demand.MinAmps || progress.IsAwaiting() && progress.Reported.LimitAmps >= progress.Demand.MinAmps
 }
 
 // setStepTargets accepts a nil previous. Steps only go down, so no target exceeds that of the horizon before.
