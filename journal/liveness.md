@@ -63,9 +63,9 @@ repeated although the target was higher, or a healthy charger was taken for sile
 The first fix for the first row covered only a discarded withdrawal, and a later seed had the same fault with an ordinary stop. The first fix for the
 fifth row also delayed the lowering of the neighbours by 15 s, which its own test showed.
 
-A vehicle that will have settled before a start keeps its step ceiling until it has, which can stop a neighbour at its earlier step. Leaving such
+A vehicle that would have settled before a start kept its step ceiling until it had, which stopped a neighbour at its earlier step. Simply leaving such
 reservations out of the later exposure broke a secured cap once in the next run, and withdrew six: the end of the settling is by the owner's clock, which may have
-stalled. That change was reverted, and the fault is a scenario in `needless_stops.txt`.
+stalled. They are now left out only after a confirmation that was requested after the acknowledgement, as with an anchor.
 
 These remain too. A link whose round trip is above 3 s still looks silent to a new owner. And a successor pauses a vehicle at the start
 of a cap if a silent charger's stored step ceiling leaves no room, although that charger may really draw less. The simulation also still finds these:

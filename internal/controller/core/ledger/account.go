@@ -50,6 +50,7 @@ type Account struct {
 	ceiling Profile
 	// isShareStored is set if every such ceiling has a step at ReadingsEnd.
 	isShareStored bool
+	settle        time.Duration
 	clock         *storeclock.Clock
 }
 
@@ -110,6 +111,9 @@ func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelaye
 	amps := a.floorAmps
 	for index := range a.entries {
 		e, at := &a.entries[index], at
+		if a.isSettlingConfirmed(e) && e.settledAt <= a.clock.GetEarliest(at.Nominal) {
+			continue
+		}
 		if isDelayed {
 			at.Nominal = max(at.Nominal.Add(-a.getDelay(e)), 0)
 		}
@@ -122,6 +126,17 @@ func (a *Account) computeExposure(at Breakpoint, earliest unit.Instant, isDelaye
 		amps = max(amps, a.ceiling.applySteps(e.GetAmpsAt(at, earliest), at, unit.DistantPast))
 	}
 	return amps
+}
+
+// isSettlingConfirmed reports whether a confirmation was requested after the entry was superseded. Only then can settledAt
+// be compared with a start: during a stall of the owner's clock, an acknowledgement seems earlier than it was.
+func (a *Account) isSettlingConfirmed(e *entry) bool {
+	return e.isSuperseded() && e.settledAt < a.clock.GetConfirmedAt().Add(a.settle)
+}
+
+// HasUnconfirmedSettling reports whether the next confirmation may lower the exposure at a start.
+func (a *Account) HasUnconfirmedSettling() bool {
+	return a.settle > 0 && a.hasSteps && slices.ContainsFunc(a.entries, func(e entry) bool { return e.isSuperseded() && !a.isSettlingConfirmed(&e) })
 }
 
 // getLaterAmps returns the stored ceiling at a breakpoint, or the exposure if that is higher,

@@ -44,7 +44,7 @@ func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad 
 	// Neighbors change together, so their lists start out adjacent in memory.
 	entries, peaks := make([][usualListLength]entry, len(l.accounts)), make([][usualListLength]peak, len(l.counters))
 	for index := range l.accounts {
-		l.accounts[index].clock, l.accounts[index].entries = clock, entries[index][:0]
+		l.accounts[index] = Account{entries: entries[index][:0], settle: depot.Chargers[index].Settle, clock: clock}
 	}
 	for index := range l.counters {
 		l.counters[index].peaks = peaks[index][:0]

@@ -78,3 +78,22 @@ func TestUnacknowledgedResendsDoNotAccumulate(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(subject.accounts[0].entries), 3)
 }
+
+func TestSettlingEndsBeforeAStartOnlyByALaterConfirmation(t *testing.T) {
+	start, acknowledgedAt := Breakpoint{Nominal: unit.StoreTime(0).Add(12 * time.Second)}, unit.Instant(time.Second)
+	for stall, expectedAmps := range map[time.Duration]unit.Amps{0: 0, 5 * time.Second: 16} {
+		subject := New(layout.New(&wire.Depot{
+			Circuits: []*wire.Circuit{{Id: "main", RatingAmps: 100}},
+			Chargers: []*wire.Charger{{Id: "a", Circuit: "main", PhaseMask: 1, SettleSeconds: 10}},
+		}, nil), storeclock.New(), nil, nil)
+		subject.clock.HandleConfirmation(0, 0, 0)
+		subject.Reserve(0, 0, Reservation{Sequence: 1, Profile: Profile{LimitAmps: 16, HeldUntil: unit.Instant(time.Minute)}}, 0)
+		subject.Reserve(0, 0, Reservation{Sequence: 2}, 0)
+		subject.Supersede(acknowledgedAt, 0, 2)
+		require.EqualValues(t, 16, subject.GetAccount(0).GetExposureAt(start))
+
+		confirmedAt := acknowledgedAt.Add(time.Second)
+		subject.clock.HandleConfirmation(confirmedAt, confirmedAt, unit.StoreTime(0).Add(2*time.Second+stall))
+		require.Equal(t, expectedAmps, subject.GetAccount(0).GetExposureAt(start), "after a stall of %v", stall)
+	}
+}

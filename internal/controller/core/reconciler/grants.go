@@ -13,6 +13,9 @@ func (r *Reconciler) serveDirty(now unit.Instant) {
 		c.progress.Authority.SetGoal(now, authority.Goal{
 			TargetAmps: r.targets[index], Demand: c.progress.Demand, IsResponsive: c.condition != silent, VehicleState: r.getVehicleState(now, index),
 		})
+		if r.ledger.GetAccount(index).HasUnconfirmedSettling() {
+			r.shared.Unanchored.Add(index) // Its step ceilings may fall then.
+		}
 		isWaiting := r.isBelowTarget(index)
 		if c.needsService = true; isWaiting {
 			r.waiting.Add(index)
