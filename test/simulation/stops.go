@@ -200,14 +200,21 @@ func (p *pauseInputs) lacksRoom() bool {
 	for index, d := range devices {
 		choices[index] = p.listLoadChoices(d)
 	}
-	pausedIndex := slices.Index(devices, p.paused)
+	pausedIndex, depotIndex := slices.Index(devices, p.paused), p.paused.slot.placement.depotIndex
+	highestBaseLoad, competingChoices := p.computeHighestBaseLoad(p.start), removeUnrelatedLoads(choices, choices[pausedIndex])
+	// After a clock jump, ten scheduled rules make 1,024 sets, most of which allow the same.
+	isTried := map[limits]bool{}
 	for installed, activeRules := range p.listRuleChoices {
 		for baseLoad := range p.listBaseLoadChoices(p.start, !p.isPromptSince(p.start)) {
 			allowed := p.site.computeLimits(installed, activeRules, baseLoad)
-			if mayExhaustTotal(installed, activeRules, &allowed, p.computeHighestBaseLoad(p.start), choices, p.paused.slot.placement.depotIndex) {
+			if mayExhaustTotal(installed, activeRules, &allowed, highestBaseLoad, choices, depotIndex) {
 				return true
 			}
-			for loads := range listCombinations(choices) {
+			if isTried[allowed] {
+				continue
+			}
+			isTried[allowed] = true
+			for loads := range listCombinations(competingChoices) {
 				if admitVehicles(&allowed, loads).targets[pausedIndex] == 0 {
 					return true
 				}
@@ -215,6 +222,21 @@ func (p *pauseInputs) lacksRoom() bool {
 		}
 	}
 	return false
+}
+
+// removeUnrelatedLoads replaces with the zero value each choice that takes no current in a depot of pausedChoices.
+func removeUnrelatedLoads(choices [][]load, pausedChoices []load) [][]load {
+	result := make([][]load, len(choices))
+	for index, loads := range choices {
+		for _, l := range loads {
+			sharesDepot := slices.ContainsFunc(pausedChoices, func(paused load) bool { return paused.placement.depotIndex == l.placement.depotIndex })
+			if !sharesDepot || l.fixedAmps == 0 || l.fixedAmps == notFixed && l.demand.MaxAmps == 0 {
+				l = load{}
+			}
+			result[index] = appendDistinct(result[index], l)
+		}
+	}
+	return result
 }
 
 // isPromptSince reports whether the paused device's owner could use every reading since start.

@@ -201,6 +201,7 @@ func mayExhaustTotal(installed *wiring, activeRules []*wire.Rule, allowed *limit
 				if amps == notFixed && l.demand.MaxAmps > 0 {
 					amps = max(getLowerAmps(l.demand), allowed.chargers[l.slotIndex].floorAmps)
 				}
+				l.placement.circuitMask &= 1 // Only the root counts, and only once.
 				highestAmps[l.placement] = max(highestAmps[l.placement], amps)
 			}
 			for wires, amps := range highestAmps {
