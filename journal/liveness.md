@@ -92,4 +92,15 @@ and so admit another. And it missed a minimum that rose above a cut on its way.
 
 One remains, as a scenario in `needless_stops.txt` (once seed 12005331). A stall of 300 ms may have been a jump, so a silent charger's step may be that late. A successor
 then has only its limit ceiling for the start, and cannot raise the step of a neighbour whose vehicle has arrived since. Ignoring a short delay
-broke a secured cap in an earlier run.
+broke a secured cap in an earlier run. The oracle accepts this stop, and it is a [known fault](../docs/known-faults.md).
+
+The next two runs, of 1.8 and 2.2 million schedules, found these. The first is a regression of the third row above.
+
+| Fault | Fix |
+|---|---|
+| A vehicle's minimum rose above a cut on its way. It was sent 0 A, which overtook the cut. | The vehicle counts as running until that cut is in force. |
+| After a jump, a late step counted at its exposure for the others' targets, but at its limit ceiling for their headroom. | Both use the exposure, as `secured` does. |
+| The unreleased current of a passed step let a floor displace a running vehicle. | The chargers on that circuit then keep their limits. |
+| A charger that drained in another depot was silent for the sake of a rating, which paused a vehicle for a utility cap. | A timeout of 3 s failed beside a settling neighbour. It now stays late, and slow chargers cover for it too. |
+| A lease was timed for renewal while its charger's answer time was unknown. | The renewal moves forward with the first slow answer, and precedes a withdrawal. |
+| After its apply delay was shortened, the reference charger commanded a withdrawn stop again. | It commands only its newest grant. |

@@ -236,6 +236,7 @@ func (c *controller) freezeClock(until time.Duration) {
 		c.frozenAt = c.now
 	}
 	c.clock.freeze(c.now, until)
+	c.hasClockStalled = true
 	c.oracle.allowWithdrawal(until) // It cannot tell that from a jump of the store's clock.
 }
 

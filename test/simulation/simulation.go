@@ -89,6 +89,8 @@ type world struct {
 	isHealed   bool
 	// isSteady is set while a story checks what a newly scheduled cap does to a steady state.
 	isSteady bool
+	// hasClockStalled is set once any controller's clock has been frozen.
+	hasClockStalled bool
 	// longestResponse is the highest value that getSlowestResponse has had.
 	longestResponse time.Duration
 	// boundaryAt is when the next rule starts or ends.

@@ -326,16 +326,25 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 			addFixed(state.limitCeilingAmps, state.fallbackCeilingAmps)
 			addBound(state.placement, state.limitCeilingAmps)
 		}
-		for _, step := range d.slot.record.GetStepCeilings() {
-			if countsStepCeilings {
-				addFixed(step.Amps)
-			}
+		if countsStepCeilings {
+			addFixed(p.listStartCeilings(d.slot.record)...)
 		}
 	}
 	if len(choices) == 0 {
 		return []load{{d.slot.index, d.slot.placement, d.demand, notFixed}}
 	}
 	return choices
+}
+
+// listStartCeilings returns what a record may allow at a start. That is its limit ceiling if its steps are late.
+func (o *oracle) listStartCeilings(record *wire.ChargerRecord) (amounts []int32) {
+	for _, step := range record.GetStepCeilings() {
+		amounts = append(amounts, step.Amps)
+	}
+	if record.GetStepDelayMs() > 0 && (o.store.hasClockJumped || o.hasClockStalled) {
+		amounts = append(amounts, record.LimitCeilingAmps)
+	}
+	return amounts
 }
 
 // mayLag reports whether an owner may see d follow a cut later than a prompt charger.
