@@ -73,8 +73,22 @@ func (c *Controller) Relay(stream rpc.Controller_RelayServer) error {
 			return err
 		}
 		r.applyBatch(batch)
-		batch.ResetVT() // The next batch reuses the elements of its lists, but no Status.
+		resetBatch(batch)
 	}
+}
+
+// resetBatch empties batch, and keeps the memory of its Status messages for the next one.
+func resetBatch(batch *wire.RelayUplink) {
+	for _, relayed := range batch.Statuses {
+		status := relayed.Status
+		// The reconciler keeps the Status of an OCPP charger.
+		if relayed.Reset(); status != nil && status.Ocpp == nil {
+			status.Reset()
+			relayed.Status = status
+		}
+	}
+	batch.Statuses = batch.Statuses[:0]
+	batch.ResetVT()
 }
 
 func (c *Controller) addRelay(gatewayName string, transport downlinkStream) *relay {
@@ -122,8 +136,10 @@ func (r *relay) applyBatch(batch *wire.RelayUplink) {
 				if depot.HandleStatus(unit.Instant(now), target.charger, target.depot.getRouteLocked(target.charger), relayed.Status) {
 					r.recordReceipt(depot.GetChargerID(target.charger), relayed.Status)
 				}
+				if relayed.Status.Ocpp != nil || depot.HasChangedChargers() {
+					r.touched.add(target.depot)
+				}
 			})
-			r.touched.add(target.depot)
 		}
 	}
 	for _, connectionID := range batch.DetachedConnectionIds {

@@ -86,5 +86,3 @@ func (m *encodedMessage) UnmarshalVT(data []byte) error {
 	m.text = text(data)
 	return nil
 }
-
-func (m *encodedMessage) Reset() {}

@@ -61,7 +61,6 @@ type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 	UnmarshalVT(data []byte) error
-	Reset()
 }
 
 type connectionKey struct{}
@@ -218,7 +217,8 @@ func (c *connection) getError() error {
 	return status.FromContextError(c.ctx.Err()).Err()
 }
 
-// receiveMessage returns io.EOF after the peer's successful end.
+// receiveMessage returns io.EOF after the peer's successful end. target must be empty. It is
+// not reset here, because that would drop the memory that a caller has kept for reuse.
 func (c *connection) receiveMessage(target message) error {
 	c.receiveMutex.Lock()
 	defer c.receiveMutex.Unlock()
@@ -228,7 +228,6 @@ func (c *connection) receiveMessage(target message) error {
 		case err != nil:
 			return err
 		case kind == frameMessage:
-			target.Reset()
 			// UnmarshalVT copies strings and bytes, so the buffer may be reused.
 			if err = target.UnmarshalVT(content); err == nil {
 				return nil

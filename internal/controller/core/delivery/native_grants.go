@@ -109,6 +109,9 @@ func (n *native) mayLoseLeaseByDiscard(now unit.Instant) bool {
 // counts more for a while after a step or an expiry. On a circuit that exceeds its cap, a grant of that
 // reserved current would be no increase to the ledger, and yet raise what the charger draws (S5).
 func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
+	if n.lease.sequence <= n.acknowledgedSequence {
+		return n.Reported.LimitAmps // The usual case, without a cache miss for the frame.
+	}
 	grant := n.frame.GetGrant()
 	if grant.GetRequiresIdle() && n.discardsIdleGrants() {
 		grant = n.unconditionalGrant // The charger discards the latest one.

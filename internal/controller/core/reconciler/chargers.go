@@ -94,6 +94,7 @@ func (r *Reconciler) HandleGatewaySilence(handle Handle, isSilent bool) {
 
 // HandleStatus records a Status from an attached connection, and reports whether it
 // lowered the charger's exposure. now must have been read after the Status was received.
+// The caller may reuse status afterwards, unless it is from an OCPP charger.
 func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route delivery.Route, status *chargerpb.Status) (hasReleased bool) {
 	index := r.handles[handle]
 	if index == authority.NewCharger || r.failure != nil {
@@ -114,6 +115,12 @@ func (r *Reconciler) HandleStatus(now unit.Instant, handle Handle, route deliver
 		r.handleExposureChange(index)
 	}
 	return amps < previousAmps
+}
+
+// HasChangedChargers reports whether a native charger's Status has left work for Step.
+// A periodic Status leaves none, so the next Step can wait until GetDeadline.
+func (r *Reconciler) HasChangedChargers() bool {
+	return len(r.dirty.Indexes) > 0 || r.needsAllocation
 }
 
 // observeProgress follows a change in the charger's state machine.
