@@ -120,6 +120,14 @@ func TestReportedVehicleVoidsAWithdrawalEvenAfterItHasLeft(t *testing.T) {
 	require.Zero(t, device.HandleGrant(5*second, withdrawal).CommandAmps)
 }
 
+func TestShorterApplyDelayCommandsNoSupersededGrant(t *testing.T) {
+	device := bootConnected(2 * time.Second)
+	device.HandleGrant(second, newGrant(1, 1, 0, 0))
+	device.HandleGrant(2*second, newGrant(1, 2, 16, 6))
+	device.SetApplyDelay(0)
+	require.EqualValues(t, 16, device.Advance(3*second).CommandAmps)
+}
+
 func TestGrantThatExpiresWithinApplyDelayIsDiscarded(t *testing.T) {
 	device := bootConnected(2 * time.Second)
 	require.Zero(t, device.HandleGrant(28*second, newGrant(1, 1, 32, 6)).CommandAmps)

@@ -111,7 +111,7 @@ var mutations = []mutation{
 		{nativeGrantsFile, "amps := grant.LimitAmps", "amps := max(grant.LimitAmps, int32(n.Reported.LimitAmps))"},
 	}},
 	{"admission of a grant that undoes a reported expiry or step above a cap", []edit{
-		{nativeGrantsFile, "limitAmps > knownAmps {", "false {"},
+		{nativeGrantsFile, "amps > knownAmps {", "false {"},
 	}},
 	{"S6 unconfirmed anchor is used", []edit{
 		{anchorsFile, "case s.newest.receivedAt < confirmedAt:", "case true:"},

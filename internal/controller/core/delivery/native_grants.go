@@ -44,7 +44,7 @@ type lease struct {
 	// stepAnchor and the clock's jumpSum are those by which the steps were timed.
 	stepAnchor anchor
 	jumpSum    time.Duration
-	// isHeldBack is set while Serve withholds a grant that would lower the charger only for a moment.
+	// isHeldBack is set while Serve withholds a lower limit, and must decide again at the next scan.
 	isHeldBack bool
 }
 
@@ -54,21 +54,17 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 	if !n.IsConnected || !a.IsBound() {
 		return
 	}
-	defer n.updateDeadline()
 	if n.lease.isHeldBack = a.IsFenced() && n.keepsInheritedGrant(now, limitAmps); !a.IsFenced() || n.lease.isHeldBack {
 		n.serveFence(now)
-		return
+	} else {
+		n.serveGrant(now, limitAmps)
 	}
-	held := n.getHeldAnchor()
-	hasAnchor := n.isLive(now, held) && (n.state != Silent || a.AllowsLease(limitAmps, n.getHoldEnd(held))) || n.mayExtendLease(now, limitAmps)
-	if !hasAnchor {
-		// The charger would discard a repetition, and so could never answer. It is offered
-		// what it holds without a lease.
-		limitAmps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure(), n.GrantedAmps))
-	}
-	if knownAmps := n.getKnownAmps(now); limitAmps > knownAmps {
-		limitAmps = a.RoundToMinimum(a.ClampIncrease(limitAmps, knownAmps))
-	}
+	n.updateDeadline()
+}
+
+// serveGrant sends a new grant or repeats the latest one, if either is due.
+func (n *native) serveGrant(now unit.Instant, allowedAmps unit.Amps) {
+	limitAmps, hasAnchor := n.chooseLimit(now, allowedAmps)
 	if n.needsRenewalFirst(now, limitAmps) && n.sendGrant(now, n.GrantedAmps, wire.Lane_LANE_CUT) {
 		n.lease.isHeldBack = true
 		return
@@ -85,6 +81,21 @@ func (n *native) Serve(now unit.Instant, limitAmps unit.Amps) {
 		n.awaitSequence(n.lease.sequence)
 		n.repeat(now, lane)
 	}
+}
+
+// chooseLimit returns the highest limit up to amps that a grant can have now, and whether an anchor can carry amps.
+func (n *native) chooseLimit(now unit.Instant, amps unit.Amps) (limitAmps unit.Amps, hasAnchor bool) {
+	a, held := n.Authority, n.getHeldAnchor()
+	isHeldAnchorUsable := n.isLive(now, held) && (n.state != Silent || a.AllowsLease(amps, n.getHoldEnd(held)))
+	if hasAnchor = isHeldAnchorUsable || n.mayExtendLease(now, amps); !hasAnchor {
+		// The charger would discard a repetition of its expired grant, and so could never
+		// answer. It is offered what it holds without a lease.
+		amps = a.RoundToMinimum(a.ClampLimit(a.GetAccount().GetFallbackExposure(), n.GrantedAmps))
+	}
+	if knownAmps := n.getKnownAmps(now); amps > knownAmps {
+		amps = a.RoundToMinimum(a.ClampIncrease(amps, knownAmps))
+	}
+	return amps, hasAnchor
 }
 
 // needsRenewalFirst reports whether a slow charger's lease must be renewed before its standby current is withdrawn.

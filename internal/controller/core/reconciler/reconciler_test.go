@@ -302,10 +302,12 @@ func TestASilentDrainingChargerKeepsNoMinimum(t *testing.T) {
 	f.requireLimits(32, 0)
 }
 
-// Its own depot's owner may take 11 s to drain it, and this owner hears nothing of it meanwhile.
-func TestAForeignChargerHasTimeToDrainBeforeAVehicleIsPaused(t *testing.T) {
+// newForeignChargerFixture has the charger a, and one that drains in another depot. Both have 32 A.
+func newForeignChargerFixture(t *testing.T, settleSeconds int32) *fixture {
+	t.Helper()
 	f := newFixture(t, reconciler.DefaultConfig, 64, "a", "b")
 	f.depot.Chargers = f.depot.Chargers[:1]
+	f.depot.Chargers[0].SettleSeconds = settleSeconds
 	f.putTopology()
 	f.changeStoredDepot(func(stored *wire.StoredDepot) {
 		stored.Draining[0].Charger.Id, stored.Draining[0].IsForeign = "b@south", true
@@ -315,6 +317,23 @@ func TestAForeignChargerHasTimeToDrainBeforeAVehicleIsPaused(t *testing.T) {
 	foreign.dropsUplink, foreign.dropsDownlink = true, true
 	f.devices = map[string]*device{"a": f.devices["a"], "b@south": foreign}
 	f.takeOver()
+	return f
+}
+
+func TestASettlingChargerCoversForAForeignOneWithoutPausingForAUtilityCap(t *testing.T) {
+	f := newForeignChargerFixture(t, 10)
+	f.putRule(&wire.Rule{Id: "curtail", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(32))})
+	f.putCap("safety", 40)
+	f.run(5 * time.Second)
+	f.requireLimits(6, 32)
+	f.putCap("safety", 34)
+	f.run(100 * time.Millisecond)
+	f.requireLimits(0, 32)
+}
+
+// Its own depot's owner may take 11 s to drain it, and this owner hears nothing of it meanwhile.
+func TestAForeignChargerHasTimeToDrainBeforeAVehicleIsPaused(t *testing.T) {
+	f := newForeignChargerFixture(t, 0)
 	f.putCap("utility", 12)
 	f.run(12 * time.Second)
 	f.requireLimits(6, 32)

@@ -38,8 +38,8 @@ func (r *Reconciler) reallocate() {
 
 // allocatePresent sets the targets for now. It never stops a running vehicle for an increase that the authority would refuse (P8).
 func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
-	allowed, isUnconfirmed := &rules.Limits, r.authority.IsUnconfirmed()
-	if r.exceptionCount == 0 && !isUnconfirmed {
+	allowed := &rules.Limits
+	if r.exceptionCount == 0 && !r.authority.IsUnconfirmed() {
 		p.allocate(allowed, nil)
 		return
 	}
@@ -47,22 +47,7 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 	grantable, frozen := r.findGrantableLimits(p, allowed)
 	limits := p.allocate(grantable, r.loads)
 	if frozen != nil {
-		// Beside current that is reserved but not drawn, all keep what they have. They
-		// are lowered only if that admits a vehicle and stops none.
-		grantableTargets, admits, stops := slices.Clone(p.targets), false, false
-		limits = p.allocate(frozen, r.loads)
-		for index, amps := range grantableTargets {
-			l := &r.loads[index]
-			admits = admits || !l.isRunning && l.condition != silent && r.demands[index].MaxAmps > 0 && amps > 0
-			stops = stops || l.isRunning && amps == 0 && p.targets[index] > 0
-			// A target above the limit is never granted, but lets explain say that the increase waits for an admin.
-			if isUnconfirmed && p.targets[index] == frozen.Chargers[index].CapAmps {
-				p.targets[index] = max(p.targets[index], amps)
-			}
-		}
-		if admits && !stops && !isUnconfirmed {
-			limits = p.allocate(grantable, r.loads)
-		}
+		limits = r.allocateFrozen(p, grantable, frozen)
 	}
 	r.dependsOnExposure = p.lowerForForeignChargers(limits, r.loads) || r.dependsOnExposure
 	r.dependsOnExposure = p.lowerPromptChargers(limits, r.loads, p.targets) || r.dependsOnExposure
@@ -70,6 +55,27 @@ func (r *Reconciler) allocatePresent(p *planner, rules *policy.Policy) {
 	r.dependsOnExposure = p.lowerForUnknownLimits(grantable, r.loads) || r.dependsOnExposure
 	r.isFrozen = frozen != nil || r.isFrozen
 	r.keepSilentVehicles(p, limits)
+}
+
+// allocateFrozen follows an allocation within grantable, and returns the limits that it has chosen. Beside current that is
+// reserved but not drawn, all chargers keep what they have. They are lowered only if that admits a vehicle and stops none.
+func (r *Reconciler) allocateFrozen(p *planner, grantable, frozen *policy.Limits) *policy.Limits {
+	grantableTargets, isUnconfirmed := slices.Clone(p.targets), r.authority.IsUnconfirmed()
+	limits := p.allocate(frozen, r.loads)
+	var admitsVehicle, stopsVehicle bool
+	for index, amps := range grantableTargets {
+		l := &r.loads[index]
+		admitsVehicle = admitsVehicle || !l.isRunning && l.condition != silent && r.demands[index].MaxAmps > 0 && amps > 0
+		stopsVehicle = stopsVehicle || l.isRunning && amps == 0 && p.targets[index] > 0
+		// A target above the limit is never granted, but lets explain say that the increase waits for an admin.
+		if isUnconfirmed && p.targets[index] == frozen.Chargers[index].CapAmps {
+			p.targets[index] = max(p.targets[index], amps)
+		}
+	}
+	if admitsVehicle && !stopsVehicle && !isUnconfirmed {
+		return p.allocate(grantable, r.loads)
+	}
+	return limits
 }
 
 // keepSilentVehicles leaves a silent charger its minimum until it stops by itself with a stale reading.
