@@ -37,6 +37,13 @@ Renewing the guard has its own risk. In one simulated schedule that write failed
 Holding back all grants but cuts was not enough, since a cut from 9 A to 8 A did the same. Holding back cuts too, until the neighbours had made room for the hardware maximum,
 delayed safety cuts by a lease and did not cover a setup that a restore repeats. Now the gateway writes the guard before the lease, and refuses the grant if that fails. This delays no cut that could have succeeded.
 A first setup is exempt, because a failing flash looks exactly like a model with one profile slot, which must still get its leases.
+Scripted chargers of both versions showed this on real processes, in one run each:
+
+| Case | Before | After |
+|---|---|---|
+| Writes fail from the guard of a setup that a restore repeats, under a cap of 24 A | 32 A | Its lease ends at the fallback of 0 A |
+| Two chargers have lost their guards, and a safety cap needs both cuts | 23.7 s | 0.1 s |
+| A model that always rejects the guard, through a restore | 12 A | 12 A |
 
 ## Chargers without trust
 

@@ -67,6 +67,15 @@ Later runs of several million schedules left 20 failures of OCPP chargers. They 
 The limit in `GetCompositeSchedule` would have settled the second row without any cut. It is not used, because P1 would then depend on a value that many models compute wrongly.
 Any change to a session's messages shifts the schedule's random latencies, so several seeds passed before their cause was fixed. The corrected oracle was therefore also run against the old product.
 
+The next four million schedules had eight more:
+
+- A step from the reading that a gateway hands to a new owner was due at once. Correcting it after the next reading, the first fix, came too late. The new owner now asks for a reading first, unless it must cut.
+- An answer time that included an outage made a step imminent 15 s early.
+- Under a pending cap, two chargers with unknown limits were stopped just before a write or an acknowledgement made room. Such a stop now waits 250 ms.
+  Waiting for slow neighbours too was not built: among OCPP chargers alone, it would delay the cap and save no stop.
+- Three stopped sessions were not resumed. The stored veto was that of an earlier vehicle, or the owner had ended its refusal before the report of the stop arrived.
+- A charger was called unreachable while its gateway was collecting the answer to a probe.
+
 ## Independent clients
 
 MicroOcpp 1.2.0 and libocpp 0.31.1 shared a 40 A circuit of `dev` over 1.6J, both `leased` for 30 s with a fallback of 6 A. MicroOcpp's limit drove a simulated
