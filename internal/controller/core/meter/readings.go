@@ -71,6 +71,12 @@ func (r *Reading) getStoreEnd(clock *storeclock.Clock) unit.Instant {
 	return clock.GetEarliest(r.getSaveTime().Add(wire.ReadingDuration))
 }
 
+// getEnd lets the store's wall clock shorten a reading, and never extend it. That covers a
+// suspend of the owner, in which its own clock stops.
+func (r *Reading) getEnd(clock *storeclock.Clock) unit.Instant {
+	return min(r.EndsAt, r.getStoreEnd(clock))
+}
+
 // Readings has the latest reading of each metered circuit of a depot.
 type Readings struct {
 	layout *layout.Layout
@@ -200,6 +206,21 @@ func (s *Readings) SumPeakBaseLoad() layout.Counters {
 	})
 }
 
+// Rise is the most that the base load may be from the end of a stale reading until the next Rise.
+type Rise struct {
+	From     unit.Instant
+	BaseLoad layout.Counters
+}
+
+// listRises returns those of the first and the last stale reading. The first includes any between them.
+func (s *Readings) listRises(clock *storeclock.Clock, firstEnd, lastEnd unit.Instant) []Rise {
+	untilLast := s.layout.SumBaseLoad(func(circuit int) ([]int32, bool) {
+		r := &s.byCircuit[circuit]
+		return r.GetAmps(), r.Reading != nil && (r.State == Valid || r.State == Stale && r.getEnd(clock) >= lastEnd)
+	})
+	return []Rise{{firstEnd, untilLast}, {lastEnd, s.SumBaseLoad(Stale)}}
+}
+
 // Progress is the result of Advance.
 type Progress struct {
 	// End is when the first of the valid readings ends, or unit.DistantPast without any.
@@ -207,6 +228,8 @@ type Progress struct {
 	// StaleEnd is when the first of the stale readings ends, or unit.DistantFuture. By StaleHoldEnd,
 	// the ledger has released all that rests on any of them.
 	StaleEnd, StaleHoldEnd unit.Instant
+	// Rises is nil without a stale reading.
+	Rises []Rise
 	// NextStaleTime is when the first of the valid readings is stale by the store's clock, or 0 without any.
 	NextStaleTime unit.StoreTime
 	// LacksReading is set if a circuit with a base load has no valid reading.
@@ -220,7 +243,7 @@ type Progress struct {
 // Advance updates the states. fitsCaps reports whether the chargers are within the caps without the stale readings.
 func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps func() bool) Progress {
 	p := Progress{End: unit.DistantFuture, StaleEnd: unit.DistantFuture, StaleHoldEnd: unit.DistantPast}
-	unconfirmedEnd, storeEnd := unit.DistantFuture, unit.DistantFuture
+	unconfirmedEnd, storeEnd, lastStaleEnd := unit.DistantFuture, unit.DistantFuture, unit.DistantPast
 	s.hasRisen = false
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
@@ -228,9 +251,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 			continue
 		}
 		clear(r.replacedAmps[:])
-		// The store's wall clock shortens a reading and never extends it. That covers a
-		// suspend of the owner, in which its own clock stops.
-		end := min(r.EndsAt, r.getStoreEnd(clock))
+		end := r.getEnd(clock)
 		staleAt, staleTime, holdEnd := s.getStaleInstant(r, end, clock), s.getStaleTime(r), r.receivedAt.Add(Hold)
 		switch {
 		case r.State == Valid && now >= staleAt:
@@ -246,7 +267,7 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 			p.End, p.NextStaleTime = min(p.End, end), min(cmp.Or(p.NextStaleTime, staleTime), staleTime)
 			continue
 		case Stale, Outdated:
-			p.StaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(p.StaleHoldEnd, holdEnd)
+			p.StaleEnd, lastStaleEnd, p.StaleHoldEnd = min(p.StaleEnd, end), max(lastStaleEnd, end), max(p.StaleHoldEnd, holdEnd)
 		case Ended:
 		}
 		// A successor that takes this reading for valid expects all metered limits to end with it.
@@ -257,6 +278,9 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 		case clock.GetPassedTime() < staleTime: // This owner has overestimated the age, and the next one may not.
 			storeEnd = min(storeEnd, r.getStoreEnd(clock))
 		}
+	}
+	if p.StaleEnd != unit.DistantFuture {
+		p.Rises = s.listRises(clock, p.StaleEnd, lastStaleEnd)
 	}
 	if p.LacksReading = s.lacksValidReading(); p.End == unit.DistantFuture {
 		p.End = unit.DistantPast

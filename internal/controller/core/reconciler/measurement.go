@@ -18,11 +18,11 @@ type depotView struct {
 	policy   *policy.Policy
 	ledger   *ledger.View
 	readings *meter.Readings
-	// outlastingLoads has the most that chargers and base load may draw from the end of a stale reading until that
+	// outlastingSums has the most that the chargers may draw from the end of a stale reading until that
 	// of another meter's. It is nil without a stale reading, and is replaced, never modified.
-	outlastingLoads layout.Counters
-	// staleEnd is when the first of the stale readings ends.
-	staleEnd unit.Instant
+	outlastingSums layout.Counters
+	// staleRises is as in meter.Progress.Rises.
+	staleRises []meter.Rise
 }
 
 // period is the time about which a measurement is.
@@ -81,23 +81,31 @@ func getHigherExcess(first, second ledger.Excess) ledger.Excess {
 // measureAfterStaleReading returns the excess from the end of a stale reading until that of another meter's.
 // Limits that fitted the earlier caps without the stale reading no longer end with it, and may exceed a new cap then.
 func (v *depotView) measureAfterStaleReading(c ledger.Constraint, p period) ledger.Excess {
-	outlastingAmps := v.outlastingLoads.Get(c.Counter) - c.Amps
-	if outlastingAmps <= 0 {
-		return ledger.Excess{}
-	}
-	// A limit outlasts the reading only with steps that fit the scheduled caps without it. Those of
-	// earlier grants end with the reading, so they must not withdraw a cap that is secured.
-	if p.from != 0 && p.since == unit.DistantFuture {
-		c.LaterBound = new(unit.Amps)
-		for index := range v.layout.IterateChargers(c.Counter) {
-			*c.LaterBound += v.ledger.GetAccount(index).GetExposureFrom(c.From, v.staleEnd)
+	measure := func(chargerAmps, baseLoadAmps unit.Amps) ledger.Excess {
+		amps := chargerAmps + baseLoadAmps - c.Amps
+		if chargerAmps == 0 || amps <= 0 {
+			return ledger.Excess{}
 		}
+		addedAmps := baseLoadAmps - v.ledger.GetBaseLoad(c.Counter)
+		bound := v.ledger.ComputeExcess(ledger.Constraint{Counter: c.Counter, From: c.From, Amps: c.Amps - addedAmps})
+		return ledger.Excess{Amps: min(amps, bound.Amps), ChargerAmps: min(amps, chargerAmps, bound.ChargerAmps), BaseLoadAmps: baseLoadAmps, IsEstimate: bound.IsEstimate}
 	}
-	baseLoadAmps := v.policy.BaseLoad.Get(c.Counter)
-	c.Amps -= baseLoadAmps - v.ledger.GetBaseLoad(c.Counter)
-	later := v.ledger.ComputeExcess(c)
-	amps := min(later.Amps, outlastingAmps)
-	return ledger.Excess{Amps: amps, ChargerAmps: min(later.ChargerAmps, amps), BaseLoadAmps: baseLoadAmps, IsEstimate: later.IsEstimate}
+	outlastingAmps := v.outlastingSums.Get(c.Counter)
+	excess := measure(outlastingAmps, v.policy.BaseLoad.Get(c.Counter))
+	if isBeforeStart := p.from != 0 && p.since == unit.DistantFuture; !isBeforeStart || excess.Amps == 0 || v.staleRises == nil {
+		return excess
+	}
+	// A limit outlasts a reading only with steps that fit the scheduled caps without it. Those of
+	// earlier grants end with the reading, so they must not withdraw a cap that is secured.
+	excess = ledger.Excess{}
+	for _, rise := range v.staleRises {
+		var amps unit.Amps
+		for index := range v.layout.IterateChargers(c.Counter) {
+			amps += v.ledger.GetAccount(index).GetExposureFrom(c.From, rise.From)
+		}
+		excess = getHigherExcess(excess, measure(min(amps, outlastingAmps), rise.BaseLoad.Get(c.Counter)))
+	}
+	return excess
 }
 
 // getHighestLoad returns the lowest cap on a counter for which measureCap finds no excess.

@@ -69,7 +69,8 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
 	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
 	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading)
-	r.updateOutlastingLoads(progress)
+	r.updateOutlastingSums(progress)
+	r.staleRises = progress.Rises
 	if m.readings.IsEmpty() == (m.horizon == nil) {
 		return false
 	}
@@ -79,22 +80,22 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	return true
 }
 
-// updateOutlastingLoads precedes the grants that may run past the end of a stale reading. They do once their sum fits the caps.
-func (r *Reconciler) updateOutlastingLoads(progress meter.Progress) {
-	if r.staleEnd = progress.StaleEnd; r.staleEnd == unit.DistantFuture {
-		r.outlastingLoads = nil
+// updateOutlastingSums precedes the grants that may run past the end of a stale reading. They do once their sum fits the caps.
+func (r *Reconciler) updateOutlastingSums(progress meter.Progress) {
+	if progress.StaleEnd == unit.DistantFuture {
+		r.outlastingSums = nil
 	}
 	if progress.StaleEnd >= progress.End {
 		return
 	}
-	loads := r.layout.NewCounters()
-	for counter := range int32(len(loads)) {
-		loads[counter] = r.outlastingLoads.Get(counter)
+	sums := r.layout.NewCounters()
+	for counter := range int32(len(sums)) {
+		sums[counter] = r.outlastingSums.Get(counter)
 		if amps := min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter)); amps > 0 && amps <= r.policy.Caps[counter] {
-			loads[counter] = max(loads[counter], amps+r.policy.BaseLoad.Get(counter))
+			sums[counter] = max(sums[counter], amps)
 		}
 	}
-	r.outlastingLoads = loads
+	r.outlastingSums = sums
 }
 
 func (r *Reconciler) applyBaseLoad(now unit.Instant) {
