@@ -7,7 +7,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
-	"github.com/veltra-depots/ampgrant/internal/controller/core/layout"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
 
@@ -80,18 +80,26 @@ func (h *capHistory) interrupt(cause wire.CapGap_Cause) {
 }
 
 // observePeakBaseLoad precedes the application of new readings. The store saved them after the latest checked confirmation.
-func (r *Reconciler) observePeakBaseLoad(now unit.Instant, peak layout.Counters) {
-	u := &r.history.unchecked
+// It returns the counters on which they raise the base load.
+func (r *Reconciler) observePeakBaseLoad(now unit.Instant) (raised []int32) {
+	u, peak := &r.history.unchecked, r.readings.SumPeakBaseLoad()
+	r.meters.hasUncheckedReading = false
 	for counter, amps := range peak {
 		u.addedBaseLoadAmps = max(u.addedBaseLoadAmps, amps-r.ledger.GetBaseLoad(int32(counter)))
 	}
-	r.authority.RaisePeaks(now, u.since, peak)
+	return r.authority.RaisePeaks(now, u.since, peak)
 }
 
-// checkRulesBeforeEdit measures new rules by the layout that they first applied to.
-// An edit in the same batch of updates may rename a rule's circuit, or move its chargers away.
-func (r *Reconciler) checkRulesBeforeEdit(now unit.Instant) {
-	if h := &r.history; r.failure == nil && h.observedUntil != 0 && !r.checkPutRules(now) {
+// checkBeforeUpdate measures the earlier updates of a batch by the rules and the layout of their time. An edit
+// may rename the circuit of a rule that has just started, and a rule that a reading has just exceeded may be deleted.
+func (r *Reconciler) checkBeforeUpdate(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
+	h, m := &r.history, &r.meters
+	mayRemoveRules := wide != r.wide || len(update.PutRules)+len(update.DeletedRuleIds)+len(update.ScheduledRules) > 0
+	if isDue := update.Assignment != nil || m.hasUncheckedReading && mayRemoveRules; !isDue || r.failure != nil || h.observedUntil == 0 {
+		return
+	}
+	raised := r.observePeakBaseLoad(now)
+	if (len(raised) > 0 || update.Assignment != nil) && !r.checkChanges(now, raised) {
 		h.recordOverflow()
 	}
 }

@@ -209,3 +209,11 @@ func TestHistoryOfATotalCountsALoadAtItsStartWhoseReportWasLost(t *testing.T) {
 	f.dropsWrites = false
 	require.Equal(t, 7, f.getHighestExcess())
 }
+
+func TestHistoryCountsAReadingWhoseRuleIsDeletedBeforeAStep(t *testing.T) {
+	f := newCappedMeteredFixture(t, false)
+	f.saveReading("main", 25, 25, 25)
+	f.now = f.now.Add(stepDuration)
+	f.deleteRule("cap")
+	require.Equal(t, 7, f.getHighestExcess())
+}

@@ -19,14 +19,17 @@ type meters struct {
 	// nextStaleTime and staleHoldEnd are as in meter.Progress.
 	nextStaleTime unit.StoreTime
 	staleHoldEnd  unit.Instant
-	hasNewReading bool
-	expiry        unsavedChange
+	// A reading is new until a Step applies it, and unchecked until the cap history has its value.
+	hasNewReading, hasUncheckedReading bool
+	expiry                             unsavedChange
 }
 
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.
 func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) {
 	for _, reading := range readings {
-		r.meters.hasNewReading = r.meters.readings.Add(now, reading) || r.meters.hasNewReading
+		if r.meters.readings.Add(now, reading) {
+			r.meters.hasNewReading, r.meters.hasUncheckedReading = true, true
+		}
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
 	if r.meters.hasNewReading && !r.clock.IsKnown() {
@@ -55,9 +58,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	if m.readings.IsEmpty() {
 		return false
 	}
-	if peak := m.readings.SumPeakBaseLoad(); peak != nil {
-		r.observePeakBaseLoad(now, peak)
-	}
+	r.observePeakBaseLoad(now)
 	progress := m.readings.Advance(now, r.clock, sync.OnceValue(r.authority.FitsBaseLoad))
 	if m.hasNewReading || progress.HasChanged || progress.HasExpired {
 		r.applyBaseLoad(now)

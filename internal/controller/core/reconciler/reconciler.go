@@ -157,8 +157,8 @@ func (r *Reconciler) GetClaim() *wire.Claim {
 // applies only the wide rules.
 func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	defer r.recoverFailure()
+	r.checkBeforeUpdate(now, update, wide)
 	if update.Assignment != nil {
-		r.checkRulesBeforeEdit(now)
 		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
 		r.applyAssignment(now, update, wide)
 		return
