@@ -124,9 +124,17 @@ func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 		return n.Reported.LimitAmps // The usual case, without a cache miss for the frame.
 	}
 	grant := n.frame.GetGrant()
-	if grant.GetRequiresIdle() && n.discardsIdleGrants() {
-		grant = n.unconditionalGrant // The charger discards the latest one.
+	if !grant.GetRequiresIdle() || !n.discardsIdleGrants() {
+		return n.getAmpsUnder(now, grant)
 	}
+	// The charger discards the latest grant. An unconfirmed one before it may have been lost
+	// seconds ago, so it counts only as far as the vehicle needs it to keep charging (P8).
+	lowerAmps := n.Demand.GetLowerAmps(n.depot.Layout.Chargers[n.Index].MinAmps)
+	return min(n.getAmpsUnder(now, n.unconditionalGrant), max(n.Reported.LimitAmps, lowerAmps))
+}
+
+// getAmpsUnder returns what grant allows now, or the reported limit if the charger has applied it or no longer can.
+func (n *native) getAmpsUnder(now unit.Instant, grant *chargerpb.Grant) unit.Amps {
 	newest := n.anchors.newest
 	clock := newest.clock + now.Sub(newest.receivedAt).Microseconds()
 	if unit.Sequence(grant.GetSequence()) <= n.acknowledgedSequence || grant.BootId != newest.bootID || grant.ExpiresAt <= clock {
