@@ -49,7 +49,9 @@ func (o *oracle) checkHistory() {
 			o.store.getTime(interval.Start), o.store.getTime(interval.End), interval.Period.GetRule().GetId(), interval.DepotID, interval.Excess, interval.Gap)
 	}
 	for _, e := range o.excesses {
-		if o.store.hasUniqueDates(e.start-maxReportAge, e.end+maxReportAge) {
+		// After a jump that it could not detect, an owner takes steps for passed that are not.
+		followsMissedJump := o.hasSavedSchedule && o.mayAnyOwnerHaveMissedJump() && e.end > o.store.clockJumps[0].at
+		if !followsMissedJump && o.store.hasUniqueDates(e.start-maxReportAge, e.end+maxReportAge) {
 			o.checkExcessIsRecorded(e, intervals)
 		}
 	}
