@@ -112,10 +112,10 @@ func (a *Authority) SetBaseLoad(now unit.Instant, baseLoad layout.Counters) {
 }
 
 // RaisePeaks is ledger.Ledger.RaisePeaks.
-func (a *Authority) RaisePeaks(now, since unit.Instant, baseLoad layout.Counters) (raised []int32) {
-	raised = a.ledger.RaisePeaks(now, since, baseLoad)
+func (a *Authority) RaisePeaks(now, since unit.Instant, baseLoad layout.Counters) (raised []int32, addedAmps unit.Amps) {
+	raised, addedAmps = a.ledger.RaisePeaks(now, since, baseLoad)
 	a.caps.raised = append(a.caps.raised, raised...)
-	return raised
+	return raised, addedAmps
 }
 
 // RecordRise records that the load on a counter is about to rise other than by a grant.

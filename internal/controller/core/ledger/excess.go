@@ -32,7 +32,7 @@ type counter struct {
 	// successor counts ceilings that add up to more than the stored ceiling of their sum.
 	boundAmps     unit.Amps
 	estimateCount int32
-	// peaks has recent loads from before a decrease, oldest and highest first.
+	// peaks has recent loads from before a decrease, oldest first.
 	peaks []peak
 }
 
@@ -153,12 +153,15 @@ func (l load) subtractCap(capAmps unit.Amps) Excess {
 func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
 	added, peaks := peak{l.getLoad(counter), now}, l.counters[counter].peaks
 	for ; len(peaks) > 0; peaks = peaks[:len(peaks)-1] {
-		if last := peaks[len(peaks)-1]; last.getAmps() > added.getAmps() {
-			if last.until/peakResolution != now/peakResolution {
-				break
-			}
-			added.load = last.load
+		// One with more charger current stays even if its sum is lower, because a late reading may raise its base load.
+		last := peaks[len(peaks)-1]
+		if last.getAmps() <= added.getAmps() && last.chargerAmps <= added.chargerAmps {
+			continue
 		}
+		if last.until/peakResolution != now/peakResolution || last.baseLoadAmps != added.baseLoadAmps {
+			break
+		}
+		added.load = last.load
 	}
 	if oldest := l.clock.GetConfirmedAt().Add(-caphistory.MaxConfirmationInterval); len(peaks) > 0 && peaks[0].until < oldest {
 		peaks = slices.DeleteFunc(peaks, func(p peak) bool { return p.until < oldest })
@@ -167,21 +170,25 @@ func (l *Ledger) recordPeak(now unit.Instant, counter int32) {
 	l.counters[counter].peaks = peaks
 }
 
-// RaisePeaks records that baseLoad may have applied at any time from since on, and returns the counters on which
-// it is above the present one. Otherwise a cut while a high reading was on its way would hide the excess.
-func (l *Ledger) RaisePeaks(now, since unit.Instant, baseLoad layout.Counters) (raised []int32) {
+// RaisePeaks records that baseLoad may have applied at any time from since on. Otherwise a cut while a high reading
+// was on its way would hide the excess. It returns the counters whose load that raises, and the most that it adds.
+func (l *Ledger) RaisePeaks(now, since unit.Instant, baseLoad layout.Counters) (raised []int32, addedAmps unit.Amps) {
 	for counter := range int32(len(baseLoad)) {
-		if baseLoad[counter] <= l.baseLoad.Get(counter) {
+		// A late reading may be below the maximum that has replaced its predecessor, and yet above that predecessor.
+		if baseLoad[counter] == l.baseLoad.Get(counter) {
 			continue
 		}
 		l.recordPeak(now, counter)
-		peaks := l.counters[counter].peaks
+		peaks, riseAmps := l.counters[counter].peaks, unit.Amps(0)
 		for index := len(peaks) - 1; index >= 0 && peaks[index].until >= since; index-- {
+			riseAmps = max(riseAmps, baseLoad[counter]-peaks[index].baseLoadAmps)
 			peaks[index].baseLoadAmps = max(peaks[index].baseLoadAmps, baseLoad[counter])
 		}
-		raised = append(raised, counter)
+		if riseAmps > 0 {
+			raised, addedAmps = append(raised, counter), max(addedAmps, riseAmps)
+		}
 	}
-	return raised
+	return raised, addedAmps
 }
 
 // CopyPeaks takes over the recent and present loads of the circuits and chargers of an earlier layout.

@@ -82,12 +82,10 @@ func (h *capHistory) interrupt(cause wire.CapGap_Cause) {
 // observePeakBaseLoad precedes the application of new readings. The store saved them after the latest checked confirmation.
 // It returns the counters on which they raise the base load.
 func (r *Reconciler) observePeakBaseLoad(now unit.Instant) (raised []int32) {
-	u, peak := &r.history.unchecked, r.readings.SumPeakBaseLoad()
-	r.meters.hasUncheckedReading = false
-	for counter, amps := range peak {
-		u.addedBaseLoadAmps = max(u.addedBaseLoadAmps, amps-r.ledger.GetBaseLoad(int32(counter)))
-	}
-	return r.authority.RaisePeaks(now, u.since, peak)
+	u := &r.history.unchecked
+	raised, addedAmps := r.authority.RaisePeaks(now, u.since, r.readings.SumPeakBaseLoad())
+	u.addedBaseLoadAmps, r.meters.hasUncheckedReading = u.addedBaseLoadAmps+addedAmps, false
+	return raised
 }
 
 // checkBeforeUpdate measures the earlier updates of a batch by the rules and the layout of their time. An edit
