@@ -23,7 +23,7 @@ var meterMutations = []mutation{
 		{sharesFile, "end = s.staleEnd", ""},
 	}},
 	{"S17 reading's end follows the store's wall clock alone", []edit{
-		{readingsFile, "end := min(r.EndsAt, r.getStoreEnd(clock))", "end := r.getStoreEnd(clock)"},
+		{readingsFile, "return min(r.EndsAt, r.getStoreEnd(clock))", "return r.getStoreEnd(clock)"},
 	}},
 	{"S17 reading's end follows the owner's clock alone", []edit{
 		{readingsFile, "if !clock.IsKnown() {\n\t\treturn unit.DistantFuture", "if true {\n\t\treturn unit.DistantFuture"},
