@@ -95,3 +95,13 @@ the stored shares might win some of that back, but was not tried. No cut was und
 
 A test on real processes sent a charger 12 A and then 14 A, while its earlier 32 A still counted and the circuit stood at 76 A against a cap of 70 A.
 That looked like a cut undone, and S5 was worded as if it were. It is not: the others held at most 44 A, so the cap already held when the charger saw its limit rise.
+
+## Clock jumps and stalls
+
+A jump was tried on real processes, with a build whose `time.Now` adds an offset from a shared file (`go build -overlay`). Four chargers were under a secured total of 60 A.
+One was cut off at 32 A, and the store's clock moved 15 s ahead, 3 to 12 s before the start. In all seven runs the other three stepped to 9, 9 and 10 A in time,
+also when all servers' clocks jumped or both controllers were killed afterwards. `secured` is withdrawn for about 2 s after the jump, and a start within that time is not protected.
+
+A stall of the owner's clock looks like a jump at every confirmation. The stored step delay grew each time, and each committed write reviewed the chargers that
+awaited headroom, which made the next write due. One simulated schedule had 14,000 writes. The stored delay is now rounded up to whole seconds, which took a test's stall
+of 10 s from 801 writes to fewer than 20. A successor counts late steps up to 1 s later for it. A least interval between writes would not do, since the stalled clock would have to measure it.

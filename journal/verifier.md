@@ -158,3 +158,11 @@ each write, a second loading of a running history, and the flag `--running` for 
   reported as a cut undone, although the charger held 6 A throughout. A grant for an earlier boot now counts only if it was applied.
 - A fence arrived while a grant was in its apply delay. Both came into force in one state, which has only the fence's key, so the limit
   seemed to have no grant. The verifier now finds that grant by its expiry, version and limit. One that follows the fence still fails.
+
+## Two false alarms that repeated
+
+- `hub` at scale 0.02 failed `changes_converge` in every run. Its last write admitted a vehicle whose 6 A a slow charger still held, and the history ended 0.3 s
+  before that charger applied its cut. The reference takes a slow charger for a fixed load, and so pauses a third vehicle at once, which P8 forbids.
+  Exempting the last changes would have left them unchecked. The run now waits 5 s longer instead, and the vehicle starts 5 ms after the cut.
+- With `--meters`, `chaos` failed `history_invents_nothing` in 5 of 12 runs. The history rightly had a cap of 153 A as exceeded by a base load of 300 A,
+  but the verifier computed no excess on such circuits. It now does, as a cause only. It cannot compare the amounts, because it does not know when a reading was saved.
