@@ -148,6 +148,12 @@ func (p *Progress) IsAwaiting() bool {
 	return p.awaitedSince != unit.DistantFuture
 }
 
+// MayHaveGrantsInFlight is IsAwaiting, and also covers the time from a reconnection until the next frame. The timeouts
+// start again then, although a slow charger may still be applying the grants of its previous connection.
+func (p *Progress) MayHaveGrantsInFlight() bool {
+	return p.IsAwaiting() || p.isResendDue
+}
+
 // IsUnreachable reports whether the charger is disconnected or answers nothing. Silent does not imply that.
 // A safety cap makes a charger Silent after one late answer, and one whose grants expire before
 // it can apply them stays Silent although it answers each.

@@ -80,7 +80,7 @@ func (r *Reconciler) observeVehicle(now unit.Instant, index int) {
 		// A slow charger may report the predecessor's stop while it is already applying the restart.
 		limitAmps = r.getLimitInForce(index)
 	}
-	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.IsAwaiting())
+	c.vehicle.RecordLimit(now, &r.layout.Chargers[index], c.progress.Demand, limitAmps, r.ledger.GetAccount(index).GetExposure(), c.progress.MayHaveGrantsInFlight())
 	c.demandLimit, c.demandLimitDeadline = c.vehicle.GetDemandLimit(now), c.vehicle.GetDeadline(now)
 }
 
