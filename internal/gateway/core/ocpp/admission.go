@@ -152,12 +152,18 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 			s.requestTransactions() // The last stop may have named a wrong id.
 		}
 		action := version.choose("RemoteStopTransaction", "RequestStopTransaction")
+		t.isStopUnanswered = true
 		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
-			// A stalled link may deliver the call more than maxStopDelay after it was queued.
-			if stopped := &s.station.outlets[outletID].transaction; reply.GetStatus() == "Accepted" && !stopped.stopSentAt.IsZero() {
-				stopped.stopSentAt = now
-			}
+			s.station.outlets[outletID].transaction.recordStopReply(now, reply)
 		}})
+	}
+}
+
+func (t *transaction) recordStopReply(now time.Time, reply Frame) {
+	t.isStopUnanswered = t.isStopUnanswered && isTimeout(reply)
+	// A stalled link may deliver the call more than maxStopDelay after it was queued.
+	if reply.IsAccepted() && !t.stopSentAt.IsZero() {
+		t.stopSentAt = now
 	}
 }
 

@@ -591,3 +591,19 @@ func TestStopThatAStalledLinkDelaysIsStillTheSessionsOwn(t *testing.T) {
 	h.exchange()
 	require.Len(t, h.handover.Interrupted, 1)
 }
+
+func TestStopThatArrivesAfterItsTimeoutIsStillTheSessionsOwn(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.plug()
+	h.refusesTransactions = true
+	h.sendGrant(20, 6)
+	h.isStalled = true
+	h.advance(2 * time.Second)
+	stop := h.toCharger
+	h.refusesTransactions, h.isStalled, h.toCharger = false, false, nil
+	h.sendGrant(20, 6)
+	h.advance(18 * time.Second)
+	h.toCharger = stop
+	h.exchange()
+	require.Len(t, h.handover.Interrupted, 1)
+}

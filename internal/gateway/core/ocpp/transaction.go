@@ -47,6 +47,8 @@ type transaction struct {
 	startedAt   time.Time
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
+	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
+	isStopUnanswered bool
 
 	endReason lenientString
 	endedAt   time.Time
@@ -190,7 +192,7 @@ func (s *Session) recordFinishing(now time.Time, o *outlet) {
 		t.isVetoed, t.hasVehicleLeft = false, false // This vehicle has arrived unseen since.
 	}
 	if t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
-		if now.Sub(t.stopSentAt) <= maxStopDelay {
+		if t.isStopUnanswered || now.Sub(t.stopSentAt) <= maxStopDelay {
 			end.Reason = "Remote"
 		} else if o.demand <= demandNone && t.startedAt.IsZero() {
 			// It has ended before this connection, perhaps by its driver's choice.
@@ -279,7 +281,7 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 	}
 	switch t.endReason {
 	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset":
-		return isOwnStop
+		return isOwnStop || t.isStopUnanswered
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
 		return isOwnStop || !pauseStart.IsZero()
 	case "Local", "EVDisconnected":
