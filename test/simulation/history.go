@@ -121,6 +121,9 @@ func (o *oracle) checkExcessHasEvidence(interval caphistory.Interval) {
 		for _, entry := range d.observation.states.listSince(oldest) {
 			if state := &entry.value; entry.since <= end {
 				highestAmps = max(highestAmps, state.exposureAmps, state.fallbackCeilingAmps)
+				if d.logic == nil { // Its exposure omits a lost grant, of which no owner can know.
+					highestAmps = max(highestAmps, state.grantedAmps)
+				}
 				// An edit cannot lower what such a charger counts for.
 				if state.uncontrolledAmps > 0 || d.slot.hasOverdrawn {
 					highestAmps = max(highestAmps, d.getHardwareMaxAmps())

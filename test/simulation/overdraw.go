@@ -76,11 +76,15 @@ func (o *oracle) observeOverdraw(d *device) int32 {
 // runOverdraw requires that the others make room for a charger that ignores its limits.
 func (w *world) runOverdraw() {
 	d, timeout := w.drawDevice(), w.getConvergenceTimeout()
-	if !w.HasOverdraw || d.commandAmps > d.slot.maxAmps*3/4 || !d.isActive() || w.isNearBoundary(3*timeout) {
+	isNearMaximum := func(amps int32) bool { return amps > d.slot.maxAmps*3/4 }
+	if !w.HasOverdraw || isNearMaximum(d.commandAmps) || !d.isActive() || w.isNearBoundary(3*timeout) {
 		return
 	}
 	d.startOverdraw(w.now + 2*timeout + pollPeriod)
 	w.runUntil(w.now + 2*timeout)
+	if !d.slot.record.GetIsOverdrawing() && isNearMaximum(d.commandAmps) {
+		return // It has since been granted about what it draws.
+	}
 	if !d.slot.record.GetIsOverdrawing() {
 		w.oracle.reportViolation(PropertyStatus, "%v has ignored its limit for %v unnoticed", d, 2*timeout)
 	} else if mismatch := w.findDeviceMismatch(nil); mismatch != "" {
