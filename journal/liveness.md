@@ -94,7 +94,7 @@ One remains, as a scenario in `needless_stops.txt` (once seed 12005331). A stall
 then has only its limit ceiling for the start, and cannot raise the step of a neighbour whose vehicle has arrived since. Ignoring a short delay
 broke a secured cap in an earlier run. The oracle accepts this stop, and it is a [known fault](../docs/known-faults.md).
 
-The next two runs, of 1.8 and 2.2 million schedules, found these. The first is a regression of the third row above.
+The next three runs, of about two million schedules each, found these. The first is a regression of the third row above.
 
 | Fault | Fix |
 |---|---|
@@ -104,3 +104,5 @@ The next two runs, of 1.8 and 2.2 million schedules, found these. The first is a
 | A charger that drained in another depot was silent for the sake of a rating, which paused a vehicle for a utility cap. | A timeout of 3 s failed beside a settling neighbour. It now stays late, and slow chargers cover for it too. |
 | A lease was timed for renewal while its charger's answer time was unknown. | The renewal moves forward with the first slow answer, and precedes a withdrawal. |
 | After its apply delay was shortened, the reference charger commanded a withdrawn stop again. | It commands only its newest grant. |
+| A late charger held the step ceiling that an arriving vehicle needed. | The prompt chargers' steps cover for it, as their present limits do. |
+| One outage made two answers slow, so firmware without steps was sent its stop 12 s early. | A stop that the shortened lease already ensures is not sent ahead. |

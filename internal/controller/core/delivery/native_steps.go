@@ -54,19 +54,27 @@ func (n *native) offerTerms(now unit.Instant, limitAmps unit.Amps, from anchor) 
 
 // getImminentTime returns the breakpoint up to which steps count as taken.
 func (n *native) getImminentTime(now unit.Instant) ledger.Breakpoint {
-	lead := stepLead
-	if n.LacksSteps {
-		lead = truncationLead + n.usualAnswerTime
-		// Until it has answered a grant, the charger may be too slow to apply a second one before its shortened
-		// lease ends. If that end would stop the vehicle and the lower limit does not, the first grant has that limit.
-		mayBeTooSlow := n.usualAnswerTime == 0 && n.Authority.RoundToMinimum(n.Reported.FallbackAmps) == 0
-		if latest := n.getBreakpointAfter(now, maxAnswerTime); mayBeTooSlow && n.Authority.GetTargetAt(latest) > 0 {
-			return latest
-		}
-	} else if !n.isAnswerTimeUncertain { // After an outage of 15 s, the vehicle would step down that much early.
-		lead += n.usualAnswerTime
+	switch {
+	case n.LacksSteps:
+		return n.getImminentTimeWithoutSteps(now)
+	case n.isAnswerTimeUncertain: // After an outage of 15 s, the vehicle would step down that much early.
+		return n.getBreakpointAfter(now, stepLead)
 	}
-	return n.getBreakpointAfter(now, lead)
+	return n.getBreakpointAfter(now, stepLead+n.usualAnswerTime)
+}
+
+// getImminentTimeWithoutSteps leaves the time to apply a lower limit before the shortened lease ends.
+func (n *native) getImminentTimeWithoutSteps(now unit.Instant) ledger.Breakpoint {
+	a, latest, usual := n.Authority, n.getBreakpointAfter(now, maxAnswerTime), n.getBreakpointAfter(now, truncationLead+n.usualAnswerTime)
+	switch {
+	case n.usualAnswerTime == 0 && a.RoundToMinimum(n.Reported.FallbackAmps) == 0 && a.GetTargetAt(latest) > 0:
+		// Until it has answered a grant, the charger may be very slow, and without a fallback its vehicle would then stop.
+		return latest
+	case a.GetTargetAt(usual) == 0 && a.GetAccount().GetDelayedExposureAt(usual) == 0:
+		// The end of the lease stops the vehicle in time. After an outage, the usual answer time would stop it 15 s early.
+		return n.getBreakpointAfter(now, truncationLead)
+	}
+	return usual
 }
 
 // getBreakpointAfter returns when the vehicle has followed a limit that comes into force after lead.

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/allocator"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/schedule"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -180,6 +181,7 @@ func (r *Reconciler) updateStepTargets() {
 				p.allocate(s.plan.GetLimits(h, relaxed), loads)
 				r.stopVehiclesOnReadings(p, h)
 			})
+			r.lowerStepsForLateChargers(h, loads)
 			r.setStepTargets(&h.Horizon, s.planner.targets, previous)
 			r.setStepTargets(&h.AfterReadings, s.planner.getWorstCaseTargets(), previous)
 		} else {
@@ -188,6 +190,35 @@ func (r *Reconciler) updateStepTargets() {
 			r.setStepTargets(&h.AfterReadings, targets, previous)
 		}
 		previous = h.Targets
+	}
+}
+
+// lowerStepsForLateChargers is lowerPromptChargers for the planner's targets at a start. If a late charger
+// still holds the step ceiling that a vehicle needs, the others make room for that vehicle.
+func (r *Reconciler) lowerStepsForLateChargers(h *schedule.Horizon, loads []load) {
+	isLate := func(index int) bool {
+		return loads[index].condition == lagging && r.chargers[index].progress.GetState() == delivery.Late
+	}
+	if !containsIndex(len(loads), isLate) {
+		return
+	}
+	p, startLoads := r.schedule.planner, slices.Clone(loads)
+	for index, l := range loads {
+		ceiling := r.ledger.GetAccount(index).GetCeiling()
+		switch amps := ceiling.GetAmpsAt(h.From, unit.DistantPast); {
+		case isLate(index):
+			startLoads[index].exposureAmps = amps
+		case l.condition != silent:
+			startLoads[index] = load{isRunning: r.demands[index].MaxAmps > 0 && amps >= p.getLowerAmps(index)}
+		}
+	}
+	lowered := slices.Clone(p.targets)
+	p.lowerPromptChargers(r.getStepLimits(h), startLoads, lowered)
+	for index, amps := range lowered {
+		// A vehicle for which there is no room yet keeps its target, since the late charger may still answer.
+		if amps > 0 || r.demands[index].MaxAmps == 0 {
+			p.targets[index] = amps
+		}
 	}
 }
 
