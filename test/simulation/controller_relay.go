@@ -73,6 +73,7 @@ func (c *controller) handleUplink(r *relay, message *wire.RelayUplink) {
 	for _, relayed := range message.Statuses {
 		if target, isAttached := r.findAttachment(relayed.ConnectionId); isAttached {
 			d := r.gateway.connections[relayed.ConnectionId-1].device
+			c.oracle.observeMeasurement(d, relayed.Status)
 			if c.oracle.observeStatusReceipt(d); c.isTracing() {
 				c.logf(c, "receives %s from %v", formatStatus(relayed.Status), d)
 			}

@@ -96,6 +96,8 @@ type observation struct {
 	grants        []*chargerpb.Grant
 	latestGrant   *chargerpb.Grant
 	latestGrantAt time.Duration
+	// overdrawShownAt is 0, or when an owner last received a measurement of an overdraw.
+	overdrawShownAt time.Duration
 	// acceptedOn is the connection on which an OCPP charger last accepted a grant. needlessWithdrawal is
 	// nil, or a grant with requires_idle that would stop its vehicle for no reason.
 	acceptedOn         *connection

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 // overdrawActions are added to a schedule with Features.HasOverdraw.
@@ -31,6 +32,13 @@ func (d *device) measureCurrent() int32 {
 		return d.slot.maxAmps
 	}
 	return min(d.getDrawAmps(), d.demand.MaxAmps)
+}
+
+// observeMeasurement runs when an owner receives a Status, which may be long after the overdraw that it shows.
+func (o *oracle) observeMeasurement(d *device, status *chargerpb.Status) {
+	if d.slot.hasOverdrawn && status.GetMeasuredAmps() == d.slot.maxAmps && status.LimitAmps < d.slot.maxAmps {
+		d.observation.overdrawShownAt = o.now
+	}
 }
 
 func (w *world) resetOverdrawingChargers() {

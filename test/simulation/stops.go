@@ -315,6 +315,8 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		}
 		if state.uncontrolledAmps > 0 {
 			addFixed(state.uncontrolledAmps)
+		} else if d != p.paused && d.observation.overdrawShownAt > max(start, 0) { // The owner acts before the store knows.
+			addFixed(d.slot.maxAmps)
 		}
 		if mayBeFixed {
 			addFixed(state.fallbackAmps, state.grantedFallbackAmps)
