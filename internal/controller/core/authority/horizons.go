@@ -108,6 +108,10 @@ func (c *Charger) getFreeAmps(h *horizon) unit.Amps {
 			capAmps = h.Caps[counter]
 		}
 		amps = min(amps, policy.SubtractBaseLoad(capAmps, baseLoad.Get(counter))-(h.sums[counter]-ownAmps))
+		// If one of two meters fails, a share must also fit beside the limits that go on under the other's reading.
+		if sums := a.readings.staleSums; sums != nil && h.From == ledger.ReadingsEnd && int(counter) < len(a.policy.Caps) {
+			amps = min(amps, a.policy.Caps[counter]-(sums[counter]-sums[a.layout.GetChargerCounter(c.index)]))
+		}
 	}
 	return amps
 }

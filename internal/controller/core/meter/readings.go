@@ -124,6 +124,10 @@ func (s *Readings) put(reading Reading) (isNew bool) {
 	}
 	if replaced.Reading != nil {
 		reading.replacedAmps = replaced.getPeakAmps()
+		// A reset must not let the limits that rested on the replaced reading move to another meter's.
+		if reading.IsStale && replaced.State != Ended {
+			reading.State, reading.EndsAt = Outdated, replaced.EndsAt
+		}
 	}
 	s.hasRisen = s.hasRisen || reading.getPeakAmps() != reading.replacedAmps
 	*replaced, s.latestEnd, s.latestTime = reading, max(s.latestEnd, reading.EndsAt), max(s.latestTime, reading.getSaveTime())

@@ -33,7 +33,8 @@ func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) 
 	}
 	// Those of an assignment were valid all along, so the maximum must not count even until the first Step.
 	if r.meters.hasNewReading && !r.clock.IsKnown() {
-		r.meters.readings.MarkInherited(now, r.fitsCapsBeside(r.meters.readings.SumBaseLoad(meter.Ended)))
+		// After a restore no cuts are made for an estimated excess, so the limits must still end with such a reading.
+		r.meters.readings.MarkInherited(now, r.fitsCapsBeside(r.meters.readings.SumBaseLoad(meter.Ended)) || r.authority.PresumesSums())
 		r.applyBaseLoad(unit.DistantPast)
 		r.authority.InheritReadings()
 	}
