@@ -121,6 +121,8 @@ type pauseInputs struct {
 	isWaiting bool
 	// countsLaggingDevices makes slow devices fixed loads too.
 	countsLaggingDevices bool
+	// countsAllDevices does that for all.
+	countsAllDevices bool
 	// isForSafetyCap leaves out the other caps.
 	isForSafetyCap bool
 }
@@ -139,7 +141,11 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	if p.countsLaggingDevices = true; p.mayEndWithReading() && p.lacksRoom() {
 		return true
 	}
-	p.isForSafetyCap = true
+	// A restore loses the worst-case shares, so any neighbour's whole limit may outlast the readings (P1).
+	if p.countsAllDevices = true; p.mayEndWithLostReading() && p.lacksRoom() {
+		return true
+	}
+	p.countsAllDevices, p.isForSafetyCap = false, true
 	return o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, p.start) && p.lacksRoom()
 }
 
@@ -150,6 +156,18 @@ func (p *pauseInputs) mayEndWithReading() bool {
 	return !p.isWaiting && hasStoppedItself && slices.ContainsFunc(p.meters, func(m *circuitMeter) bool {
 		age := p.now - m.getLatestRun().lastSavedAt
 		return m.depotIndex == d.slot.placement.depotIndex && minStaleAge <= age && age <= maxReadingAge
+	})
+}
+
+// mayEndWithLostReading reports whether the device has stopped by itself within a reading's
+// duration of a restore, after which a meter of its depot has not reported.
+func (p *pauseInputs) mayEndWithLostReading() bool {
+	if p.isWaiting || len(p.restoreTimes) == 0 {
+		return false
+	}
+	d, restoredAt := p.paused, p.restoreTimes[len(p.restoreTimes)-1]
+	return d.observation.grantReceivedAt < p.now && p.now-restoredAt <= maxReadingAge && slices.ContainsFunc(p.meters, func(m *circuitMeter) bool {
+		return m.depotIndex == d.slot.placement.depotIndex && !m.getLatestRun().isValid
 	})
 }
 
@@ -274,7 +292,7 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		start -= 2 * maxLease
 	}
 	mayBeFixed := d != p.paused && (d.observation.hadState(start, (*deviceState).isUnreachable) ||
-		p.countsLaggingDevices && p.mayLag(d) || p.wasBehindStalledGateway(d))
+		p.countsAllDevices || p.countsLaggingDevices && p.mayLag(d) || p.wasBehindStalledGateway(d))
 	countsCeilings := mayBeFixed && p.mayCountCeilings(d, start)
 	// A successor can make a cap hold from its start only by the stored step ceilings (S14).
 	countsStepCeilings := mayBeFixed && len(d.observation.listTakeovers(start)) > 0 && p.isNearStart()
