@@ -82,7 +82,8 @@ schedules aimed at failing meters). For the third, letting only the planner coun
 under the live reading, and after a second takeover the silent charger might not step at all. Ending an outdated reading at an age of 12.5 s
 was wrong too, because each takeover starts the hold of the steps again.
 
-Two stops remain, because P1 needs them. If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
+Three stops remain, because P1 needs them. After a restore with a dead meter, a vehicle without a share stops unless its minimum fits beside the others' whole limits.
+If slow chargers really hold the worst case's room when a reading ends, a vehicle without a share stops.
 And a safety cut just after a restore goes down to the fallback, since anything more could raise a share that nobody knows.
 
 The next runs of two million schedules had these:
@@ -93,6 +94,8 @@ The next runs of two million schedules had these:
 | A takeover lost the grant that gave firmware without steps its share, and the successor had under a second left. | That grant leaves 4 s before the reading ends, instead of 2 s. |
 | A safety cut was timed from a Status that was 14 s old, so its step to 0 A was due at once. | It waits for one confirmation if any step would be due within 2 s. That had applied only to a reading's step. |
 | One of two meters failed beside a charger that had been silent since a takeover. The planner counted it at its share and the authority at its ceiling, so no grant moved to the other reading. | Prompt neighbours are lowered by what the authority counts. |
+| A high reading lowered the share of slow firmware without steps. A new owner took its limit for a metered one, and renewed it with a lease that it could not follow. | A limit within the stored share does not count as metered. |
+| An outage of 2 s made a prompt charger count as slow until its next grant, and a safety cap paused its neighbour. | That grant is sent at once. |
 | Under a total, a starting cap stopped the wrong one of two vehicles. The test of whether a budget causes a stop left out the vehicle that depended on a reading, and so found room for the other. | That vehicle is left out after the allocation, and not before. |
 
 One kind is open, and is the last scenario of `failed_meter.txt`. One of two meters fails just as an owner takes over that cannot date its reading. A cut

@@ -125,7 +125,7 @@ func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	at.IsAfterReadings = at.IsAfterReadings || c.authority.readings.staleSums != nil || !c.authority.hasReadings()
 	keptAmps := min(c.usable.GetAmpsAt(at, unit.DistantPast), c.account.GetExposureAt(at), c.account.GetStandingLimit())
 	if h.From == ledger.ReadingsEnd && c.share != shareStored {
-		keptAmps = min(keptAmps, c.getKnownShare())
+		keptAmps = min(keptAmps, c.GetKnownShare())
 	}
 	return max(keptAmps, c.getFreeAmps(h))
 }

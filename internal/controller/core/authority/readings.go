@@ -109,9 +109,9 @@ func (c *Charger) GetWorstCaseShare() unit.Amps {
 	return min(h.Targets[c.index], c.getAllowedAmps(h, h.From), c.usable.GetAmpsAt(h.From, unit.DistantPast))
 }
 
-// getKnownShare returns a share for which this owner or a predecessor has found headroom. The
+// GetKnownShare returns a share for which this owner or a predecessor has found headroom. The
 // limit ceiling is none, because its slack may be current that others have.
-func (c *Charger) getKnownShare() unit.Amps {
+func (c *Charger) GetKnownShare() unit.Amps {
 	if c.share == shareUnknown {
 		_, fallbackAmps := c.account.GetStanding(unit.DistantPast)
 		return fallbackAmps

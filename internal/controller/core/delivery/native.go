@@ -133,12 +133,13 @@ func (n *native) acceptAcknowledgement(now unit.Instant, sequence unit.Sequence,
 	}
 	a.RecordLimit(now, sequence, limitAmps)
 	n.scheduleRenewal()
-	wasSilent := n.state == Silent
+	wasSilent, hadOutage := n.state == Silent, n.hasLostRepetition
 	if !n.recordAcknowledgement(now, sequence, n.lease.sequence, n.lease.issuedAt) {
 		return needsService
 	}
-	// After a silence the answer's time includes the outage, so it is measured again.
-	n.needsGrant = n.needsGrant || wasSilent
+	// An answer's time that includes an outage is measured again. Otherwise a safety cap would pause the neighbours of a prompt charger.
+	hasBecomeSlow := n.IsSlow() && n.usualAnswerTime <= n.depot.Config.AcknowledgementTimeout
+	n.needsGrant = n.needsGrant || wasSilent || hadOutage && hasBecomeSlow
 	return true
 }
 

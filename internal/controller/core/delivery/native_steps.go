@@ -223,7 +223,7 @@ func (n *native) getReadingsLead() time.Duration {
 	switch shareAmps := n.getUsableShare(); {
 	case shareAmps == 0:
 		return stepLead
-	case n.IsSlow(), n.acknowledgedSequence == 0 && n.Reported.LimitAmps <= shareAmps:
+	case n.IsSlow(), n.acknowledgedSequence == 0 && n.Reported.LimitAmps <= max(shareAmps, n.Authority.GetKnownShare()):
 		// It rises above its share only after it has applied a grant promptly. A slow charger answers a fence at once too.
 		return wire.ReadingDuration
 	}

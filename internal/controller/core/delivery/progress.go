@@ -98,7 +98,9 @@ type outstanding struct {
 	resendCount int
 	// hasRepeated is set if any frame was repeated since awaitedSince.
 	hasRepeated bool
-	isResendDue bool
+	// hasLostRepetition is set if one got no prompt reply, which even a charger that applies grants slowly sends.
+	hasLostRepetition bool
+	isResendDue       bool
 	// isProbe is set if all frames were answered before, so that the answer says nothing about applying one.
 	isProbe bool
 }
@@ -224,6 +226,7 @@ func (p *Progress) useRoute(route Route) (isNew bool) {
 
 // recordStatus records a sign of life.
 func (p *Progress) recordStatus(now unit.Instant) {
+	p.hasLostRepetition = p.hasLostRepetition || p.repeatedAt < now.Add(-p.depot.Config.AcknowledgementTimeout/2)
 	isPeriodic := (now.Sub(p.heardAt) - charger.StatusPeriod).Abs() <= charger.StatusPeriod/4
 	if !isPeriodic && p.state >= Late {
 		p.repliedAt = now
