@@ -119,7 +119,7 @@ They first passed for starvation. Their histories showed three causes that a bus
 | 3,057 ms, stores restarted in turn | Two restarted followers passed `/readyz` while they were still replaying their logs. Raft lets no node campaign with a configuration change unapplied, so the leader's transfer failed four times. | A store is ready once it has applied the index that the leader had at first contact. The index never rises, so continuous writes cannot keep it unready. After 15,000 writes that adds 0.13 to 0.18 s. |
 | 1,035 ms, a gateway cut off | A simulated charger moved its connection home, to that gateway, and asked the other for a standby session. The new connection's ticket replaced the key that would have opened the answer, so it had no path until its retry 1 s later. | The key stays with its request. In a rerun it had been replaced for 49 of 21,079 answers. |
 | 1,599 ms, gateways restarted in turn | The drain closed an OCPP connection 54 ms after the charger had applied a cut from 47 A to 10 A, and the answer was lost. The 37 A stayed reserved through two reconnects. | A drain skips a connection with an unanswered cut until its deadline. A crash can still lose such an answer, and the checker has no exemption for that. |
-| 1,045 ms, stores restarted in turn | Writes waited 1.0 s, and three stores were restarted within 0.8 s. Probably the first cause; not traced further. | |
+| 1,045 ms, stores restarted in turn | The new leader had passed `/readyz`, but served only 0.65 s after its election. | As for the first |
 | 1,310 ms, a controller cut off from the store's leader | The store moved its depots after 0.27 s, and the slowest charger got its fence 0.49 s later. No step waited for a timeout. | None |
 
 For the second, the first guesses were a discarded grant and the notice of a sole path. The new `Status` exactly 1 s after the gap began pointed to the retry.

@@ -23,6 +23,10 @@ type exposureChange struct {
 	isRenewal    bool
 }
 
+func sortExposures(exposures []exposureChange) {
+	slices.SortStableFunc(exposures, func(a, b exposureChange) int { return cmp.Compare(a.time, b.time) })
+}
+
 // exposureTracker replays the events of one charger.
 type exposureTracker struct {
 	events *chargerEvents
@@ -30,6 +34,8 @@ type exposureTracker struct {
 	// inFlight has the grants that the charger could still accept.
 	inFlight []*grant
 	settling []settlingLimit
+	// lateAnswers has, for some cuts, the time until which the limit before them counts.
+	lateAnswers map[grantKey]int64
 	// amps is the exposure at updatedAt.
 	amps      int32
 	updatedAt int64
@@ -42,13 +48,14 @@ type settlingLimit struct {
 }
 
 // appendExposureChanges appends the charger's changes, in order of time. laterStates follow the recorded ones.
-func (e *chargerEvents) appendExposureChanges(changes []exposureChange, laterStates []state) []exposureChange {
+// lateAnswers is nil for the true exposure.
+func (e *chargerEvents) appendExposureChanges(changes []exposureChange, laterStates []state, lateAnswers map[grantKey]int64) []exposureChange {
 	sendOrder := make([]int, len(e.grants))
 	for i := range sendOrder {
 		sendOrder[i] = i
 	}
 	slices.SortStableFunc(sendOrder, func(a, b int) int { return cmp.Compare(e.grants[a].time, e.grants[b].time) })
-	tracker := exposureTracker{events: e, state: &state{}, changes: changes}
+	tracker := exposureTracker{events: e, state: &state{}, changes: changes, lateAnswers: lateAnswers}
 	for states := slices.Concat(e.states, laterStates); len(states) > 0 || len(sendOrder) > 0; {
 		if len(sendOrder) == 0 || len(states) > 0 && states[0].time < e.grants[sendOrder[0]].time {
 			tracker.expireGrants(states[0].time)
@@ -89,6 +96,9 @@ func (e *chargerEvents) extrapolateStates(shutdown interval) (states []state) {
 func (t *exposureTracker) setState(next *state) {
 	if settle := t.events.charger.settle; settle > 0 && next.activeAmps < t.state.activeAmps && next.bootID == t.state.bootID {
 		t.settling = append(t.settling, settlingLimit{t.state.activeAmps, next.time + settle})
+	}
+	if answeredAt, isLate := t.lateAnswers[next.key]; isLate && next.key != t.state.key {
+		t.settling = append(t.settling, settlingLimit{t.state.activeAmps, answeredAt})
 	}
 	t.state = next
 	t.updateExposure(next.time)

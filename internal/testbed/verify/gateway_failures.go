@@ -65,3 +65,67 @@ func (c *depotChecker) impairBehindFailedGateways(states []*state) []*state {
 	applyFailures(never)
 	return result
 }
+
+// addUnansweredCuts returns the exposures for the reference. If an OCPP charger has applied a cut whose answer was
+// lost with its gateway, P1 makes the owner count the limit before it, so the neighbours cannot have that current.
+func (c *depotChecker) addUnansweredCuts(exposures []exposureChange) []exposureChange {
+	if len(c.run.gatewayFailures) == 0 {
+		return exposures
+	}
+	receiptTimes := make([][]int64, len(c.chargers))
+	for _, file := range c.files {
+		for received := range file.receipts[c.depot.index].iterateElements() {
+			receiptTimes[received.charger] = append(receiptTimes[received.charger], c.clocks.convertTime(file.host, received.time))
+		}
+	}
+	var result []exposureChange
+	for i := range c.chargers {
+		events := &c.chargers[i]
+		result = events.appendExposureChanges(result, events.extrapolateStates(c.run.shutdown), c.findLateAnswers(events, receiptTimes[i]))
+	}
+	sortExposures(result)
+	return result
+}
+
+// findLateAnswers returns, for each cut that an OCPP charger applied behind a failing gateway, when an owner could
+// first release its current. With a settle time, no receipt is recorded, so each cut counts as answered.
+func (c *depotChecker) findLateAnswers(events *chargerEvents, receiptTimes []int64) map[grantKey]int64 {
+	model := events.charger.ocpp
+	if model == nil || model.settle > 0 {
+		return nil
+	}
+	slices.Sort(receiptTimes)
+	answers := map[grantKey]int64{}
+	for i := 1; i < len(events.states); i++ {
+		previous, s := &events.states[i-1], &events.states[i]
+		cut := events.getAppliedGrant(s)
+		if cut == nil || s.key == previous.key || s.activeAmps >= previous.activeAmps {
+			continue
+		}
+		answeredAt := s.time + min(c.findFailureEnd(s)-s.time, model.hold)
+		if index, _ := slices.BinarySearch(receiptTimes, cut.time); index < len(receiptTimes) {
+			answeredAt = min(answeredAt, receiptTimes[index])
+		}
+		if answeredAt > s.time {
+			answers[s.key] = answeredAt
+		}
+	}
+	return answers
+}
+
+// findFailureEnd returns the end of the fault in which the gateway of s has failed, or
+// fails within convergenceLimit. Without such a fault it returns the time of s.
+func (c *depotChecker) findFailureEnd(s *state) int64 {
+	hasFailed := false
+	for _, failure := range c.run.gatewayFailures {
+		switch {
+		case failure.gatewayHash != 0:
+			hasFailed = hasFailed || failure.gatewayHash == s.gatewayHash && failure.time <= s.time+convergenceLimit
+		case hasFailed && failure.time > s.time:
+			return failure.time
+		default:
+			hasFailed = false
+		}
+	}
+	return s.time
+}

@@ -28,3 +28,33 @@ func TestOnlyOCPPChargersOfTheFailedGatewayMayBeLate(t *testing.T) {
 		assert.Equal(t, expectedExemptCount == 0, report.Outages[0].ConvergenceMs.P99 > 1000, gatewayAddress)
 	}
 }
+
+func TestCutBehindAFailedGatewayFreesCurrentOnlyOnceItIsAnswered(t *testing.T) {
+	for name, test := range map[string]struct {
+		gatewayAddress     string
+		isAnswered, isLate bool
+	}{
+		"lost answer":     {"failed:1", false, false},
+		"received answer": {"failed:1", true, true},
+		"healthy gateway": {"healthy:1", false, true},
+	} {
+		s := newScenario(t)
+		s.useOCPPForA("acknowledged")
+		s.updateState("a", func(state *historypb.ChargerState) { state.OcppGateway = test.gatewayAddress })
+		s.recordMarker(history.MarkerFaultStart)
+		s.recordEvent(s.client, &historypb.Event{Marker: &historypb.Marker{Kind: history.MarkerGatewayFailure, Description: "failed:1"}})
+		s.setLimit("a", 15)
+		if test.isAnswered {
+			s.receiveStatus("a")
+		}
+		s.putRule("cap", formatCap(30))
+		s.setLimit("b", 10)
+		s.advance(3 * time.Second)
+		s.receiveStatus("a")
+		s.setLimit("b", 15)
+		s.recordMarker(history.MarkerFaultEnd)
+		convergence := s.finish(Options{ListOutages: true}).Outages[0].ConvergenceMs
+		assert.Equal(t, 1, convergence.Count, name)
+		assert.Equal(t, test.isLate, convergence.P99 > 1000, name)
+	}
+}

@@ -160,12 +160,12 @@ func (c *depotChecker) checkDepot() {
 		c.activity.countEvents(events, c.run.measured)
 		unrecordedStates := events.extrapolateStates(c.run.shutdown)
 		c.exemptCounts[exemptDecreaseInShutdown] += len(unrecordedStates)
-		exposures = events.appendExposureChanges(exposures, unrecordedStates)
+		exposures = events.appendExposureChanges(exposures, unrecordedStates, nil)
 		if c.options.MeasureRecovery && len(c.run.faults) > 0 {
 			c.recoveries[i] = c.findRecovery(events)
 		}
 	}
-	slices.SortStableFunc(exposures, func(a, b exposureChange) int { return cmp.Compare(a.time, b.time) })
+	sortExposures(exposures)
 	c.accountForCaps(exposures)
 	steps := c.listSteps(c.savedRules)
 	c.checkCaps(exposures, steps)
@@ -173,7 +173,7 @@ func (c *depotChecker) checkDepot() {
 		c.exemptCounts[exemptChangeUnderTotal] += len(steps)
 		c.replayFeederLoad(exposures, steps)
 	} else {
-		c.replayReference(exposures, steps, bounds)
+		c.replayReference(c.addUnansweredCuts(exposures), steps, bounds)
 	}
 	c.checkStops(exposures, steps)
 }
