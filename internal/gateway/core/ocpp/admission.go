@@ -154,16 +154,20 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 		action := version.choose("RemoteStopTransaction", "RequestStopTransaction")
 		t.isStopUnanswered = true
 		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
-			s.station.outlets[outletID].transaction.recordStopReply(now, reply)
+			// The charger needs time to carry out a stop that a stalled link has delayed, before the next one.
+			if stopped := &s.station.outlets[outletID].transaction; reply.IsAccepted() && !stopped.stopSentAt.IsZero() {
+				stopped.stopSentAt = now
+			}
 		}})
 	}
 }
 
-func (t *transaction) recordStopReply(now time.Time, reply Frame) {
-	t.isStopUnanswered = t.isStopUnanswered && isTimeout(reply)
-	// A stalled link may deliver the call more than maxStopDelay after it was queued.
-	if reply.IsAccepted() && !t.stopSentAt.IsZero() {
-		t.stopSentAt = now
+// recordDeliveredStops follows the reply to a call from sentAt. The link is ordered, so all earlier stops have arrived.
+func (s *station) recordDeliveredStops(now, sentAt time.Time) {
+	for id := range s.outlets {
+		if t := &s.outlets[id].transaction; t.isStopUnanswered && !sentAt.Before(t.stopSentAt) {
+			t.isStopUnanswered, t.stopDeliveredAt = false, now
+		}
 	}
 }
 

@@ -101,6 +101,7 @@ func (s *Session) handleReply(now time.Time, reply Frame) bool {
 	}
 	s.calls.hasReplied = true
 	s.recordAlive(answered.sentAt)
+	s.station.recordDeliveredStops(now, answered.sentAt)
 	if answered.kind != upstreamCall && answered.overtaken == nil {
 		s.calls.roundTrip = now.Sub(answered.sentAt)
 	}

@@ -37,7 +37,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		}
 		known := &chargerpb.OcppTransaction{
 			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced, IsVetoed: t.isVetoed,
-			IsStopping: !t.isVetoed && (s.admission.refusesTransactions || t.isStopUnanswered || cmp.Or(t.endedAt, now).Sub(t.stopSentAt) <= maxStopDelay),
+			IsStopping: !t.isVetoed && (s.admission.refusesTransactions || t.followsOwnStop(cmp.Or(t.endedAt, now))),
 		}
 		if s.config.Proxy != nil && !t.isEndUnseen && !t.isVetoed {
 			known.IdToken = t.idToken

@@ -49,6 +49,8 @@ type transaction struct {
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
 	isStopUnanswered bool
+	// stopDeliveredAt is when the charger answered that call or a later one.
+	stopDeliveredAt time.Time
 
 	endReason lenientString
 	endedAt   time.Time
@@ -88,6 +90,11 @@ func (t *transaction) getResumeToken(hasBacklog bool) string {
 		return ""
 	}
 	return t.idToken
+}
+
+// followsOwnStop reports whether an end at endedAt is blamed on the session's own stop.
+func (t *transaction) followsOwnStop(endedAt time.Time) bool {
+	return t.isStopUnanswered || min(endedAt.Sub(t.stopSentAt), endedAt.Sub(t.stopDeliveredAt)) <= maxStopDelay
 }
 
 func (t *transaction) markRunning(now time.Time) {
@@ -192,7 +199,7 @@ func (s *Session) recordFinishing(now time.Time, o *outlet) {
 		t.isVetoed, t.hasVehicleLeft = false, false // This vehicle has arrived unseen since.
 	}
 	if t.state == transactionRunning || t.state == transactionUnknown && !t.stopSentAt.IsZero() {
-		if t.isStopUnanswered || now.Sub(t.stopSentAt) <= maxStopDelay {
+		if t.followsOwnStop(now) {
 			end.Reason = "Remote"
 		} else if o.demand <= demandNone && t.startedAt.IsZero() {
 			// It has ended before this connection, perhaps by its driver's choice.
@@ -275,13 +282,13 @@ func (r *report) getStopReason() lenientString {
 // isEndedByLimit is true for a model that ends its transaction at 0 A, and after the session's own stop.
 // A doubt counts against it, because the driver pays for a resumed transaction.
 func (s *Session) isEndedByLimit(t *transaction) bool {
-	isOwnStop, pauseStart := t.endedAt.Sub(t.stopSentAt) <= maxStopDelay, s.grants.findPauseStart(t.endedAt)
+	isOwnStop, pauseStart := t.followsOwnStop(t.endedAt), s.grants.findPauseStart(t.endedAt)
 	if pauseStart.IsZero() && s.grants.mayHoldOnlyGuard() && t.endedAt.Sub(t.startedAt) <= maxEndDelay {
 		pauseStart = t.startedAt // It has probably begun under the guard's 0 A.
 	}
 	switch t.endReason {
 	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset":
-		return isOwnStop || t.isStopUnanswered
+		return isOwnStop
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
 		return isOwnStop || !pauseStart.IsZero()
 	case "Local", "EVDisconnected":
