@@ -28,6 +28,11 @@ func (r *Reconciler) keepVehiclesUntilDivision(p *planner, budgeted *policy.Poli
 		if kept == nil || !containsIndex(len(r.chargers), func(index int) bool { return isStopped(index) && kept.targets[index] > 0 }) {
 			return nil
 		}
+		// After a restore, a kept vehicle may be running on a lost reading. It must not displace one whose share fits the budget.
+		isDisplaced := func(index int) bool { return kept.targets[index] == 0 && p.targets[index] > 0 && r.isRunning(index) }
+		if r.authority.IsUnconfirmed() && r.meters.horizon != nil && containsIndex(len(r.chargers), isDisplaced) {
+			return nil
+		}
 		r.totals.keepsVehicles = true
 		return kept
 	}
