@@ -44,3 +44,4 @@ exemption, 4 of 40,000 schedules failed. Those and later ones had four causes:
 The first version of the fix broke P1 in 1 of 15,000 schedules. With the chargers' part gone, the base load's larger excess replaced a real one of the chargers.
 A report that follows a jump or an overdraw must now stay too, which found nothing. The next 2.2 million schedules had two withdrawals, both with two meters
 that stopped within 1.2 s of each other. The base load is therefore judged in two stages, from the first stale reading's end and from the last one's.
+A later one followed an edit, whose first step dropped a stale reading because the horizons that needed it had not been rebuilt yet.

@@ -60,7 +60,10 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 		return false
 	}
 	r.observePeakBaseLoad(now)
-	progress := m.readings.Advance(now, r.clock, sync.OnceValue(r.authority.FitsBaseLoad))
+	// Just after an edit or a takeover the authority has no horizons, and would overlook steps that rest on a stale reading.
+	lacksHorizons := r.schedule.plan == nil && r.schedule.rules.GetCount() > 0
+	fitsCaps := sync.OnceValue(func() bool { return !lacksHorizons && r.authority.FitsBaseLoad() })
+	progress := m.readings.Advance(now, r.clock, fitsCaps)
 	if m.hasNewReading || progress.HasChanged || progress.HasExpired {
 		r.applyBaseLoad(now)
 	}
