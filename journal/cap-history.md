@@ -85,7 +85,8 @@ Three more seeds, of several million, were all in the moments between a start an
 | The report of an overdraw under a scheduled budget was lost until after the cuts | 14 A instead of 18 A | A budget that starts while its report is uncommitted causes a load rise. |
 
 Schedules that all have meters led to three more. Limits that outlast a stale reading were counted beside the base load of the time of their grant, although
-another meter had risen since. After a stall of 10 s, a reading of 15 A was compared with the maximum that had replaced its predecessor of 11 A, and so was
+another meter had risen since. (Counting them beside the present base load was wrong too: it includes the maximum of a second stale meter, with whose
+reading they end.) After a stall of 10 s, a reading of 15 A was compared with the maximum that had replaced its predecessor of 11 A, and so was
 no rise; the peak that it belonged to had also been dropped for a later one of the same sum. And a rule that was deleted in the same batch as a high reading was never measured beside it; that was a wrong guess at the second, but real.
 
 ## A clock that is set back

@@ -62,11 +62,11 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 		r.authority.InheritReadings()
 	}
 	r.ledger, r.shared.Layout, r.shared.Unanchored = r.authority.GetLedger(), depot, layout.NewChargerList(count)
-	if previous.outlastingSums != nil {
-		r.outlastingSums = depot.NewCounters()
-		for counter := range r.outlastingSums {
+	if previous.outlastingLoads != nil {
+		r.outlastingLoads = depot.NewCounters()
+		for counter := range r.outlastingLoads {
 			if old, exists := previous.layout.FindCounter(depot, int32(counter)); exists {
-				r.outlastingSums[counter] = previous.outlastingSums.Get(old)
+				r.outlastingLoads[counter] = previous.outlastingLoads.Get(old)
 			}
 		}
 	}

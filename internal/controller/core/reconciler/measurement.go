@@ -18,9 +18,9 @@ type depotView struct {
 	policy   *policy.Policy
 	ledger   *ledger.View
 	readings *meter.Readings
-	// outlastingSums has the most that the chargers may draw from the end of a stale reading until that
+	// outlastingLoads has the most that chargers and base load may draw from the end of a stale reading until that
 	// of another meter's. It is nil without a stale reading, and is replaced, never modified.
-	outlastingSums layout.Counters
+	outlastingLoads layout.Counters
 	// staleRises is as in meter.Progress.Rises.
 	staleRises []meter.Rise
 }
@@ -82,16 +82,15 @@ func getHigherExcess(first, second ledger.Excess) ledger.Excess {
 // Limits that fitted the earlier caps without the stale reading no longer end with it, and may exceed a new cap then.
 func (v *depotView) measureAfterStaleReading(c ledger.Constraint, p period) ledger.Excess {
 	measure := func(chargerAmps, baseLoadAmps unit.Amps) ledger.Excess {
-		amps := chargerAmps + baseLoadAmps - c.Amps
-		if chargerAmps == 0 || amps <= 0 {
+		amps := min(chargerAmps+baseLoadAmps, v.outlastingLoads.Get(c.Counter)) - c.Amps
+		if amps <= 0 {
 			return ledger.Excess{}
 		}
 		addedAmps := baseLoadAmps - v.ledger.GetBaseLoad(c.Counter)
 		bound := v.ledger.ComputeExcess(ledger.Constraint{Counter: c.Counter, From: c.From, Amps: c.Amps - addedAmps})
 		return ledger.Excess{Amps: min(amps, bound.Amps), ChargerAmps: min(amps, chargerAmps, bound.ChargerAmps), BaseLoadAmps: baseLoadAmps, IsEstimate: bound.IsEstimate}
 	}
-	outlastingAmps := v.outlastingSums.Get(c.Counter)
-	excess := measure(outlastingAmps, v.policy.BaseLoad.Get(c.Counter))
+	excess := measure(v.outlastingLoads.Get(c.Counter), v.policy.BaseLoad.Get(c.Counter))
 	if isBeforeStart := p.from != 0 && p.since == unit.DistantFuture; !isBeforeStart || excess.Amps == 0 || v.staleRises == nil {
 		return excess
 	}
@@ -103,7 +102,7 @@ func (v *depotView) measureAfterStaleReading(c ledger.Constraint, p period) ledg
 		for index := range v.layout.IterateChargers(c.Counter) {
 			amps += v.ledger.GetAccount(index).GetExposureFrom(c.From, rise.From)
 		}
-		excess = getHigherExcess(excess, measure(min(amps, outlastingAmps), rise.BaseLoad.Get(c.Counter)))
+		excess = getHigherExcess(excess, measure(amps, rise.BaseLoad.Get(c.Counter)))
 	}
 	return excess
 }

@@ -59,7 +59,9 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	if m.readings.IsEmpty() {
 		return false
 	}
-	r.observePeakBaseLoad(now)
+	if r.observePeakBaseLoad(now); m.hasNewReading && r.outlastingLoads != nil {
+		r.addReadingsToOutlastingLoads()
+	}
 	// Just after an edit or a takeover the authority has no horizons, and would overlook steps that rest on a stale reading.
 	lacksHorizons := r.schedule.plan == nil && r.schedule.rules.GetCount() > 0
 	fitsCaps := sync.OnceValue(func() bool { return !lacksHorizons && r.authority.FitsBaseLoad() })
@@ -74,7 +76,7 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	r.shared.NeedsConfirmation = r.shared.NeedsConfirmation || progress.NeedsConfirmation
 	m.nextStaleTime, m.staleHoldEnd, m.hasNewReading = progress.NextStaleTime, progress.StaleHoldEnd, false
 	r.authority.SetReadingsEnd(progress.End, progress.StaleEnd, progress.LacksReading)
-	r.updateOutlastingSums(progress)
+	r.updateOutlastingLoads(progress)
 	r.staleRises = progress.Rises
 	if m.readings.IsEmpty() == (m.horizon == nil) {
 		return false
@@ -85,22 +87,34 @@ func (r *Reconciler) advanceReadings(now unit.Instant) (hasNewHorizons bool) {
 	return true
 }
 
-// updateOutlastingSums precedes the grants that may run past the end of a stale reading. They do once their sum fits the caps.
-func (r *Reconciler) updateOutlastingSums(progress meter.Progress) {
+// updateOutlastingLoads precedes the grants that may run past the end of a stale reading. They do once their sum fits the caps.
+func (r *Reconciler) updateOutlastingLoads(progress meter.Progress) {
 	if progress.StaleEnd == unit.DistantFuture {
-		r.outlastingSums = nil
+		r.outlastingLoads = nil
 	}
 	if progress.StaleEnd >= progress.End {
 		return
 	}
-	sums := r.layout.NewCounters()
-	for counter := range int32(len(sums)) {
-		sums[counter] = r.outlastingSums.Get(counter)
+	loads := r.layout.NewCounters()
+	for counter := range int32(len(loads)) {
+		loads[counter] = r.outlastingLoads.Get(counter)
 		if amps := min(r.authority.GetStaleSum(counter), r.ledger.GetBound(counter)); amps > 0 && amps <= r.policy.Caps[counter] {
-			sums[counter] = max(sums[counter], amps)
+			loads[counter] = max(loads[counter], amps+r.policy.BaseLoad.Get(counter))
 		}
 	}
-	r.outlastingSums = sums
+	r.outlastingLoads = loads
+}
+
+// addReadingsToOutlastingLoads precedes the application of new readings. The limits that outlast a stale
+// reading rest on those of the other meters, and so count beside their values but not beside their maximums.
+func (r *Reconciler) addReadingsToOutlastingLoads() {
+	loads := slices.Clone(r.outlastingLoads)
+	for counter, amps := range r.readings.SumBaseLoad(meter.Stale) {
+		if loads[counter] > 0 {
+			loads[counter] += max(amps-r.policy.BaseLoad[counter], 0)
+		}
+	}
+	r.outlastingLoads = loads
 }
 
 func (r *Reconciler) applyBaseLoad(now unit.Instant) {

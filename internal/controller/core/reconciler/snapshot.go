@@ -56,7 +56,7 @@ type chargerView struct {
 func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
 	s := &Snapshot{
 		summary:       r.Summarize(now),
-		depotView:     depotView{r.layout, r.policy.Clone(), r.ledger.Clone(), r.readings.Clone(), r.outlastingSums, r.staleRises},
+		depotView:     depotView{r.layout, r.policy.Clone(), r.ledger.Clone(), r.readings.Clone(), r.outlastingLoads, r.staleRises},
 		timeZone:      r.schedule.timeZone,
 		isUnconfirmed: r.authority.IsUnconfirmed(),
 		chargers:      make([]chargerView, len(r.chargers)),
