@@ -137,6 +137,11 @@ func (o *oracle) mayPause(d *device, decidedAt time.Duration, isWaiting bool) bo
 	if continuesPause || p.mayTakeOutdatedStep() || d.observation.hadState(p.start, (*deviceState).isUnserved) || p.lacksRoom() {
 		return true
 	}
+	// Standby current that rests on a reading ends with it (P1). An arrival's share needs a cut of a neighbour, a write and a grant.
+	shareDelay := 3*o.maxRoundTrip + 2*d.linkDelay
+	if p.mayEndWithReading() && d.observation.hadState(o.now-shareDelay, (*deviceState).isIdle) && o.observeStopOnArrival(d) {
+		return true
+	}
 	// Ratings and enforced caps must hold from the instant at which a reading ends, beside all that slow devices then draw (P1).
 	if p.countsLaggingDevices = true; p.mayEndWithReading() && p.lacksRoom() {
 		return true
