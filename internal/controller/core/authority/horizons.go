@@ -124,7 +124,13 @@ func (c *Charger) getAllowedAmps(h *horizon, at ledger.Breakpoint) unit.Amps {
 	// Once a reading is stale or dropped, only the ceilings for after the readings are known to fit together.
 	at.IsAfterReadings = at.IsAfterReadings || c.authority.readings.staleSums != nil || !c.authority.hasReadings()
 	keptAmps := min(c.usable.GetAmpsAt(at, unit.DistantPast), c.account.GetExposureAt(at), c.account.GetStandingLimit())
-	if h.From == ledger.ReadingsEnd && c.share != shareStored {
+	switch {
+	case h.From != ledger.ReadingsEnd:
+		// Every report on a start counts at least this ceiling. Firmware without steps needs it, because
+		// its lease ends before the start, so that its exposure then is only its fallback.
+		at.IsAfterReadings = true
+		keptAmps = max(keptAmps, min(c.usable.GetAmpsAt(at, unit.DistantPast), c.account.GetStandingLimit()))
+	case c.share != shareStored:
 		keptAmps = min(keptAmps, c.GetKnownShare())
 	}
 	return max(keptAmps, c.getFreeAmps(h))
