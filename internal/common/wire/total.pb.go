@@ -99,9 +99,11 @@ type DepotDemand struct {
 	LowestBudgetAmps int32 `protobuf:"varint,8,opt,name=lowest_budget_amps,json=lowestBudgetAmps,proto3" json:"lowest_budget_amps,omitempty"`
 	// The current for which other depots' vehicles may be paused: the worst-case base load and what the silent
 	// chargers may really go on drawing. It is absent in the store's estimate and in format version 2.
-	FixedAmps     *int32 `protobuf:"varint,9,opt,name=fixed_amps,json=fixedAmps,proto3,oneof" json:"fixed_amps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FixedAmps *int32 `protobuf:"varint,9,opt,name=fixed_amps,json=fixedAmps,proto3,oneof" json:"fixed_amps,omitempty"`
+	// minimum_amps with what slow chargers still hold of the worst-case shares. It is 0 unless a vehicle waits for its share.
+	LaggingMinimumAmps int32 `protobuf:"varint,10,opt,name=lagging_minimum_amps,json=laggingMinimumAmps,proto3" json:"lagging_minimum_amps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DepotDemand) Reset() {
@@ -193,6 +195,13 @@ func (x *DepotDemand) GetLowestBudgetAmps() int32 {
 func (x *DepotDemand) GetFixedAmps() int32 {
 	if x != nil && x.FixedAmps != nil {
 		return *x.FixedAmps
+	}
+	return 0
+}
+
+func (x *DepotDemand) GetLaggingMinimumAmps() int32 {
+	if x != nil {
+		return x.LaggingMinimumAmps
 	}
 	return 0
 }
@@ -740,7 +749,7 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x1campgrant/wire/v1/total.proto\x12\x10ampgrant.wire.v1\"|\n" +
 	"\fBudgetReport\x125\n" +
 	"\x06demand\x18\x01 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demand\x125\n" +
-	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\x84\x03\n" +
+	"\x06usages\x18\x02 \x03(\v2\x1d.ampgrant.wire.v1.BudgetUsageR\x06usages\"\xb6\x03\n" +
 	"\vDepotDemand\x12!\n" +
 	"\fminimum_amps\x18\x01 \x01(\x05R\vminimumAmps\x12!\n" +
 	"\fvehicle_amps\x18\x02 \x01(\x05R\vvehicleAmps\x12!\n" +
@@ -751,7 +760,9 @@ const file_ampgrant_wire_v1_total_proto_rawDesc = "" +
 	"\x12lowest_energy_step\x18\a \x01(\x03R\x10lowestEnergyStep\x12,\n" +
 	"\x12lowest_budget_amps\x18\b \x01(\x05R\x10lowestBudgetAmps\x12\"\n" +
 	"\n" +
-	"fixed_amps\x18\t \x01(\x05H\x00R\tfixedAmps\x88\x01\x01B\r\n" +
+	"fixed_amps\x18\t \x01(\x05H\x00R\tfixedAmps\x88\x01\x01\x120\n" +
+	"\x14lagging_minimum_amps\x18\n" +
+	" \x01(\x05R\x12laggingMinimumAmpsB\r\n" +
 	"\v_fixed_amps\"\xa3\x02\n" +
 	"\vBudgetUsage\x12\x17\n" +
 	"\arule_id\x18\x01 \x01(\tR\x06ruleId\x12\x18\n" +

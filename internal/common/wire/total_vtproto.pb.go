@@ -56,6 +56,7 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.HighestStartAmps = m.HighestStartAmps
 	r.LowestEnergyStep = m.LowestEnergyStep
 	r.LowestBudgetAmps = m.LowestBudgetAmps
+	r.LaggingMinimumAmps = m.LaggingMinimumAmps
 	if rhs := m.FixedAmps; rhs != nil {
 		tmpVal := *rhs
 		r.FixedAmps = &tmpVal
@@ -298,6 +299,9 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 		return false
 	}
 	if p, q := this.FixedAmps, that.FixedAmps; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LaggingMinimumAmps != that.LaggingMinimumAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -660,6 +664,11 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LaggingMinimumAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaggingMinimumAmps))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.FixedAmps != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FixedAmps))
@@ -1230,6 +1239,9 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.FixedAmps != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FixedAmps))
 	}
+	if m.LaggingMinimumAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaggingMinimumAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1743,6 +1755,25 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FixedAmps = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingMinimumAmps", wireType)
+			}
+			m.LaggingMinimumAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaggingMinimumAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

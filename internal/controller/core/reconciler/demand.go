@@ -128,6 +128,16 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 		LowestBudgetAmps: int32(min(m.sumPresentMinimums(limits.BaseLoad, minimums), capAmps)),
 		FixedAmps:        new(int32(m.sumLastingFixed(limits.WorstBaseLoad))),
 	}
+	// A vehicle without a share stops if the meter does, so a total that has room must not wait for a neighbour to settle.
+	if p.isShareMissing(m.loads) {
+		demand.LaggingMinimumAmps = sumBesideFixed(func(index int, targetAmps unit.Amps) unit.Amps {
+			amps := min(minimums[index], targetAmps)
+			if m.loads[index].condition == lagging {
+				return max(amps, m.loads[index].worstCaseAmps)
+			}
+			return amps
+		})
+	}
 	demand.FallbackAmps = min(demand.FallbackAmps, int32(max(capAmps-fixedAmps, 0)))
 	for index, vehicle := range m.demands {
 		if minimums[index] == 0 {

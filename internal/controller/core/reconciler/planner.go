@@ -210,10 +210,7 @@ func (p *planner) lowerForForeignChargers(limits *policy.Limits, loads []load) (
 // lowerPromptShares is lowerPromptChargers for the time after the readings. Without it, a vehicle whose
 // worst-case share a slow charger still holds would stop with a meter, although the others could spare that share.
 func (p *planner) lowerPromptShares(limits *policy.Limits, loads []load) (dependsOnExposure bool) {
-	lacksShare := func(index int) bool {
-		return p.demands[index].MaxAmps > 0 && p.worstCaseTargets[index] > 0 && loads[index].worstCaseAmps < p.getLowerAmps(index)
-	}
-	if !containsIndex(len(p.worstCaseTargets), lacksShare) {
+	if !p.isShareMissing(loads) {
 		return false
 	}
 	p.worstCaseLoads = p.worstCaseLoads[:0]
@@ -224,6 +221,13 @@ func (p *planner) lowerPromptShares(limits *policy.Limits, loads []load) (depend
 		})
 	}
 	return p.lowerPromptChargers(getWorstCaseLimits(limits), p.worstCaseLoads, p.worstCaseTargets)
+}
+
+// isShareMissing reports whether a vehicle has a worst-case target, but not yet a share that it could charge with.
+func (p *planner) isShareMissing(loads []load) bool {
+	return containsIndex(len(p.worstCaseTargets), func(index int) bool {
+		return p.demands[index].MaxAmps > 0 && p.worstCaseTargets[index] > 0 && loads[index].worstCaseAmps < p.getLowerAmps(index)
+	})
 }
 
 func getWorstCaseLimits(limits *policy.Limits) *policy.Limits {

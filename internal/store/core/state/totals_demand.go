@@ -176,7 +176,7 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 		return claim
 	}
 	claim.StageAmps[division.StageMinimum] = fixedAmps + demand.MinimumAmps
-	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + demand.MinimumAmps
+	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + max(demand.MinimumAmps, demand.LaggingMinimumAmps)
 	// These two are about the time of their report, so they say nothing of a budget that starts later.
 	if demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
 		claim.StageAmps[division.StageFixed], claim.StageAmps[division.StageMinimum] = *demand.FixedAmps, demand.LowestBudgetAmps
