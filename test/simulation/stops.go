@@ -184,9 +184,17 @@ func (p *pauseInputs) mayTakeOutdatedStep() bool {
 		return false
 	}
 	hasArrived := d.observation.hadState(p.start, func(s *deviceState) bool { return s.demand.MaxAmps < getLowerAmps(d.demand) || !s.isReachable })
-	// An owner cannot tell a stall of its own clock from a jump.
-	hasStalled := d.slot.owner != nil && d.slot.owner.frozenAt > 0 && d.slot.owner.clock.startAt >= p.start
-	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || (hasStalled || hasArrived) && p.isNearStart()
+	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || (p.getRecentStall() > 0 || hasArrived) && p.isNearStart()
+}
+
+// getRecentStall returns for how long the owner's clock has stood still, or 0 if that ended
+// before p.start. The owner cannot tell that from a forward jump of the store's clock.
+func (p *pauseInputs) getRecentStall() time.Duration {
+	owner := p.paused.slot.owner
+	if owner == nil || owner.frozenAt == 0 || owner.clock.startAt < p.start {
+		return 0
+	}
+	return min(owner.clock.startAt, p.now) - owner.frozenAt
 }
 
 // isNearStart reports whether a cap or a total on the paused device or its depot starts between p.start and the earliest step.
@@ -271,6 +279,9 @@ func (p *pauseInputs) isPromptSince(start time.Duration) bool {
 // listRuleChoices yields each recent topology with each set of its rules that may be in effect, by steps too.
 func (p *pauseInputs) listRuleChoices(yield func(*wiring, []*wire.Rule) bool) {
 	fromMicros, untilMicros := p.getRuleWindow()
+	if p.paused.observation.hadState(p.start, (*deviceState).isUnreachable) {
+		untilMicros += p.getRecentStall().Microseconds() // Its steps could be timed only from a Status from before the stall.
+	}
 	for _, version := range slices.Backward(p.versions.listSince(p.start)) {
 		var choices [][]*wire.Rule
 		for _, rule := range version.value.rules {
