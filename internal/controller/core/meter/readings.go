@@ -84,9 +84,9 @@ type Readings struct {
 	byCircuit []Reading
 	// expiredRevision is that of the latest reading that has outlived the retention.
 	expiredRevision uint64
-	// latestEnd is the EndsAt of the newest reading, and latestTime when the store saved it.
-	latestEnd  unit.Instant
-	latestTime unit.StoreTime
+	// latest is the reading with the highest revision, and latestEnd the highest EndsAt.
+	latest    *wire.Reading
+	latestEnd unit.Instant
 	// hasRisen is set if a reading since the latest Advance is above its predecessor on any phase.
 	hasRisen bool
 }
@@ -94,7 +94,7 @@ type Readings struct {
 // SetLayout follows the start of an epoch or an edit.
 func (s *Readings) SetLayout(depot *layout.Layout) {
 	previous := s.byCircuit
-	s.layout, s.byCircuit, s.latestEnd, s.latestTime = depot, nil, unit.DistantPast, 0
+	s.layout, s.byCircuit, s.latest, s.latestEnd = depot, nil, nil, unit.DistantPast
 	for _, r := range previous {
 		if r.Reading != nil {
 			s.put(r)
@@ -130,7 +130,10 @@ func (s *Readings) put(reading Reading) (isNew bool) {
 		}
 	}
 	s.hasRisen = s.hasRisen || reading.getPeakAmps() != reading.replacedAmps
-	*replaced, s.latestEnd, s.latestTime = reading, max(s.latestEnd, reading.EndsAt), max(s.latestTime, reading.getSaveTime())
+	*replaced, s.latestEnd = reading, max(s.latestEnd, reading.EndsAt)
+	if reading.Revision > s.latest.GetRevision() {
+		s.latest = reading.Reading
+	}
 	return true
 }
 
@@ -147,7 +150,7 @@ func (r *Reading) getPeakAmps() [3]int32 {
 func (s *Readings) MarkInherited(now unit.Instant, fitsCaps bool) {
 	for circuit := range s.byCircuit {
 		r := &s.byCircuit[circuit]
-		switch age := s.latestTime.Sub(r.getSaveTime()); {
+		switch age := s.getLag(r); {
 		case r.Reading == nil:
 		case age > wire.ReadingDuration-renewalLead:
 			// An excess that this reading cannot explain needs cuts, which must not wait for the chargers' steps.
@@ -183,7 +186,7 @@ func (s *Readings) IsEmpty() bool {
 
 // Clone returns an independent set.
 func (s *Readings) Clone() *Readings {
-	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latestEnd, s.latestTime, s.hasRisen}
+	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latest, s.latestEnd, s.hasRisen}
 }
 
 // SumBaseLoad returns the base load if only the readings that have not reached a state may lower it.
@@ -296,9 +299,15 @@ func (s *Readings) Advance(now unit.Instant, clock *storeclock.Clock, fitsCaps f
 	return p
 }
 
+// getLag returns how long before the depot's latest reading the store saved r. If its clock
+// was set back in between, r has the later timestamp, and is still the older of the two.
+func (s *Readings) getLag(r *Reading) time.Duration {
+	return unit.StoreTime(s.latest.GetUnixMicros()).Sub(r.getSaveTime()).Abs()
+}
+
 // getStaleTime returns the store's time from which every owner takes a reading for stale.
 func (s *Readings) getStaleTime(r *Reading) unit.StoreTime {
-	return r.getSaveTime().Add(wire.ReadingDuration - getStaleLead(s.latestTime.Sub(r.getSaveTime())))
+	return r.getSaveTime().Add(wire.ReadingDuration - getStaleLead(s.getLag(r)))
 }
 
 // getStaleInstant returns when this owner takes a reading that lasts until end for stale.
