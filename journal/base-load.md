@@ -98,6 +98,7 @@ The next runs of two million schedules had these:
 | An outage of 2 s made a prompt charger count as slow until its next grant, and a safety cap paused its neighbour. | That grant is sent at once. |
 | After a restore, a vehicle that ran on the lost reading was kept above the depot's budget, and displaced the one that had the share. | No vehicle is kept at another's cost until the restore is confirmed. |
 | The store's clock was set back after one meter had stopped, so a successor took the live meter's reading for the older one. | The revision orders them. |
+| A new owner kept firmware without steps at its share until it had answered a grant. A start made that share 0 A, so no grant was ever sent. | It stays on the readings, as with any share of 0 A. |
 | Under a total, a starting cap stopped the wrong one of two vehicles. The test of whether a budget causes a stop left out the vehicle that depended on a reading, and so found room for the other. | That vehicle is left out after the allocation, and not before. |
 
 One kind is open, and is the last scenario of `failed_meter.txt`. One of two meters fails just as an owner takes over that cannot date its reading. A cut

@@ -211,17 +211,18 @@ func (n *native) getUsableShare() unit.Amps {
 // mayBeMetered reports whether a grant may exceed the charger's worst-case share.
 func (n *native) mayBeMetered(now unit.Instant) bool {
 	end := n.getReadingsEnd()
-	return end > now && end.Sub(now) >= n.getReadingsLead()
+	return end > now && end.Sub(now) >= n.getReadingsLead(now)
 }
 
 // getReadingsLead returns how long before the end of the readings the charger is granted its worst-case share.
 // Firmware without steps would otherwise drop to its fallback, which may be 0 A although its share is not.
-func (n *native) getReadingsLead() time.Duration {
+func (n *native) getReadingsLead(now unit.Instant) time.Duration {
 	if !n.LacksSteps {
 		return stepLead
 	}
+	afterStart := ledger.Breakpoint{Nominal: n.getImminentTime(now).Nominal, IsAfterReadings: true}
 	switch shareAmps := n.getUsableShare(); {
-	case shareAmps == 0:
+	case shareAmps == 0, n.Authority.GetTargetAt(afterStart) == 0: // Only the readings keep its vehicle charging.
 		return stepLead
 	case n.IsSlow(), n.acknowledgedSequence == 0 && n.Reported.LimitAmps <= max(shareAmps, n.Authority.GetKnownShare()):
 		// It rises above its share only after it has applied a grant promptly. A slow charger answers a fence at once too.
