@@ -94,7 +94,7 @@ One remains, as a scenario in `needless_stops.txt` (once seed 12005331). A stall
 then has only its limit ceiling for the start, and cannot raise the step of a neighbour whose vehicle has arrived since. Ignoring a short delay
 broke a secured cap in an earlier run. The oracle accepts this stop, and it is a [known fault](../docs/known-faults.md).
 
-The next three runs, of about two million schedules each, found these. The first is a regression of the third row above.
+The next four runs, of two to three million schedules each, found these. The first is a regression of the third row above.
 
 | Fault | Fix |
 |---|---|
@@ -106,3 +106,4 @@ The next three runs, of about two million schedules each, found these. The first
 | After its apply delay was shortened, the reference charger commanded a withdrawn stop again. | It commands only its newest grant. |
 | A late charger held the step ceiling that an arriving vehicle needed. | The prompt chargers' steps cover for it, as their present limits do. |
 | One outage made two answers slow, so firmware without steps was sent its stop 12 s early. | A stop that the shortened lease already ensures is not sent ahead. |
+| A confirmation took 6 s while the store had no majority, so a step that was timed by it came 6 s early. | The next confirmation causes a new grant. |

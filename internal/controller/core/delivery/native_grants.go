@@ -41,9 +41,10 @@ type lease struct {
 	// readingsClock when the charger then steps, by its own clock.
 	readingsEnd   unit.Instant
 	readingsClock int64
-	// stepAnchor and the clock's jumpSum are those by which the steps were timed.
-	stepAnchor anchor
-	jumpSum    time.Duration
+	// The steps were timed by stepAnchor, and by a clock with this jumpSum and origin.
+	stepAnchor  anchor
+	jumpSum     time.Duration
+	clockOrigin unit.StoreTime
 	// isHeldBack is set while Serve withholds a lower limit, and must decide again at the next scan.
 	isHeldBack bool
 }
@@ -216,7 +217,7 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	epoch, sequence := a.Issue(now, reservation, from.receivedAt)
 	grant.Epoch, grant.Sequence = uint64(epoch), uint64(sequence)
 	if !grant.RequiresIdle {
-		if n.discardsIdleGrants() && n.IsAwaiting() && n.awaitedSequence > unit.Sequence(n.unconditionalGrant.GetSequence()) {
+		if n.awaitsIdleGrant && n.discardsIdleGrants() {
 			// The awaited grant will never be answered, so the wait starts again with this one.
 			n.awaitedSequence, n.awaitedSince = sequence, now
 		}
@@ -232,11 +233,13 @@ func (n *native) sendGrant(now unit.Instant, limitAmps unit.Amps, lane wire.Lane
 	if terms.IsMetered() {
 		n.lease.readingsEnd, n.lease.readingsClock = n.getReadingsEnd(), stepAnchor.clock+n.getReadingsDelay(stepAnchor).Microseconds()
 	}
-	n.lease.stepAnchor, n.lease.jumpSum = stepAnchor, n.depot.Clock.GetJumpSum()
+	n.lease.stepAnchor, n.lease.jumpSum, n.lease.clockOrigin = stepAnchor, n.depot.Clock.GetJumpSum(), n.depot.Clock.GetOrigin()
 	n.lease.terms, n.lease.sequence, n.lease.issuedAt = terms, sequence, now
 	n.GrantedAmps, n.needsGrant = terms.LimitAmps, false
 	n.scheduleRenewal()
-	n.awaitSequence(sequence)
+	if n.awaitSequence(sequence); n.awaitedSequence == sequence {
+		n.awaitsIdleGrant = grant.RequiresIdle
+	}
 	n.send(now, lane, &chargerpb.Downlink{Grant: grant})
 	return true
 }

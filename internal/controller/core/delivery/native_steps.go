@@ -111,10 +111,13 @@ func (n *native) needsNewTerms(now unit.Instant, offered *ledger.Profile) bool {
 	return !offered.IsMetered() || from.clock+(n.getReadingsDelay(from)-stepLead).Microseconds() > n.lease.readingsClock
 }
 
-// getRetimingTime returns when a grant is due because a jump of the store's clock has made the steps late.
+// getRetimingTime returns when a grant is due because a jump of the store's clock has made the steps late, or a slow confirmation early.
 // A clock that is being slewed jumps at every confirmation, so such grants are at least stepLead apart.
 func (n *native) getRetimingTime() unit.Instant {
-	if len(n.lease.terms.Steps) == 0 || n.lease.jumpSum == n.depot.Clock.GetJumpSum() || n.lease.sequence != n.acknowledgedSequence {
+	if len(n.lease.terms.Steps) == 0 || n.lease.sequence != n.acknowledgedSequence {
+		return unit.DistantFuture
+	}
+	if clock := n.depot.Clock; n.lease.jumpSum == clock.GetJumpSum() && !clock.IsBehind(n.lease.clockOrigin) {
 		return unit.DistantFuture
 	}
 	return n.lease.issuedAt.Add(stepLead)

@@ -87,6 +87,8 @@ type outstanding struct {
 	lane  wire.Lane
 	// awaitedSequence is that of the frame from awaitedSince, or 0 for a fence.
 	awaitedSequence unit.Sequence
+	// awaitsIdleGrant is set if that frame is a grant which a vehicle would void.
+	awaitsIdleGrant bool
 	// awaitedSince is when the oldest unanswered frame was first sent, or unit.DistantFuture.
 	awaitedSince unit.Instant
 	// urgentSince is the same without the frames of the routine lane, whose answers a gateway may collect for a while.
@@ -265,7 +267,7 @@ func (p *Progress) recordAcknowledgement(now unit.Instant, sequence, latestSeque
 		p.stopAwaiting()
 	} else {
 		p.state, p.awaitedSince, p.awaitedSequence = Awaiting, issuedAt, latestSequence
-		p.urgentSince = max(p.urgentSince, issuedAt)
+		p.urgentSince, p.awaitsIdleGrant = max(p.urgentSince, issuedAt), p.frame.GetGrant().GetRequiresIdle()
 	}
 	return true
 }

@@ -210,11 +210,15 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
 func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
-	isFirst := !r.clock.IsKnown()
+	isFirst, origin := !r.clock.IsKnown(), r.clock.GetOrigin()
 	r.clock.HandleConfirmation(now, startedAt, storeTime)
 	r.reviewStepDelays(now)
 	if isFirst {
 		r.inheritPauses()
+	} else if r.schedule.hasHorizons() && r.clock.IsBehind(origin) {
+		for index := range r.chargers { // Their steps may be early.
+			r.dirty.Add(index)
+		}
 	}
 	for _, index := range r.shared.Unanchored.Indexes {
 		r.dirty.Add(index)

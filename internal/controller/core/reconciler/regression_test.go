@@ -294,3 +294,23 @@ func TestSecuredCapSurvivesASlowConfirmationWhileAVehicleSettles(t *testing.T) {
 	f.run(2 * time.Second)
 	require.True(t, f.owner.Snapshot(f.now).GetEnforcement(later).Secured)
 }
+
+func TestStepFromASlowConfirmationIsTimedAgain(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.dropsConfirmations = true
+	requestedAt := f.now
+	f.run(5 * time.Second)
+	f.owner.HandleConfirmation(f.now, requestedAt, f.readStoreClock())
+	f.putRule(&wire.Rule{
+		Id: "night", Tier: "utility", Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(0)),
+		StartUnixMicros: new(int64(f.readStoreClock().Add(7 * time.Second))),
+	})
+	f.run(100 * time.Millisecond)
+	f.dropsConfirmations = false
+	for range 60 {
+		f.run(100 * time.Millisecond)
+		f.requireLimits(32)
+	}
+	f.run(time.Second)
+	f.requireLimits(0)
+}

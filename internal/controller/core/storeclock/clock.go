@@ -68,6 +68,17 @@ func (c *Clock) GetUncertainty() time.Duration {
 	return c.receivedAt.Sub(c.confirmedAt)
 }
 
+// GetOrigin returns GetStoreTime at the instant 0, by which two confirmations can be compared.
+func (c *Clock) GetOrigin() unit.StoreTime {
+	return c.GetStoreTime(0)
+}
+
+// IsBehind reports whether an earlier result of GetOrigin has turned out to be over a second too late.
+// After a confirmation that took 5 s, the store's clock seems 5 s ahead until the next one.
+func (c *Clock) IsBehind(origin unit.StoreTime) bool {
+	return origin > c.GetOrigin().Add(time.Second)
+}
+
 // GetLatestStoreTime is GetStoreTime for an owner's clock that may be 1% slow.
 func (c *Clock) GetLatestStoreTime(now unit.Instant) unit.StoreTime {
 	return c.storeTime.Add(c.getMaxAdvance(now))
