@@ -177,13 +177,15 @@ func (p *pauseInputs) mayEndWithLostReading() bool {
 }
 
 // mayTakeOutdatedStep reports whether a start may be too near to move a secured cap's current to the
-// paused device: it or its vehicle has only just arrived, or the store's clock has jumped towards the start.
+// paused device: it, its vehicle or that vehicle's minimum is new, or the store's clock has jumped towards the start.
 func (p *pauseInputs) mayTakeOutdatedStep() bool {
 	d, jumps := p.paused, p.store.clockJumps
 	if p.isWaiting || !p.hasSavedSchedule {
 		return false
 	}
-	hasArrived := d.observation.hadState(p.start, func(s *deviceState) bool { return s.demand.MaxAmps < getLowerAmps(d.demand) || !s.isReachable })
+	hasArrived := d.observation.hadState(p.start, func(s *deviceState) bool {
+		return min(s.demand.MaxAmps, getLowerAmps(s.demand)) < getLowerAmps(d.demand) || !s.isReachable
+	})
 	return len(jumps) > 0 && jumps[len(jumps)-1].at >= p.start || (p.getRecentStall() > 0 || hasArrived) && p.isNearStart()
 }
 
