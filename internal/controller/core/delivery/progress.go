@@ -173,7 +173,7 @@ func (p *Progress) IsUnreachable(now unit.Instant) bool {
 	if p.isProbe { // Its answer frees nothing, so a gateway may collect it with others.
 		since = since.Add(p.depot.Config.AcknowledgementTimeout)
 	}
-	return now.Sub(since) >= max(p.depot.Config.AcknowledgementTimeout, 2*p.answerTime)
+	return now.Sub(since) >= p.depot.Config.AcknowledgementTimeout+2*p.answerTime
 }
 
 // HandleDetach records the end of a connection. It releases nothing (S4).

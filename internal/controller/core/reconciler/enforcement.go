@@ -25,6 +25,10 @@ func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 		return result
 	}
 	m := s.measureRule(active, present)
+	// Until its first confirmation, a new owner cannot tell which steps of a silent charger have passed.
+	if m.ChargerAmps > 0 && s.storeTime == 0 {
+		return result
+	}
 	result.Applied, result.Enforced, result.ExcessAmps = true, m.ChargerAmps == 0, int32(m.ChargerAmps)
 	if result.BaseLoadExcess = s.reportBaseLoadExcess(m); !result.Enforced {
 		result.Blockers = s.findBlockers(s.listExceedingChargers(active, present), func(index int) unit.Amps { return s.chargers[index].excessAmps })
