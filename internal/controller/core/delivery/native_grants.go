@@ -131,7 +131,12 @@ func (n *native) getKnownAmps(now unit.Instant) unit.Amps {
 	// The charger discards the latest grant. An unconfirmed one before it may have been lost
 	// seconds ago, so it counts only as far as the vehicle needs it to keep charging (P8).
 	lowerAmps := n.Demand.GetLowerAmps(n.depot.Layout.Chargers[n.Index].MinAmps)
-	return min(n.getAmpsUnder(now, n.unconditionalGrant), max(n.Reported.LimitAmps, lowerAmps))
+	amps := min(n.getAmpsUnder(now, n.unconditionalGrant), max(n.Reported.LimitAmps, lowerAmps))
+	// The Status with the vehicle may have been on its way for 20 s, in which the charger has taken a step.
+	if from := n.lease.anchor; n.unconditionalGrant.GetBootId() == from.bootID && from.bootID == n.anchors.newest.bootID {
+		amps = applyPassedSteps(amps, n.unconditionalGrant, from.clock+n.anchors.getAge(now, from).Microseconds())
+	}
+	return amps
 }
 
 // getAmpsUnder returns what grant allows now, or the reported limit if the charger has applied it or no longer can.
@@ -141,13 +146,17 @@ func (n *native) getAmpsUnder(now unit.Instant, grant *chargerpb.Grant) unit.Amp
 	if unit.Sequence(grant.GetSequence()) <= n.acknowledgedSequence || grant.BootId != newest.bootID || grant.ExpiresAt <= clock {
 		return n.Reported.LimitAmps
 	}
-	amps := grant.LimitAmps
+	return applyPassedSteps(unit.Amps(grant.LimitAmps), grant, clock)
+}
+
+// applyPassedSteps lowers amps by the steps of grant that the charger has taken when its clock shows clock.
+func applyPassedSteps(amps unit.Amps, grant *chargerpb.Grant, clock int64) unit.Amps {
 	for _, step := range grant.Steps {
 		if step.Clock <= clock {
-			amps = step.MaxAmps
+			amps = min(amps, unit.Amps(step.MaxAmps))
 		}
 	}
-	return unit.Amps(amps)
+	return amps
 }
 
 // serveFence asks the charger for a report that no earlier grant can overtake.
