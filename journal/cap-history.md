@@ -89,6 +89,9 @@ another meter had risen since. (Counting them beside the present base load was w
 reading they end.) After a stall of 10 s, a reading of 15 A was compared with the maximum that had replaced its predecessor of 11 A, and so was
 no rise; the peak that it belonged to had also been dropped for a later one of the same sum. And a rule that was deleted in the same batch as a high reading was never measured beside it; that was a wrong guess at the second, but real.
 
+Two of three million schedules compared a rise with a budget report that the store did not have yet. Only committed reports count now.
+One more remains (seed 3418039205): peaks are dated by the owner's clock, so while that stands still, a new cap is compared with loads of any age.
+
 ## A clock that is set back
 
 The simulation skipped the history of every schedule with a clock jump. It now skips only the dates that were wrong or repeated, and at once found a

@@ -19,9 +19,20 @@ type loadRise struct {
 	reportedAmps unit.Amps
 	// budgetReport exists until the store has that report.
 	budgetReport unsavedChange
+	// earlierAmps is the result of getStoredAmps before that report.
+	earlierAmps unit.Amps
+}
+
+// getStoredAmps returns the least that the store counts for the depot. The latest report may be lost, or arrive late.
+func (l *loadRise) getStoredAmps() unit.Amps {
+	if l.budgetReport.exists {
+		return min(l.earlierAmps, l.reportedAmps)
+	}
+	return l.reportedAmps
 }
 
 func (l *loadRise) setReported(report *wire.BudgetReport) {
+	l.earlierAmps = l.getStoredAmps()
 	l.reportedAmps, l.budgetReport = unit.Unlimited, unsavedChange{exists: true}
 	for _, usage := range report.Usages {
 		if usage.HeldFromUnixMicros == 0 {
@@ -59,7 +70,7 @@ func (r *Reconciler) checkLoadRise() {
 			budgetAmps = min(budgetAmps, unit.Amps(*budget.MaxAmps))
 		}
 	}
-	countedAmps, peakAmps, addedAmps := max(budgetAmps, h.rise.reportedAmps), unit.Amps(0), h.unchecked.addedBaseLoadAmps
+	countedAmps, peakAmps, addedAmps := max(budgetAmps, h.rise.getStoredAmps()), unit.Amps(0), h.unchecked.addedBaseLoadAmps
 	for counter := range r.layout.IterateCounters(r.layout.Root) {
 		recent := period{since: h.unchecked.since}
 		peakAmps, addedAmps = max(peakAmps, r.getHighestLoad(counter, recent)), max(addedAmps, r.getHighestLoad(counter, present)-countedAmps)
