@@ -108,7 +108,7 @@ var mutations = []mutation{
 	}},
 	{"admission of a grant that undoes an unacknowledged cut above a cap", []edit{
 		{grantFile, "keptAmps = min(keptAmps, grantedAmps)", ""},
-		{nativeGrantsFile, "amps := grant.LimitAmps", "amps := max(grant.LimitAmps, int32(n.Reported.LimitAmps))"},
+		{nativeGrantsFile, "applyPassedSteps(unit.Amps(grant.LimitAmps),", "applyPassedSteps(max(unit.Amps(grant.LimitAmps), n.Reported.LimitAmps),"},
 	}},
 	{"admission of a grant that undoes a reported expiry or step above a cap", []edit{
 		{nativeGrantsFile, "amps > knownAmps {", "false {"},
