@@ -247,7 +247,7 @@ func (w *world) findTotalMismatch() string {
 	// Beside its readings, a depot may draw more than beside its worst-case base load.
 	var granted circuitAmps
 	for _, d := range w.devices {
-		if d.isActive() && d.demand.MaxAmps > 0 && w.HasMeters {
+		if d.isActive() && w.HasMeters && (d.demand.MaxAmps > 0 || w.site.depots[d.slot.placement.depotIndex].ReserveStandby) {
 			granted.add(d.slot.placement, d.commandAmps)
 		}
 	}
