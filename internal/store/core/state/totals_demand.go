@@ -89,12 +89,15 @@ func getSilentFallbackAmps(r *record, slot slotLoad) int32 {
 // depotEstimate has the sums over a depot's records, each computed once for all its budgets.
 type depotEstimate struct {
 	*depot
+	// isVersion3 is as in a budgetEntry.
+	isVersion3                                           bool
 	getCeilingAmps, getSilentAmps, getSilentFallbackAmps func() int32
 	getDemand                                            func() *wire.DepotDemand
 }
 
-func newDepotEstimate(d *depot) *depotEstimate {
+func newDepotEstimate(d *depot, isVersion3 bool) *depotEstimate {
 	return &depotEstimate{
+		isVersion3:            isVersion3,
 		depot:                 d,
 		getCeilingAmps:        sync.OnceValue(func() int32 { return d.sumRecords(getCeilingAmps) }),
 		getSilentAmps:         sync.OnceValue(func() int32 { return d.sumRecords(getSilentAmps) }),
@@ -105,7 +108,7 @@ func newDepotEstimate(d *depot) *depotEstimate {
 
 // estimateBudget counts a depot at its stored ceilings (S7) while its owner cannot report:
 // before it has applied the budget, and after the depot was removed.
-func (d *depotEstimate) estimateBudget(budget *wire.Budget, isVersion3 bool) {
+func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 	switch {
 	case d.summary == nil:
 		// All its chargers drain, so no ceiling rises.
@@ -115,17 +118,17 @@ func (d *depotEstimate) estimateBudget(budget *wire.Budget, isVersion3 bool) {
 		}
 		budget.Amps, budget.HeldAmps, budget.FixedAmps = min(budget.Amps, heldAmps), heldAmps, heldAmps
 		budget.ReportedVersion, budget.HeldFromUnixMicros = max(budget.Version, 1), 0
-		if isVersion3 { // The others are about to stop, so no vehicle elsewhere is paused for them.
+		if d.isVersion3 { // The others are about to stop, so no vehicle elsewhere is paused for them.
 			budget.FixedAmps = min(heldAmps, d.getSilentAmps())
 		}
 	case budget.ReportedVersion == 0:
 		baseLoadAmps := d.loads.rootBaseLoadAmps
-		if isVersion3 { // After a restore, the backup's report still includes a reading above the maximum.
+		if d.isVersion3 { // After a restore, the backup's report still includes a reading above the maximum.
 			baseLoadAmps = max(d.loads.baseLoadAmps, budget.MaxBaseLoadAmps)
 		}
 		// An owner learns that a later ceiling is stored only after it has received the present budget, so an earlier and
 		// higher budget holds nothing. A report on a scheduled start goes on counting, because it may have secured the total.
-		if isVersion3 && budget.HeldFromUnixMicros == 0 {
+		if d.isVersion3 && budget.HeldFromUnixMicros == 0 {
 			budget.HeldAmps = budget.Amps
 		}
 		budget.HeldAmps = max(budget.HeldAmps, baseLoadAmps+d.getCeilingAmps())
@@ -176,10 +179,11 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 		return claim
 	}
 	claim.StageAmps[division.StageMinimum] = fixedAmps + demand.MinimumAmps
-	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + max(demand.MinimumAmps, demand.LaggingMinimumAmps)
-	// These two are about the time of their report, so they say nothing of a budget that starts later.
-	if demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
+	claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + demand.MinimumAmps
+	// These are about the time of their report, so they say nothing of a budget that starts later.
+	if d.isVersion3 && demand.FixedAmps != nil && !budget.IsScheduled && budget.HeldFromUnixMicros == 0 {
 		claim.StageAmps[division.StageFixed], claim.StageAmps[division.StageMinimum] = *demand.FixedAmps, demand.LowestBudgetAmps
+		claim.StageAmps[division.StageWorstCaseMinimum] = fixedAmps + max(demand.MinimumAmps, demand.LaggingMinimumAmps)
 	}
 	claim.StageAmps[division.StageVehicles] = fixedAmps + demand.VehicleAmps
 	claim.StageAmps[division.StageStandby] = fixedAmps + demand.StandbyAmps

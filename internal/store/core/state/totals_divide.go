@@ -51,10 +51,10 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 		for _, budget := range total.budgets {
 			depot := estimates[budget.DepotId]
 			if depot == nil {
-				depot = newDepotEstimate(s.depots[budget.DepotId])
+				depot = newDepotEstimate(s.depots[budget.DepotId], isVersion3)
 				estimates[depot.id] = depot
 			}
-			depot.estimateBudget(budget, isVersion3)
+			depot.estimateBudget(budget)
 			claim := activeClaims[depot.id]
 			switch {
 			case budget.IsScheduled:
