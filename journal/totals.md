@@ -72,7 +72,7 @@ A further run found faults in that rewrite, and some older ones:
 | The first division omitted the base load below the root, and a charger was cut off with the share of 0 A that this gave it. | The store adds up the tree. |
 | After a jump of the clock, nobody stepped lower for a silent charger whose step was late: 68 A under 60 A for 0.2 s, on real processes. | It counts at the start without that step. |
 
-Later runs had eleven more stops of this kind, and two depots that never converged. Each division had gone by a figure that was not the depot's present need:
+Later runs had twelve more stops of this kind, and two depots that never converged. Each division had gone by a figure that was not the depot's present need:
 
 | Fault | Now |
 |---|---|
@@ -83,6 +83,7 @@ Later runs had eleven more stops of this kind, and two depots that never converg
 | After a restore, a budget was lowered by a need that rested on a lost reading, or for another depot's worst-case minimum. That cut stopped a vehicle whose worst-case share was not known yet (4 schedules). | Until the confirmation, a budget falls only after its depot's report, and only for a present minimum. |
 | The first report after a scheduled start caused no division if its figures were unchanged, so the owner waited for one for ever. The third row's fix exposed this. | That report always causes one. |
 | A settling vehicle held 20 A of a budget's 24 A of worst-case shares. Its neighbour stopped with the meter, while the other depot had the rest as standby current. | While a vehicle lacks its share, slow chargers count at theirs. That is served after all present minimums, so it pauses nobody. |
+| A budget kept the safety tier after its total was enforced, so an arriving vehicle could not discard the withdrawal of its standby current. | A budget that is still exceeded is then sent again in the operator tier. |
 | Targets that exceeded a budget were not recomputed when a kept vehicle turned out to have stopped at a step. | They are recomputed at each change of exposure. |
 
 Sending each budget the need that it was divided by would also show that it is outdated, but under a deep total each arrival would then resend it.

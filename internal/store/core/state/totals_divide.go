@@ -153,7 +153,11 @@ func (s *State) divideTotals() {
 		budget := entry.budget
 		entry.raiseBudget(free, entry.goalAmps)
 		fitsMinimums, availableAmps := entry.describeMinimums()
-		if budget.Amps == previousAmps[index] && budget.Version != 0 && budget.FitsMinimums == fitsMinimums && budget.AvailableAmps == availableAmps {
+		isExceeded := free.GetHeadroom(entry.weights) < 0
+		// Once the total holds, the rest of a depot's cut only serves other depots, and must stop no vehicle to be sooner (P8).
+		losesUrgency := entry.isVersion3 && budget.IsEnforcing && !isExceeded && budget.HeldAmps > budget.Amps
+		isUnchanged := budget.Amps == previousAmps[index] && budget.FitsMinimums == fitsMinimums && budget.AvailableAmps == availableAmps
+		if isUnchanged && budget.Version != 0 && !losesUrgency {
 			continue
 		}
 		budget.FitsMinimums, budget.AvailableAmps = fitsMinimums, availableAmps
@@ -163,7 +167,7 @@ func (s *State) divideTotals() {
 		if entry.isVersion3 && budget.Amps < previousAmps[index] && budget.ReportedVersion == 0 {
 			s.totals.scheduleDivision() // The next estimate releases current without a report.
 		}
-		budget.Version, budget.IsEnforcing = revision, free.GetHeadroom(entry.weights) < 0
+		budget.Version, budget.IsEnforcing = revision, isExceeded
 		s.sendBudget(revision, entry.total, budget, getBudgetPhase(budget))
 	}
 }

@@ -208,6 +208,16 @@ func TestFirstReportAfterAStartCausesADivision(t *testing.T) {
 	require.True(t, h.getBudget("north").FitsMinimums)
 }
 
+func TestCutLosesItsTierOnceTheTotalHolds(t *testing.T) {
+	h := newTotalHarness(t)
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(24)))
+	h.reportEnforced("south", 32)
+	h.requireBudgets(16, 0)
+	require.Equal(t, "utility", h.getBudget("north").Tier)
+	h.reportUsage("north", 64, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 20})
+	require.Equal(t, "operator", h.getBudget("north").Tier)
+}
+
 func TestTotalsAreLimitedForEachDepotAndTier(t *testing.T) {
 	h := newFleetHarness(t)
 	for index := range state.MaxTotalsPerDepot {
