@@ -216,6 +216,19 @@ func (v *View) HasUnreleasedSteps(counter int32) bool {
 	return v.counters[counter].steppedAmps < v.counters[counter].reservedAmps
 }
 
+// RatingDependsOnSteps reports whether a circuit's counter fits its rating after the readings only if its unreleased
+// steps have been taken. An undetected jump of the store's clock may have made them pass, so status must not rely on them.
+func (v *View) RatingDependsOnSteps(counter int32) bool {
+	if !v.HasUnreleasedSteps(counter) {
+		return false
+	}
+	worstCaseAmps := v.worstBaseLoad.Get(counter)
+	for charger := range v.layout.IterateChargers(counter) {
+		worstCaseAmps += v.accounts[charger].GetExposureAt(ReadingsEnd)
+	}
+	return worstCaseAmps > v.layout.Circuits[v.layout.GetCircuit(counter)].RatingAmps
+}
+
 // GetBound returns the most that the chargers on a counter really draw.
 func (v *View) GetBound(counter int32) unit.Amps {
 	return v.counters[counter].boundAmps

@@ -68,7 +68,8 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		return r.measureCap(counter, amps, present).ChargerAmps > 0
 	}
 	for circuit := range r.layout.Circuits {
-		countIf(&summary.OverCapCount, slices.ContainsFunc(slices.Collect(r.layout.IterateCounters(circuit)), isOverCap))
+		counters := slices.Collect(r.layout.IterateCounters(circuit))
+		countIf(&summary.OverCapCount, slices.ContainsFunc(counters, isOverCap) || slices.ContainsFunc(counters, r.ledger.RatingDependsOnSteps))
 		countIf(&summary.StaleHighReadingCount, r.isReadingAboveMax(circuit) && r.readings.Find(circuit).State != meter.Valid)
 	}
 	for index := range r.chargers {

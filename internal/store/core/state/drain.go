@@ -188,7 +188,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 			target.slots, records = append(target.slots, slot), append(records, rebuild.drainingRecords[index])
 		}
 	}
-	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records), target.depot.loads.baseLoadAmps
+	hasAddedCurrent, previousBaseLoadAmps := target.moveSumCeilings(records, s.clock.unixMicros), target.depot.loads.baseLoadAmps
 	target.saveLayout()
 	target.depot.setRecords(records)
 	if (hasAddedCurrent || target.depot.loads.baseLoadAmps > previousBaseLoadAmps) && s.IsVersionAtLeast(Version3) {

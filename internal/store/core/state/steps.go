@@ -33,6 +33,14 @@ func decodeStepCeilings(steps []*wire.StepCeiling) (packed stepCeilings) {
 	return packed
 }
 
+// hasStartBy reports whether any scheduled step starts at or before unixMicros.
+func (s *stepCeilings) hasStartBy(unixMicros int64) bool {
+	return slices.ContainsFunc(s[:], func(packed uint64) bool {
+		start := int64(packed >> stepStartShift)
+		return start != 0 && start <= unixMicros
+	})
+}
+
 func (s *stepCeilings) encode() (steps []*wire.StepCeiling) {
 	for _, packed := range s {
 		if packed == 0 {

@@ -11,7 +11,7 @@ const voidSumCeiling = math.MaxInt32
 // moveSumCeilings puts the depot's sum ceilings in the order of the edited layout l, whose slots have
 // records. It voids those of the circuits on which a charger may draw more than they counted,
 // and reports whether that may be so on any circuit.
-func (l *depotLayout) moveSumCeilings(records []boundRecord) (hasAddedCurrent bool) {
+func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (hasAddedCurrent bool) {
 	d := l.depot
 	if len(d.sumCeilings) == 0 {
 		return true
@@ -19,9 +19,12 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord) (hasAddedCurrent bo
 	old := d.decodeLayout()
 	valueCount := len(d.sumCeilings) / len(old.config.Circuits)
 	byCircuit := make(map[string][]int32, len(old.config.Circuits))
+	oldRatings := make(map[string]int32, len(old.config.Circuits))
 	for index, circuit := range old.config.Circuits {
-		byCircuit[circuit.Id] = d.sumCeilings[index*valueCount:][:valueCount]
+		byCircuit[circuit.Id], oldRatings[circuit.Id] = d.sumCeilings[index*valueCount:][:valueCount], circuit.RatingAmps
 	}
+	// A sum that rests on a passed step is wrong after an undetected clock jump, so it proves no lowered rating.
+	hasPassedStep := slices.ContainsFunc(d.records, func(r record) bool { return r.steps.hasStartBy(unixMicros) })
 	oldIndexes := make(map[string]int, len(old.slots))
 	for index, slot := range old.slots {
 		oldIndexes[slot.charger.Id] = index
@@ -40,6 +43,9 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord) (hasAddedCurrent bo
 	d.sumCeilings = nil
 	for _, circuit := range l.config.GetCircuits() {
 		values := byCircuit[circuit.Id]
+		if hasPassedStep && circuit.RatingAmps < oldRatings[circuit.Id] {
+			values = nil
+		}
 		// Every draining charger counts on the root, whatever its id.
 		if values == nil || circuit.Parent == "" && (hasAddedCurrent || len(old.circuitPaths[circuit.Id]) > 1) {
 			values = slices.Repeat([]int32{voidSumCeiling}, valueCount)
