@@ -87,7 +87,11 @@ one fault, a budget of 11 s that was too tight. That guess was wrong: in each, t
 | A successor saw a slow charger pass through the predecessor's stop, and began a minimum pause. | Only a fenced charger's report ends a run. |
 | The stored targets of silent chargers were a second old and added up to more than a rating. The targets for a start then stopped a vehicle. | A cap that is known to hold is left out of those targets, as it was of the present ones. |
 
-Three more were the oracle's. It assumed that counting a stored ceiling on more fuses can only leave less room, but that can pause a preferred vehicle
+The traces also showed a fault that no oracle checks. A `Status` that awaits an echo counted as a new connection, so the owner repeated its latest frame. A fence
+echoes nothing and is answered at once, so the two went on at the rate of the round trip. On processes, with an apply delay of 11 s and an unplugging just after a takeover,
+the owner sent 4,871 frames in 17 s, and the lease expired as in the first row. Now it sends 16, and the lease continues.
+
+Three more failures were the oracle's. It assumed that counting a stored ceiling on more fuses can only leave less room, but that can pause a preferred vehicle
 and so admit another. And it missed a minimum that rose above a cut on its way.
 
 One remains, as a scenario in `needless_stops.txt` (once seed 12005331). A stall of 300 ms may have been a jump, so a silent charger's step may be that late. A successor

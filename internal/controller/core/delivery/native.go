@@ -93,15 +93,16 @@ func isWellFormed(status *chargerpb.Status) bool {
 		min(status.LimitAmps, status.FallbackAmps, status.DemandMinAmps, status.DemandMaxAmps) >= 0
 }
 
-func (n *native) readStatus(status *chargerpb.Status) (hasNewDemand bool) {
+func (n *native) readStatus(status *chargerpb.Status) (needsEcho bool) {
 	demand := allocator.Demand{MinAmps: unit.Amps(status.DemandMinAmps), MaxAmps: unit.Amps(status.DemandMaxAmps), EnergyWh: status.SessionEnergyWh}
-	hasNewDemand = !demand.IsEquivalent(n.Demand)
-	// The charger repeats a new demand until a grant echoes it.
-	n.needsGrant = n.needsGrant || hasNewDemand
+	// The charger repeats a new demand until a grant echoes it. Only a new grant can: a repetition
+	// would be answered at once with another such Status, and so on at the rate of the round trip.
+	needsEcho = status.AwaitsEcho || !demand.IsEquivalent(n.Demand)
+	n.needsGrant = n.needsGrant || needsEcho
 	n.Demand, n.RuleVersion, n.LacksSteps = demand, unit.Revision(status.RuleVersion), !status.SupportsSteps
 	n.Reported = n.Authority.BoundReport(authority.Report{LimitAmps: unit.Amps(status.LimitAmps), FallbackAmps: unit.Amps(status.FallbackAmps)})
 	n.readDiscard(status.Sequence)
-	return hasNewDemand
+	return needsEcho
 }
 
 func (n *native) acceptFence(now unit.Instant) {

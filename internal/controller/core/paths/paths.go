@@ -107,10 +107,7 @@ func (c *Charger[G]) HandleStatus(path Path[G], isStandby bool, status *chargerp
 	}
 	// A second path changes nothing for the reconciler, or a new owner would send two fences.
 	// Beside a silent gateway it does: a cut that took the replaced path would wait for its next resend.
-	isOnlyPathNew := own.path != path && !other.path.isUsable()
-	// Such a Status arrives on both paths, and one Grant answers both.
-	isNewest := own.newest.isBefore(received) && other.newest.isBefore(received)
-	if isOnlyPathNew || status.AwaitsEcho && isNewest {
+	if own.path != path && !other.path.isUsable() {
 		c.generation++
 	}
 	*own = slot[G]{path, received}

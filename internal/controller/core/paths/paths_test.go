@@ -96,18 +96,18 @@ func TestAbandonedSessionDoesNotReplaceItsSuccessor(t *testing.T) {
 	require.Equal(t, standby, sendGrant(c, 1, 10))
 }
 
-func TestGenerationChangesOnceForEachGrantThatIsDue(t *testing.T) {
+func TestGenerationChangesWhenOnlyPathIsNew(t *testing.T) {
 	c, connection, standby := newCharger()
 	require.EqualValues(t, 1, c.GetGeneration(), "the second path needs no second fence")
 	plugged := newStatus(3, 0)
 	plugged.AwaitsEcho = true
 	c.HandleStatus(standby, true, plugged)
 	c.HandleStatus(connection, false, plugged)
-	require.EqualValues(t, 2, c.GetGeneration())
+	require.EqualValues(t, 1, c.GetGeneration(), "a request for an echo is no reason to repeat a frame")
 
 	c.RemovePath(standby)
 	c.HandleStatus(testPath{&testGateway{}, 3}, false, newStatus(4, 0))
-	require.EqualValues(t, 3, c.GetGeneration(), "a charger with one path has reconnected")
+	require.EqualValues(t, 2, c.GetGeneration(), "a charger with one path has reconnected")
 }
 
 type silenceHarness struct {

@@ -79,5 +79,5 @@ func TestStalledClockCausesAtMostAFewWritesASecond(t *testing.T) {
 		f.stallDuration += stepDuration
 		f.advance(0)
 	}
-	require.Less(t, f.writeCount, 20)
+	require.LessOrEqual(t, f.writeCount, 20, "one write a second for each charger")
 }

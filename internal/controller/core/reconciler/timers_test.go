@@ -80,3 +80,15 @@ func TestLoweredCapDoesNotWaitForTheFullFenceTimeout(t *testing.T) {
 		f.takeOver()
 	}
 }
+
+func TestStatusThatAwaitsEchoGetsOneGrantAlthoughDemandIsUnchanged(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.devices["a"].dropsUplink = true
+	f.setDemand("a", 0)
+	f.setDemand("a", 32)
+	f.devices["a"].dropsUplink = false
+	f.clearLogs()
+	f.run(2 * time.Second)
+	require.Len(t, f.deliveries, 1)
+	require.False(t, f.deliveries[0].IsRepetition)
+}
