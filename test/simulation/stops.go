@@ -342,6 +342,9 @@ func (p *pauseInputs) listLoadChoices(d *device) (choices []load) {
 		case d == p.paused && state.demand.MaxAmps == 0:
 		case state.isActive:
 			addChoice(load{d.slot.index, state.placement, state.demand, notFixed})
+			if d.isActive() { // The stored demand follows a charger that is moved.
+				addChoice(load{d.slot.index, d.slot.placement, state.demand, notFixed})
+			}
 		}
 		if d != p.paused && (!state.isActive || d.slot.minPause > 0 && (state.limitAmps == 0 || mayBeFixed)) {
 			addChoice(load{})
