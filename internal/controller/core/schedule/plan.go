@@ -130,10 +130,14 @@ func (p *Plan) getLatestIncludedStart(startsAt, finalStart unit.StoreTime) unit.
 	return startsAt
 }
 
-// countFreeHorizons allows more of them within the step lead of OCPP chargers. Those take the
-// step of a horizon before the earlier ones have passed, and so before its caps could be separated.
+// countFreeHorizons allows more of them within the step lead of OCPP chargers and the time to settle. Such
+// a charger takes the step of a horizon before the earlier ones have passed, and so before its caps could be separated.
 func (p *Plan) countFreeHorizons() int {
-	leadEnd, extraCount := p.Horizons[0].From.Nominal.Add(delivery.GetLongestStepLead(p.layout)), 0
+	lead := delivery.GetLongestStepLead(p.layout)
+	for index := range p.layout.Chargers {
+		lead = max(lead, p.layout.Chargers[index].Settle)
+	}
+	leadEnd, extraCount := p.Horizons[0].From.Nominal.Add(lead), 0
 	for _, h := range p.Horizons[1:] {
 		if h.From.Nominal <= leadEnd {
 			extraCount++
