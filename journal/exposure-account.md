@@ -91,6 +91,28 @@ The differences in `peak` are about as large as the noise, and the first attempt
 from 5.7 to 6.0 ms, and the controllers' memory from 399 to 450 MiB. With `--meters`, the store also takes 2.09 cores instead of 1.79. Slack in
 the stored shares might win some of that back, but was not tried. No cut was undone in two runs of `storm`.
 
+### After the simulation's fixes
+
+About 70 commits to the controller followed without a measurement. These runs of `peak --duration 15s` alternated in the same way, and each row had a machine of its own.
+The host's noise moves all roles together, so the last column divides by the simulators' cores, whose work is the same in both builds.
+
+| Build | fbd6c88 | That build | Runs of each | Difference, relative to the simulators |
+|---|---|---|---|---|
+| 8476402 | 1.18 (1.16 to 1.26) | 1.30 (1.25 to 1.31) | 3 | +4% |
+| With less work for each `Status` (833f1e4) | 1.25 (1.16 to 1.28) | 1.23 (1.20 to 1.25) | 3 | +2% |
+| cb4912a | 1.35 (1.29 to 1.49) | 1.38 (1.30 to 1.47) | 6 | +2% |
+
+So the medians are within the noise, but the controllers probably still need 2% more. At cb4912a they use 482 MiB instead of 413, and the median convergence is 6.2 ms instead of 5.9.
+Every run verified without an expired lease. So did three runs of `storm --duration 9s` at 8476402 and three at cb4912a, which recovered in 1.08 to 1.15 s.
+
+The profile is flat, and most of a step is cache misses. The three savings were measured only together; the shares are from profiles before them.
+
+- The reuse of batches had never worked: the stream reset each message before decoding, which dropped the kept memory. `Status` messages are now reused too. Decoding took 2.2%.
+- A periodic `Status` no longer steps its depot.
+- Serving a charger read its latest frame even if that was acknowledged, which took 2.0%.
+
+A profile from a starved machine was useless. With a median convergence of 7 s, it showed mostly the handling of late chargers.
+
 ## A grant that revises a cut
 
 A test on real processes sent a charger 12 A and then 14 A, while its earlier 32 A still counted and the circuit stood at 76 A against a cap of 70 A.
