@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -179,6 +180,8 @@ func (o *ocpp) notifyGateway(route Route, frame *chargerpb.Downlink) {
 // on the order of connections: a grant for one that the charger has given up is never accepted.
 func (o *ocpp) isOutdated(status *chargerpb.Status) bool {
 	switch {
+	case status.Sequence != 0 && cmp.Or(cmp.Compare(status.Epoch, o.accepted.GetEpoch()), cmp.Compare(status.Sequence, o.accepted.GetSequence())) < 0:
+		return true // The charger has accepted a later grant since (O1).
 	case !o.IsConnected:
 		return false
 	case status.BootId == o.status.BootId:

@@ -86,6 +86,8 @@ type Session struct {
 	receivedAt time.Time
 	// aliveAt is the latest time at which the charger had certainly not given up the connection.
 	openedAt, aliveAt time.Time
+	// proofDueAt is that of stepProof, or zero afterwards.
+	proofDueAt time.Time
 }
 
 // NewSession returns the session of a connection that has just been opened.
@@ -95,6 +97,7 @@ func NewSession(config Config, now time.Time) *Session {
 		receivedAt: now,
 		openedAt:   now,
 		aliveAt:    now,
+		proofDueAt: now.Add(maxProvenAge),
 		station:    station{observedSince: now},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
 		grants:     grantState{profileIDs: config.History.profileIDs},
@@ -155,6 +158,7 @@ func (s *Session) Step(now time.Time) Output {
 		s.releaseReplies(now)
 		s.stepTransactions(now)
 		s.stepSetup(now)
+		s.stepProof(now)
 		s.sendNextCall(now)
 	}
 	if s.output.Failure != nil {
@@ -199,6 +203,13 @@ func (s *Session) sendToCharger(frame Frame) {
 func (s *Session) recordAlive(sentAt time.Time) {
 	if sentAt.After(s.aliveAt) {
 		s.aliveAt = sentAt
+	}
+}
+
+// stepProof adds one reading on a connection without a grant. Its owner may be using an abandoned connection instead.
+func (s *Session) stepProof(now time.Time) {
+	if s.grants.highest == nil && s.clock.readingCount > 0 && s.isDue(now, s.proofDueAt) {
+		s.proofDueAt, s.clock.readingDueAt = time.Time{}, now
 	}
 }
 

@@ -316,7 +316,7 @@ func TestLiveConnectionOvertakesAnAbandonedOneWithAHigherID(t *testing.T) {
 
 		live := newHarness(t, ocpp.Version16, func(h *harness, _ *ocppcharger.Config) { h.lacksOwner = isBooting })
 		require.Less(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
-		live.advance(12 * time.Second)
+		live.advance(4 * time.Second)
 		require.Greater(t, wire.GetBootOrder(live.status), wire.GetBootOrder(abandoned.status))
 	}
 }

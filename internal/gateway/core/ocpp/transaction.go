@@ -49,7 +49,7 @@ type transaction struct {
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
 	isStopUnanswered bool
-	// stopDeliveredAt is when the charger answered that call or a later one.
+	// stopDeliveredAt is when the charger was first able to report its effect.
 	stopDeliveredAt time.Time
 
 	endReason lenientString
@@ -105,8 +105,12 @@ func (t *transaction) markRunning(now time.Time) {
 
 // recordStart takes a new transaction as proof of a vehicle. The StatusNotification may wait in the charger
 // for a held reply, and a pause meanwhile would otherwise veto the restart of that transaction.
-func (o *outlet) recordStart(start *report) {
+func (o *outlet) recordStart(now time.Time, start *report) {
 	o.isVacant = o.isVacant && start.isQueued
+	// The report of a stop has waited in the charger for this repeated start.
+	if t := &o.transaction; start.isQueued && !t.stopSentAt.IsZero() {
+		t.stopDeliveredAt = now
+	}
 }
 
 func (s *Session) observeStart(now time.Time, start *report) {
@@ -119,9 +123,12 @@ func (s *Session) observeStart(now time.Time, start *report) {
 		} else if o.demand == demandUnknown {
 			o.queuedDemand = demandMaximum
 		}
-		o.recordStart(start)
+		o.recordStart(now, start)
+		stopDeliveredAt := o.transaction.stopDeliveredAt
 		o.transaction.state = transactionEnded
-		o.transaction.markRunning(now)
+		if o.transaction.markRunning(now); start.isQueued {
+			o.transaction.stopDeliveredAt = stopDeliveredAt
+		}
 		o.transaction.idToken, s.station.startingOutletID = copyValue(start.IDTag), start.ConnectorID.parseID()
 	}
 }
@@ -138,7 +145,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 		return
 	}
 	if event.EventType == "Started" {
-		o.recordStart(event)
+		o.recordStart(now, event)
 	}
 	t := &o.transaction
 	switch state := event.TransactionInfo.ChargingState; {
