@@ -14,7 +14,7 @@ import (
 // checkStationGrant judges an OCPP charger's stop when it is sent, since a reboot or a step of its clock stops it too.
 func (o *oracle) checkStationGrant(d *device, grant *chargerpb.Grant) {
 	seen, state := &d.observation, d.observation.getState()
-	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && !slices.Contains(seen.grants, grant)
+	isNewStop := grant.LimitAmps == 0 && grant.Epoch >= d.slot.epoch && seen.latestGrantAt == o.now && !slices.Contains(seen.grants, grant)
 	switch {
 	case !isNewStop || state.isIdle() || state.isPaused() || !state.isReachable:
 	case o.mayContinueStop(d) || o.isOnlySafeLimit(d) || o.mayPause(d, o.now, false) || o.observeStopOnArrival(d):
@@ -54,7 +54,11 @@ func (o *oracle) mayContinueStop(d *device) bool {
 // a limit only by the acceptance of a profile, so none is known on a connection without one.
 func (o *oracle) isOnlySafeLimit(d *device) bool {
 	isLimitUnknown := d.observation.acceptedOn != d.connection || d.observation.hadState(o.now-maxLease, (*deviceState).isUnreachable)
-	return isLimitUnknown && (o.wasPendingSince(&o.safetyPendingAt, d.slot.placement, d.findOldestInput(o.now)) || o.lacksHeadroom(d))
+	pendingAt := &o.safetyPendingAt
+	if o.HasTotals { // lacksHeadroom does not know a depot's part of a total.
+		pendingAt = &o.pendingAt
+	}
+	return isLimitUnknown && (o.wasPendingSince(pendingAt, d.slot.placement, d.findOldestInput(o.now)) || o.lacksHeadroom(d))
 }
 
 // lacksHeadroom reports whether d's minimum does not fit if each neighbour whose limit no owner knows counts at its stored ceiling (S5).
