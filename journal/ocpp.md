@@ -76,6 +76,9 @@ The next four million schedules had eight more:
 - Three stopped sessions were not resumed. The stored veto was that of an earlier vehicle, or the owner had ended its refusal before the report of the stop arrived.
 - A charger was called unreachable while its gateway was collecting the answer to a probe.
 
+Five million more had six. Two were the oracle's. Twice the gateway did not recognize its own stop, which a stalled link or the charger's queue had delayed by over 15 s.
+One Status of a long-dead connection arrived during a reconnect, and one live connection needed 10 s to overtake an abandoned one. An extra reading after 2 s now does that.
+
 ## Independent clients
 
 MicroOcpp 1.2.0 and libocpp 0.31.1 shared a 40 A circuit of `dev` over 1.6J, both `leased` for 30 s with a fallback of 6 A. MicroOcpp's limit drove a simulated
