@@ -65,6 +65,7 @@ A remote stop needs a transaction id, which may wait in the charger through an o
 libocpp 0.31.1 then went through an outage of 900 s with three vehicles, on both versions, with and without a restart of the gateway. Every billing message arrived once.
 A driver with a badge charged after 3.2 s, and a cut took 0.1 s. The backlog arrived 11 s (1.6) and 48 s (2.0.1) after the CSMS returned. Each charger had 14 to 17 profile writes.
 At `636d495` the run without a restart gave the same result, with the backlog after 10 s and 48 s.
+At `f137f55` both runs gave it again, with the backlog after 10 to 12 s and 48 s. In one run at `5d3227b`, that of 1.6 took 53 s.
 An outage of 24 hours has been run only in simulated time.
 
 ## Resuming a transaction
@@ -118,11 +119,21 @@ They first passed for starvation. Their histories showed three causes that a bus
 |---|---|---|
 | 3,057 ms, stores restarted in turn | Two restarted followers passed `/readyz` while they were still replaying their logs. Raft lets no node campaign with a configuration change unapplied, so the leader's transfer failed four times. | A store is ready once it has applied the index that the leader had at first contact. The index never rises, so continuous writes cannot keep it unready. After 15,000 writes that adds 0.13 to 0.18 s. |
 | 1,035 ms, a gateway cut off | A simulated charger moved its connection home, to that gateway, and asked the other for a standby session. The new connection's ticket replaced the key that would have opened the answer, so it had no path until its retry 1 s later. | The key stays with its request. In a rerun it had been replaced for 49 of 21,079 answers. |
-| 1,599 ms, gateways restarted in turn | The drain closed an OCPP connection 54 ms after the charger had applied a cut from 47 A to 10 A, and the answer was lost. The 37 A stayed reserved through two reconnects. | A drain skips a connection with an unanswered cut until its deadline. A crash can still lose such an answer, and the checker has no exemption for that. |
+| 1,599 ms, gateways restarted in turn | The drain closed an OCPP connection 54 ms after the charger had applied a cut from 47 A to 10 A, and the answer was lost. The 37 A stayed reserved through two reconnects. | A drain skips a connection with an unanswered cut until its deadline. A crash or a partition can [still lose the answer](#a-cut-whose-answer-is-lost). |
 | 1,045 ms, stores restarted in turn | The new leader had passed `/readyz`, but served only 0.65 s after its election. | As for the first |
 | 1,310 ms, a controller cut off from the store's leader | The store moved its depots after 0.27 s, and the slowest charger got its fence 0.49 s later. No step waited for a timeout. | None |
 
 For the second, the first guesses were a discarded grant and the notice of a sole path. The new `Status` exactly 1 s after the gap began pointed to the retry.
+
+## A cut whose answer is lost
+
+With those changes (`f137f55`), seeds 201 to 210 ran for 6 minutes each on idle VMs: 278 faults and one violation, a P7 of 1,281 ms in seed 207.
+All data from one gateway was blocked, so its OCPP chargers applied cuts whose answers reached no owner. The verifier counted them at their true limits, and expected
+their neighbours to get the difference. P1 forbids that, because it counts the acknowledged limit.
+
+The reference now counts such a charger's earlier limit until an owner has recorded the answer. That history passes only after this correction: the neighbours then match their targets within 700 ms.
+So do those of the 1,599 ms above. The drain's change therefore returns current sooner, but P7 did not require it.
+The correction trusts the owner's record of receipts, and leaves out chargers with `settle_seconds`, for which there is none.
 
 ## A second round of scripted chargers
 
