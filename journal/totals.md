@@ -88,6 +88,13 @@ Later runs had twelve more stops of this kind, and two depots that never converg
 
 Sending each budget the need that it was divided by would also show that it is outdated, but under a deep total each arrival would then resend it.
 
+Three stops in schedules with totals had other causes:
+
+- Old firmware lost its step ceiling where a start lacked headroom, because its lease ends before that start. It now keeps the ceiling that every report on the start counts.
+- A reconnection looked like the answer to all grants, so a slow charger's report of an earlier withdrawal began a minimum pause.
+- After five mild caps, a later cap of 0 A was merged into the fifth horizon, whose step a vehicle with a settle time took at once. Starts within that time now get up to
+  five more horizons. By reading, a charger that takes many seconds to apply a limit has the same fault, which was not tried.
+
 Keeping vehicles also broke a secured total once. A step of 6 A rested on a reading, and outlived it by moving to a second meter's.
 Such a step is now never kept above a budget. Keeping no vehicle at all in such a depot stopped an OCPP neighbour.
 
