@@ -90,7 +90,7 @@ reading they end.) After a stall of 10 s, a reading of 15 A was compared with th
 no rise; the peak that it belonged to had also been dropped for a later one of the same sum. And a rule that was deleted in the same batch as a high reading was never measured beside it; that was a wrong guess at the second, but real.
 
 Two of three million schedules compared a rise with a budget report that the store did not have yet. Only committed reports count now.
-One more remains (seed 3418039205): peaks are dated by the owner's clock, so while that stands still, a new cap is compared with loads of any age.
+One more remains (seed 3418039205 at 2b4efd8): peaks are dated by the owner's clock, so while that stands still, a new cap is compared with loads of any age.
 
 ## A clock that is set back
 

@@ -31,11 +31,3 @@ func TestFixedCounterexamples(t *testing.T) {
 		assert.Nil(t, violation, "seed %d", seed)
 	}
 }
-
-// This is a fault of docs/known-faults.md. The history compares a new cap with a load that ended long ago.
-func TestKnownFaultOfOldPeaksWhileTheClockStandsStill(t *testing.T) {
-	t.Parallel()
-	if _, violation := Run(Options{Seed: 3418039205}); assert.NotNil(t, violation) {
-		assert.Equal(t, PropertyHistory, violation.Property)
-	}
-}

@@ -217,3 +217,18 @@ func TestHistoryCountsAReadingWhoseRuleIsDeletedBeforeAStep(t *testing.T) {
 	f.deleteRule("cap")
 	require.Equal(t, 7, f.getHighestExcess())
 }
+
+// This is a fault of docs/known-faults.md. The right excess is 0 A, because the cut came 5 s before the cap.
+func TestKnownFaultOfOldPeaksWhileTheClockStandsStill(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 32, "a")
+	f.setDemand("a", 6)
+	for f.getReport("a").ExposureAmps > 6 {
+		f.run(stepDuration)
+	}
+	for f.storeClockError < 5*time.Second {
+		f.storeClockError += 50 * time.Millisecond
+		f.stepServers()
+	}
+	f.putCap("utility", 10)
+	require.Equal(t, 22, f.getHighestExcess())
+}
