@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +44,8 @@ type connection struct {
 	// lastCutSequence is that of the latest grant above the routine lane, or 0
 	// after a fence.
 	lastCutSequence uint64
+	// lastCutEpoch is that grant's. An OCPP charger gets no fence, so a new owner's sequences start below it.
+	lastCutEpoch uint64
 	// isSafetyFramePending is set from a frame in the safety lane until a Status shows a change.
 	isSafetyFramePending bool
 
@@ -200,7 +203,8 @@ func (c *connection) isAwaited(status *chargerpb.Status) bool {
 
 // hasUnacknowledgedCut also holds while a Status, which may be the answer, waits for the owner's stream.
 func (c *connection) hasUnacknowledgedCut() bool {
-	return c.stream != nil && (c.status.GetSequence() < c.lastCutSequence || c.stream.changed.Contains(c.id))
+	precedesCut := cmp.Or(cmp.Compare(c.status.GetEpoch(), c.lastCutEpoch), cmp.Compare(c.status.GetSequence(), c.lastCutSequence)) < 0
+	return c.stream != nil && (precedesCut || c.stream.changed.Contains(c.id))
 }
 
 func isNewer(status, other *chargerpb.Status) bool {
@@ -228,7 +232,7 @@ func (r *Router) PopFrame() (id ConnectionID, frame *chargerpb.Downlink, found b
 func (r *Router) queueFrame(c *connection, lane wire.Lane, frame *chargerpb.Downlink) (superseded bool) {
 	c.lastSentAt = r.now
 	if lane != wire.Lane_LANE_ROUTINE {
-		c.lastCutSequence = frame.Grant.GetSequence()
+		c.lastCutEpoch, c.lastCutSequence = frame.Grant.GetEpoch(), frame.Grant.GetSequence()
 	}
 	c.isSafetyFramePending = c.isSafetyFramePending || lane == wire.Lane_LANE_SAFETY
 	return r.frames.Put(c.id, lane, queuedFrame{c, frame})

@@ -219,3 +219,20 @@ func TestDrainAwaitsAnOCPPChargersAnswerToACut(t *testing.T) {
 		h.requireUplink(stream, "detach 1")
 	}
 }
+
+func TestDrainAwaitsNoCutOfAnEarlierOwner(t *testing.T) {
+	h := newHarness(t)
+	h.setOwner("controller-1", 5)
+	stream := h.openStream()
+	h.sendClaim(stream, "north", 5, "a")
+	id := h.connectDevice("a", "device")
+	for index := range 100 {
+		h.connectCharger(fmt.Sprint(index))
+	}
+	h.sendFrame(stream, id, wire.Lane_LANE_CUT, &chargerpb.Downlink{Grant: &chargerpb.Grant{Epoch: 4, Sequence: 9}})
+	h.HandleFrame(id, &chargerpb.Uplink{Status: &chargerpb.Status{BootId: 1, Clock: 1, Epoch: 5, Sequence: 1, Ocpp: &chargerpb.OcppStatus{}}})
+	h.requireUplink(stream, "attach 1 to north@5", "status 1 at 1/1")
+	h.Drain()
+	h.advanceTime(routing.MinDrainDuration / 3)
+	h.requireUplink(stream, "detach 1")
+}
