@@ -40,7 +40,9 @@ These are calculations. Measured in `TestHistoryKeepsNinetyDaysOfTwoDailyCurtail
 curtailments take 9.6 MB of 16 MiB, and their brief excesses 6.3 MB of 12 MiB. Logs and open periods are encoded bytes.
 
 An excess belongs to a rule, not to a version. Otherwise a dark depot under a rule that changes 150 times
-a second would show thousands of 7 ms excesses, all too brief to keep.
+a second would show thousands of 7 ms excesses, all too brief to keep. The store at first counted such an excess
+only in the period of its last version. A fault run on real processes then showed a rule's 16th version, the last
+before its run, as enforced while it was exceeded by 24 A. An excess now appears in each period that it spans.
 
 ## What the simulation found
 

@@ -244,3 +244,37 @@ func TestHistoryHasARuleThatWasSavedWhileTheClockWasAhead(t *testing.T) {
 	h.requireSaved(newRuleWrite("utility", "curtail", nil))
 	assert.Equal(t, []string{"Jan 7 12:00:00 1m0s north enforced"}, h.formatTimeline("viewer", filter))
 }
+
+// Version 16 is the last with a record of its own, 17 and 18 form the run, and 19 is the current one.
+func TestBriefExcessAcrossABoundaryOfARunAppearsInEachPeriod(t *testing.T) {
+	for name, indexes := range map[string]struct{ first, last int }{"start": {16, 17}, "end": {18, 19}, "both": {16, 19}} {
+		t.Run(name, func(t *testing.T) {
+			const changeInterval = 100 * time.Millisecond
+			h := newFleetHarness(t)
+			excess := &wire.CapExcess{RuleId: "churn", ExcessAmps: 24, StartsWithVersion: new(true)}
+			for index := 1; index <= 19; index++ {
+				version := h.requireSaved(newRuleWrite("utility", "churn", newRule("utility", northScope)))
+				if index == indexes.first {
+					excess.FirstVersion, excess.Start = version, h.now.UnixMicro()
+				}
+				if h.now = h.now.Add(changeInterval); index == indexes.last {
+					excess.Version, excess.End = version, h.now.UnixMicro()
+				}
+			}
+			h.reportCaps("north", &wire.CapReport{EndedExcesses: []*wire.CapExcess{excess}, EndedCount: 1})
+
+			filter := &wire.CapHistoryFilter{RuleId: "churn"}
+			intervals, err := caphistory.BuildTimeline(filter, h.readHistory("viewer", filter).CapHistory.Records, h.now.UnixMicro())
+			require.NoError(t, err)
+			require.True(t, intervals[16].Period.IsRun())
+			for index, interval := range intervals {
+				var expectedAmps int32
+				if interval.Start < excess.End && interval.End > excess.Start {
+					expectedAmps = excess.ExcessAmps
+				}
+				assert.Equal(t, expectedAmps, max(interval.Excess.GetExcessAmps(), interval.Period.BriefExcessAmps), "interval %d", index)
+				assert.Equal(t, expectedAmps > 0, interval.Excess != nil || interval.Period.BriefExcessCount > 0, "interval %d", index)
+			}
+		})
+	}
+}

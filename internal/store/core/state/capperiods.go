@@ -117,9 +117,9 @@ func mergePeriods(run, next *wire.CapPeriod) *wire.CapPeriod {
 	return run
 }
 
-func (s *State) countBriefExcess(period *wire.CapPeriod, excess *wire.CapExcess) {
+func (s *State) countBriefExcess(period *wire.CapPeriod, excess *wire.CapExcess, durationMicros int64) {
 	period.BriefExcessCount++
-	period.BriefExcessMicros += excess.End - excess.Start
+	period.BriefExcessMicros += durationMicros
 	switch total := excess.Total; {
 	case total == nil || !s.IsVersionAtLeast(Version3):
 		period.BriefExcessAmps = max(period.BriefExcessAmps, excess.ExcessAmps)
@@ -163,13 +163,27 @@ func (s *State) addExcess(open *wire.OpenCapPeriod, depotID string, excess *wire
 	hasRun := open.GetRun() != nil && excess.Version >= open.Run.FirstVersion
 	isInRun := hasRun && excess.Version <= open.Run.LastVersion
 	isBrief := excess.End-excess.Start < caphistory.MinLastingExcess.Microseconds() && !excess.IsContinuation
+	// A brief excess goes on through later versions. Format version 2 counts it for the last one only.
+	firstVersion := excess.Version
+	if s.IsVersionAtLeast(Version3) {
+		firstVersion = excess.FirstVersion
+	}
+	// A count cannot express an estimate, which is shown as a gap, or change the records of the versions before the run.
+	isCounted := isBrief && hasRun && !excess.IsEstimate && firstVersion >= open.Run.FirstVersion
 	switch {
-	case isBrief && hasRun && !excess.IsEstimate: // An estimate is shown as a gap, which a count cannot express.
-		period := open.Current
-		if isInRun {
-			period = open.Run
+	case isCounted && isInRun:
+		s.countBriefExcess(open.Run, excess, excess.End-excess.Start)
+		return true
+	case isCounted:
+		start := excess.Start
+		// The current version may never merge into the run, so the run gets its part. Its
+		// count rises only from 0, because a merge would otherwise count each such excess twice.
+		if run := open.Run; firstVersion <= run.LastVersion {
+			start = min(max(start, run.End), excess.End)
+			run.BriefExcessMicros += start - excess.Start
+			run.BriefExcessCount, run.BriefExcessAmps = max(run.BriefExcessCount, 1), max(run.BriefExcessAmps, excess.ExcessAmps)
 		}
-		s.countBriefExcess(period, excess)
+		s.countBriefExcess(open.Current, excess, excess.End-start)
 		return true
 	case isBrief:
 		record.Class = briefExcess
