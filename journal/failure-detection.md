@@ -47,6 +47,10 @@ CheckQuorum deposes a leader whose followers are late. It counts in ticks, so th
 A controller that is silent for longer, again and again, got its depots back each time. From its second timeout in a minute it now waits
 2 to 30 s, unless no other controller is live.
 
+**Wrong guess.** Four times the base is the whole second that P7 allows. In a fault run a controller was cut off for 546 ms, and again
+2.8 s later. The second expiry took 854 ms instead of 226 ms, and convergence 1,045 ms. A controller's timeout is now at most three times
+its base, which still exceeds the stalls of 500 ms above. I did not repeat that experiment. The election timeout keeps its bound.
+
 ## The leader and a controller on one machine
 
 A new leader restarted every controller's timeout, so the two timeouts added up. Controllers now send heartbeats to every member, and a new

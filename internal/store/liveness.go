@@ -17,6 +17,9 @@ const (
 	// pauseThreshold is the gap between two checks that shows that the leader
 	// itself did not run, and so could not receive any request.
 	pauseThreshold = 5 * timerInterval
+	// maxControllerTimeoutFactor bounds the adaptive timeout, as a multiple of its base. With the
+	// default base, that leaves 250 ms for the takeover out of the 1 s that P7 allows.
+	maxControllerTimeoutFactor = 3
 	// A process that times out again within flapInterval waits before it gets depots
 	// back: minReadmissionDelay, and twice as long after each further timeout. Otherwise
 	// each of its stalls would delay its depots' cuts and cost them two takeovers.
@@ -87,7 +90,8 @@ func (l *livenessTable) getHistoryLocked(id state.ControllerID) *controllerHisto
 }
 
 func (l *livenessTable) getDeadlineLocked(id state.ControllerID, now time.Time) time.Time {
-	return now.Add(l.getHistoryLocked(id).timeout.GetTimeout(l.baseTimeout, now.Sub(processStartTime)))
+	timeout := l.getHistoryLocked(id).timeout.GetTimeout(l.baseTimeout, now.Sub(processStartTime))
+	return now.Add(min(timeout, maxControllerTimeoutFactor*l.baseTimeout))
 }
 
 func (l *livenessTable) setRegistered(entries []*wire.ControllerEntry, now time.Time) {

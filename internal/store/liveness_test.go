@@ -82,6 +82,15 @@ func TestControllerThatStallsRepeatedlyExpiresOnce(t *testing.T) {
 	assert.Equal(t, []state.ControllerID{controllerB}, expired)
 }
 
+func TestControllerThatFailsAgainAfterABriefOutageExpiresInTimeForATakeover(t *testing.T) {
+	test := newLivenessTest()
+	test.runFor(time.Second, controllerA, controllerB)
+	test.runFor(600*time.Millisecond, controllerA)
+	test.runFor(time.Second, controllerA, controllerB)
+	assert.Empty(t, test.runFor(700*time.Millisecond, controllerA))
+	assert.Equal(t, []state.ControllerID{controllerB}, test.runFor(50*time.Millisecond, controllerA))
+}
+
 func TestFlappingControllerIsReadmittedLaterEachTime(t *testing.T) {
 	test := newLivenessTest()
 	test.runFor(time.Second, controllerA, controllerB)
