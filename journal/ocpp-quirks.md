@@ -125,6 +125,13 @@ They first passed for starvation. Their histories showed three causes that a bus
 
 For the second, the first guesses were a discarded grant and the notice of a sole path. The new `Status` exactly 1 s after the gap began pointed to the retry.
 
+## A clock step that outlasted its fault
+
+At `d53dc20`, seed 216 missed P7 with 2,170 ms in a takeover. The fault before it had stepped OCPP clocks forward by an hour, and was declared
+recovered 2.1 s later, because status shows the granted limit until the gateway next reads the clock. The slowest charger accepted every grant
+and stayed at its fallback until 8.6 s after the step. That shortfall is now a known fault. The recovery check of `ocpp-faults` starts
+no earlier than 11 s after the step, so the delay counts for the fault that caused it.
+
 ## A cut whose answer is lost
 
 With those changes (`f137f55`), seeds 201 to 210 ran for 6 minutes each on idle VMs: 278 faults and one violation, a P7 of 1,281 ms in seed 207.

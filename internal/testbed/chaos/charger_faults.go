@@ -13,6 +13,9 @@ const (
 	maxFaultyChargerCount = 200
 	// maxDriftPPM is within the protocol's drift margin of 1%.
 	maxDriftPPM = 9000
+	// clockStepDetectionTime is the period at which a gateway reads an OCPP charger's
+	// clock, and 1 s for a late reading. Until then, status shows the limit as granted.
+	clockStepDetectionTime = leaseDuration/3 + time.Second
 )
 
 // drawChargers returns some chargers of one depot, or of all busy depots. Their
@@ -61,6 +64,7 @@ func (i *injection) cutChargersOff(ctx context.Context) error {
 // profile and ignores it would overdraw its circuit. Native chargers disregard the patches.
 func (i *injection) breakOCPPChargers(ctx context.Context) error {
 	faults := []ocppcharger.ProfileFault{ocppcharger.NoFault, ocppcharger.RejectsProfiles, ocppcharger.FailsWrites}
+	i.earliestRecoveryTime = time.Now().Add(clockStepDetectionTime)
 	return i.patchChargersFor(ctx, i.drawDuration(time.Second, 2*maxBriefDuration), func() sim.ChargerPatch {
 		return sim.ChargerPatch{
 			ProfileFault: new(drawElement(faults, i.random)),

@@ -34,6 +34,8 @@ type injection struct {
 	random    *rand.Rand
 	record    *FaultRecord
 	scheduled scheduledCap
+	// earliestRecoveryTime, unless zero, is when status can first show all effects of the fault.
+	earliestRecoveryTime time.Time
 }
 
 // logStep adds a step to the fault's record and to the progress output.

@@ -143,5 +143,8 @@ func (i *injection) waitForRecovery(ctx context.Context) error {
 	if err := i.cluster.WaitUntilConnected(ctx); err != nil {
 		return err
 	}
+	if err := wait.Sleep(ctx, max(time.Until(i.earliestRecoveryTime), 0)); err != nil {
+		return err
+	}
 	return i.generator.WaitForConvergence(ctx, recoveryTimeout)
 }
