@@ -1,6 +1,7 @@
 package charger
 
 import (
+	"strings"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
@@ -147,6 +148,10 @@ func (p *Paths) HandleFrame(now int64, path Path, frame *chargerpb.Downlink) {
 		p.hasTicket, p.paths[PathStandby].isOpen = false, false
 	case frame.Close != nil && path == PathStandby:
 		state.isOpen = false
+		// In a rolling restart, the lost connection's gateway is back by now, and this is the one to avoid.
+		if connection := &p.paths[PathConnection]; !connection.isOpen && strings.HasPrefix(frame.Close.Reason, "draining") {
+			connection.gatewayIndex = state.gatewayIndex
+		}
 	}
 }
 

@@ -143,3 +143,15 @@ func TestStatusFollowsTheOwnerAndAPlugEventTakesBothPaths(t *testing.T) {
 	c.RequestStatus(1)
 	require.Equal(t, [2]bool{true, true}, h.SelectPaths(c.HandleDemand(2, charger.Demand{MaxAmps: 32}).Status))
 }
+
+func TestRollingRestartOfTwoGatewaysCostsNoHandshake(t *testing.T) {
+	for reason, expectedRequest := range map[string]string{"draining: the gateway is shutting down": "request 0", "idle_timeout": "request 1"} {
+		h := newPathsHarness(7, 8)
+		h.advanceTime(time.Second)
+		h.HandleDisconnect()
+		h.advanceTime(2 * time.Second)
+		h.HandleFrame(h.now, charger.PathStandby, &chargerpb.Downlink{Close: &chargerpb.Close{Reason: reason}})
+		require.Equal(t, expectedRequest, h.advanceTime(time.Millisecond)[0])
+		require.True(t, h.CanDeferConnection())
+	}
+}
