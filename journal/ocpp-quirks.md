@@ -142,6 +142,27 @@ The reference now counts such a charger's earlier limit until an owner has recor
 So do those of the 1,599 ms above. The drain's change therefore returns current sooner, but P7 did not require it.
 The correction trusts the owner's record of receipts, and leaves out chargers with `settle_seconds`, for which there is none.
 
+## Gateways that restart in turn
+
+Seeds 211 to 220, run like the last with that correction, had five violations. Two were in rolling restarts, where the second gateway drains about 0.1 s after the first is back.
+
+Seed 211 took 1,442 ms, on a VM that lost 6% of its CPU time. It had two causes:
+
+- A native charger was waiting on its standby session when that was drained too. It asked only the draining gateway for another, because the other had been its connection's, and then needed a handshake. It now asks the other.
+- The drain's new wait compared sequences of different epochs. After a takeover it held most OCPP connections until its deadline, so their handshakes came at once.
+
+Six rolling restarts with 1,850 chargers, in one run with both changes and one with neither, side by side:
+
+| | Before | After |
+|---|---|---|
+| Times that a native charger had no path for over 150 ms | 2,335 | 0 |
+| The longest time without one | 258 ms | 13 ms |
+| Most OCPP connections closed in 100 ms | 405 | 128 |
+
+Seed 219 took 2,306 ms and is **not fixed**. A depot returned to its restarted controller while its OCPP chargers changed gateways, so the new owner knew none of their limits.
+Each needed headroom for its whole limit (O5), and they waited for each other until the timeout of 3 s. The verifier named their native neighbours instead, whose limits were right:
+it counts the chargers of a restarted gateway as fixed loads until the whole fault ends, which is longer than it should.
+
 ## A second round of scripted chargers
 
 Four findings had only been written into the manual. They, and about 40 more variations of the quirks above, were run on real processes, nearly all on both versions.
