@@ -34,6 +34,8 @@ type Config struct {
 	FirmwareVersion string
 	// AwaitsFirstProfile keeps the vehicles unplugged until the charger has been commissioned.
 	AwaitsFirstProfile bool
+	// ReportedSettings overrides, by name, the values in replies to GetConfiguration and GetVariables.
+	ReportedSettings map[string]string
 }
 
 // ProfileFault is what a charger does with a SetChargingProfile.

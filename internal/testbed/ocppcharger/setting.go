@@ -38,6 +38,20 @@ func (c *Charger) findSetting(name string) *int {
 	return nil
 }
 
+// readSetting returns an empty value for a setting that the charger lacks.
+func (c *Charger) readSetting(name string) string {
+	if value, isSet := c.Config.ReportedSettings[name]; isSet {
+		return value
+	}
+	if number := c.findSetting(name); number != nil {
+		return strconv.Itoa(*number)
+	}
+	if name == "AllowOfflineTxForUnknownId" || name == "OfflineTxForUnknownIdEnabled" {
+		return "true" // It starts every transaction without an Authorize.
+	}
+	return ""
+}
+
 func (c *Charger) writeSetting(name, value string) (status string) {
 	number, err := strconv.Atoi(value)
 	target := c.findSetting(name)
@@ -57,8 +71,8 @@ func (c *Charger) executeSettingCall(action string, fields *settingRequest) (pay
 	case "SetVariables":
 		return fmt.Appendf(nil, `{"setVariableResult":[{"attributeStatus":%q,%s}]}`, c.writeSetting(variable.Variable.Name, variable.Value), names), nil
 	case "GetVariables":
-		if value := c.findSetting(variable.Variable.Name); value != nil {
-			return fmt.Appendf(nil, `{"getVariableResult":[{"attributeStatus":"Accepted","attributeValue":"%d",%s}]}`, *value, names), nil
+		if value := c.readSetting(variable.Variable.Name); value != "" {
+			return fmt.Appendf(nil, `{"getVariableResult":[{"attributeStatus":"Accepted","attributeValue":%q,%s}]}`, value, names), nil
 		}
 		return fmt.Appendf(nil, `{"getVariableResult":[{"attributeStatus":"UnknownVariable",%s}]}`, names), nil
 	}
@@ -66,8 +80,8 @@ func (c *Charger) executeSettingCall(action string, fields *settingRequest) (pay
 	if len(keys) != 1 {
 		return nil, fmt.Errorf("%s has key %v, expected a list of one", action, fields.Key)
 	}
-	if value := c.findSetting(fmt.Sprint(keys[0])); value != nil {
-		return fmt.Appendf(nil, `{"configurationKey":[{"key":%q,"readonly":false,"value":"%d"}]}`, keys[0], *value), nil
+	if value := c.readSetting(fmt.Sprint(keys[0])); value != "" {
+		return fmt.Appendf(nil, `{"configurationKey":[{"key":%q,"readonly":false,"value":%q}]}`, keys[0], value), nil
 	}
 	return fmt.Appendf(nil, `{"unknownKey":[%q]}`, keys[0]), nil
 }

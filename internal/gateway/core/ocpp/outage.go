@@ -40,6 +40,8 @@ type outageState struct {
 	settingsRisk, observedRisk string
 	// allowsOfflineStart is set if the charger accepts every id tag while it is offline.
 	allowsOfflineStart bool
+	// authorizationWarning is set if its settings show no way to accept an id tag while it is offline.
+	authorizationWarning string
 
 	// hasRestarted is set once the charger has certainly restarted, which ends observedRisk.
 	hasRestarted    bool
@@ -88,9 +90,31 @@ func (s *Session) prepareForOutage() {
 	}
 	s.outage.isPreparing = true
 	s.raiseAttempts(attemptCounts, 0)
-	s.queueCall(s.newSettingRead(offlineStartSetting, func(_ time.Time, value string, _ Frame) {
-		s.outage.allowsOfflineStart = strings.EqualFold(value, "true")
+	s.readOfflineAuthorization()
+}
+
+// readOfflineAuthorization writes neither setting, because the operator decides who may charge.
+func (s *Session) readOfflineAuthorization() {
+	s.queueCall(s.newSettingRead(offlineStartSetting, func(_ time.Time, startValue string, _ Frame) {
+		s.outage.allowsOfflineStart = strings.EqualFold(startValue, "true")
+		if s.outage.allowsOfflineStart {
+			s.setAuthorizationWarning("")
+			return
+		}
+		s.queueCall(s.newSettingRead(localAuthorizationSetting, func(_ time.Time, localValue string, _ Frame) {
+			warning := ""
+			if version := s.config.Version; !strings.EqualFold(localValue, "true") {
+				warning = fmt.Sprintf("may authorize no new driver in an outage of the CSMS, because its %s is %q and its %s is %q",
+					offlineStartSetting.getName(version), startValue, localAuthorizationSetting.getName(version), localValue)
+			}
+			s.setAuthorizationWarning(warning)
+		}))
 	}))
+}
+
+func (s *Session) setAuthorizationWarning(warning string) {
+	s.isStatusDue = s.isStatusDue || warning != s.outage.authorizationWarning
+	s.outage.authorizationWarning = warning
 }
 
 // raiseAttempts reads the setting after each write, because some models accept a value and store

@@ -73,6 +73,27 @@ func TestModelWithFixedAttemptsIsNamedAndGetsNoError(t *testing.T) {
 	})
 }
 
+func TestModelWithoutOfflineAuthorizationIsNamedBeforeAnOutage(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, test := range []struct{ startValue, localValue, expectedWarnings string }{
+			{"true", "false", `^\[]$`},
+			{"false", "True", `^\[]$`},
+			{"false", "false", `may authorize no new driver .*OfflineTxForUnknownId\w* is "false" and its LocalAuthorizeOffline is "false"`},
+			{"", "", `may authorize no new driver .* is "" and its LocalAuthorizeOffline is ""`},
+		} {
+			h := newHarness(t, version, func(h *harness, config *ocppcharger.Config) {
+				h.config.Proxy = &ocpp.ProxyPolicy{}
+				config.ReportedSettings = map[string]string{
+					"AllowOfflineTxForUnknownId": test.startValue, "OfflineTxForUnknownIdEnabled": test.startValue, "LocalAuthorizeOffline": test.localValue,
+				}
+			})
+			h.openUpstream()
+			h.sendGrant(20, 6)
+			require.Regexp(t, test.expectedWarnings, h.status.Ocpp.Warnings, test)
+		}
+	})
+}
+
 func TestMessageThatAChargerDropsAfterAnErrorIsKept(t *testing.T) {
 	h := newProxyHarness(t, ocpp.Version16)
 	h.session.HandleUpstreamState(false)

@@ -270,7 +270,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 
 func (s *Session) listWarnings() []string {
 	return slices.DeleteFunc([]string{
-		s.outage.getWarning(), s.clock.getWarning(), s.grants.profileIDs.getWarning(),
+		s.outage.getWarning(), s.outage.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
 		s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning,
 	}, isEmpty)
 }

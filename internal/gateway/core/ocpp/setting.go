@@ -15,10 +15,11 @@ type setting struct {
 }
 
 var (
-	stackLevelSetting    = setting{"ChargeProfileMaxStackLevel", "SmartChargingCtrlr", "ProfileStackLevel", ""}
-	attemptsSetting      = setting{"TransactionMessageAttempts", "OCPPCommCtrlr", "MessageAttempts", "TransactionEvent"}
-	retryIntervalSetting = setting{"TransactionMessageRetryInterval", "OCPPCommCtrlr", "MessageAttemptInterval", "TransactionEvent"}
-	offlineStartSetting  = setting{"AllowOfflineTxForUnknownId", "AuthCtrlr", "OfflineTxForUnknownIdEnabled", ""}
+	stackLevelSetting         = setting{"ChargeProfileMaxStackLevel", "SmartChargingCtrlr", "ProfileStackLevel", ""}
+	attemptsSetting           = setting{"TransactionMessageAttempts", "OCPPCommCtrlr", "MessageAttempts", "TransactionEvent"}
+	retryIntervalSetting      = setting{"TransactionMessageRetryInterval", "OCPPCommCtrlr", "MessageAttemptInterval", "TransactionEvent"}
+	offlineStartSetting       = setting{"AllowOfflineTxForUnknownId", "AuthCtrlr", "OfflineTxForUnknownIdEnabled", ""}
+	localAuthorizationSetting = setting{"LocalAuthorizeOffline", "AuthCtrlr", "LocalAuthorizeOffline", ""}
 )
 
 func (t setting) getName(version Version) string {
