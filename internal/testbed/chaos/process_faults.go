@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wait"
+	"github.com/veltra-depots/ampgrant/internal/testbed/history"
 	"github.com/veltra-depots/ampgrant/internal/testbed/localcluster"
 )
 
@@ -45,7 +46,13 @@ func (i *injection) restartGracefully(ctx context.Context, server *node) error {
 	if err := server.Start(); err != nil {
 		return err
 	}
-	return server.WaitUntilReady(ctx)
+	if err := server.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	if server.Role == localcluster.RoleGateway {
+		i.generator.RecordMarker(history.MarkerGatewayRecovery, server.OCPPAddress)
+	}
+	return nil
 }
 
 func (i *injection) forceTakeover(ctx context.Context) (err error) {

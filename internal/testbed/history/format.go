@@ -19,6 +19,8 @@ const (
 	MarkerFaultEnd     = "fault_end"
 	// MarkerGatewayFailure precedes the failure of a gateway within a fault. Its description is the gateway's OCPP address.
 	MarkerGatewayFailure = "gateway_failure"
+	// MarkerGatewayRecovery has the same description, and follows once a restarted gateway is ready.
+	MarkerGatewayRecovery = "gateway_recovery"
 	// MarkerRestore precedes the start of restored stores, and MarkerRestoreConfirmation the request that confirms them.
 	MarkerRestore             = "restore"
 	MarkerRestoreConfirmation = "restore_confirmation"

@@ -9,6 +9,8 @@ import (
 type gatewayFailure struct {
 	time        int64
 	gatewayHash uint32
+	// isRecovery makes it the end of that gateway's failure. In a rolling restart, the fault continues.
+	isRecovery bool
 }
 
 // hashAddress keeps pointers out of a state. It returns 0 for an empty address.
@@ -17,14 +19,15 @@ func hashAddress(address string) uint32 {
 }
 
 // impairBehindFailedGateways returns the states for the reference, in order of time. An OCPP charger
-// has no second path, so it is a fixed load from the failure of its own gateway until another one
-// has called it. Every other charger must still converge (P7).
+// has no second path, so it is a fixed load from the failure of its own gateway until it is called
+// on a new connection to a healthy one. Every other charger must still converge (P7).
 func (c *depotChecker) impairBehindFailedGateways(states []*state) []*state {
 	failures := c.run.gatewayFailures
 	if !slices.ContainsFunc(failures, func(f gatewayFailure) bool { return f.gatewayHash != 0 }) {
 		return states
 	}
 	var result []*state
+	// A recovered gateway keeps its key until the fault ends, because its chargers may still be reconnecting.
 	hasFailed := map[uint32]bool{}
 	// lostBootIDs has the connection of each charger that is cut off, and otherwise 0.
 	latest, lostBootIDs := make([]*state, len(c.chargers)), make([]uint64, len(c.chargers))
@@ -48,7 +51,7 @@ func (c *depotChecker) impairBehindFailedGateways(states []*state) []*state {
 	}
 	applyFailures := func(until int64) {
 		for ; len(failures) > 0 && failures[0].time <= until; failures = failures[1:] {
-			if hasFailed[failures[0].gatewayHash] = true; failures[0].gatewayHash == 0 {
+			if hasFailed[failures[0].gatewayHash] = !failures[0].isRecovery; failures[0].gatewayHash == 0 {
 				clear(hasFailed)
 			}
 			for _, s := range latest {
@@ -114,11 +117,13 @@ func (c *depotChecker) findLateAnswers(events *chargerEvents, receiptTimes []int
 }
 
 // findFailureEnd returns the end of the fault in which the gateway of s has failed, or
-// fails within convergenceLimit. Without such a fault it returns the time of s.
+// fails within convergenceLimit. Without such a fault, or after that gateway's recovery, it returns the time of s.
 func (c *depotChecker) findFailureEnd(s *state) int64 {
 	hasFailed := false
 	for _, failure := range c.run.gatewayFailures {
 		switch {
+		case failure.isRecovery:
+			hasFailed = hasFailed && (failure.gatewayHash != s.gatewayHash || failure.time > s.time)
 		case failure.gatewayHash != 0:
 			hasFailed = hasFailed || failure.gatewayHash == s.gatewayHash && failure.time <= s.time+convergenceLimit
 		case hasFailed && failure.time > s.time:

@@ -63,8 +63,8 @@ func (t *timeline) applyMarkers(markers []marker, recoveryTime int64) {
 			t.measured.end = m.time
 		case history.MarkerFaultStart:
 			t.faults = append(t.faults, fault{interval{m.time, never}, m.description})
-		case history.MarkerGatewayFailure:
-			t.gatewayFailures = append(t.gatewayFailures, gatewayFailure{m.time, hashAddress(m.description)})
+		case history.MarkerGatewayFailure, history.MarkerGatewayRecovery:
+			t.gatewayFailures = append(t.gatewayFailures, gatewayFailure{m.time, hashAddress(m.description), m.kind == history.MarkerGatewayRecovery})
 		case history.MarkerRestore:
 			t.unconfirmed = newIntervalSet(append(t.unconfirmed, interval{m.time, never}))
 		case history.MarkerRestoreConfirmation:
