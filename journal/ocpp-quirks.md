@@ -161,7 +161,10 @@ Six rolling restarts with 1,850 chargers, in one run with both changes and one w
 
 Seed 219 took 2,306 ms and is **not fixed**. A depot returned to its restarted controller while its OCPP chargers changed gateways, so the new owner knew none of their limits.
 Each needed headroom for its whole limit (O5), and they waited for each other until the timeout of 3 s. The verifier named their native neighbours instead, whose limits were right:
-it counts the chargers of a restarted gateway as fixed loads until the whole fault ends, which is longer than it should.
+it counted the chargers of a restarted gateway as fixed loads until the whole fault ended. That now ends with a charger's new connection to a gateway that is ready.
+
+`TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom` pins the wait: two chargers with ceilings of 24 A under a cap of 40 A get nothing for 3 s, and then 16 A instead of 20 A.
+A shorter timeout was considered and not tried. It would send that needless cut also where a neighbour is only still reconnecting.
 
 ## A second round of scripted chargers
 

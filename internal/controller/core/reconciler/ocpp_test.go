@@ -247,3 +247,43 @@ func TestStepIsTimedFromANewReadingAfterATakeover(t *testing.T) {
 	require.InDelta(t, prompt[0]-readingAge.Microseconds(), late[0], 1e6)
 	require.InDelta(t, prompt[0], late[1], 1e6)
 }
+
+// This is a fault of docs/known-faults.md. Both chargers have reconnected, so P7 expects their grants within 1 s.
+func TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom(t *testing.T) {
+	f := newEmptyFixture(t, slacklessConfig, 64)
+	for index, id := range []string{"a", "b"} {
+		f.addCharger(id)
+		f.devices[id].dropsUplink, f.devices[id].dropsDownlink = true, true
+		f.depot.Chargers[index] = wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
+			ID: id, Circuit: "main", MaxAmps: 32, Protocol: topology.ProtocolOCPP,
+			OCPP: &topology.OCPPModel{Trust: topology.TrustLeased, FirmwareVersion: "1.0"},
+		}}}).Chargers[0]
+	}
+	f.putTopology()
+	f.putCap("operator", 40)
+	f.changeStoredDepot(func(stored *wire.StoredDepot) {
+		for index, id := range f.listIDs() {
+			stored.Records[index] = &wire.ChargerRecord{
+				Index: uint32(index), DeviceId: []byte(id), IsConfigured: true, Responsive: true, DemandMaxAmps: 32, TargetAmps: 20, LimitCeilingAmps: 24,
+			}
+		}
+	})
+	f.takeOver()
+	for _, id := range f.listIDs() {
+		f.owner.HandleStatus(f.now, f.devices[id].handle, f.devices[id].route, &chargerpb.Status{
+			BootId: 1, Clock: startTime.UnixMicro(), Ocpp: &chargerpb.OcppStatus{ReadingCount: 1, Anchor: startTime.Unix()},
+		})
+	}
+	listGrantedAmps := func() (grantedAmps []int32) {
+		for _, sent := range f.deliveries {
+			if grant := sent.Frame.Grant; grant != nil {
+				grantedAmps = append(grantedAmps, grant.LimitAmps)
+			}
+		}
+		return grantedAmps
+	}
+	f.run(2900 * time.Millisecond)
+	require.Empty(t, listGrantedAmps())
+	f.run(300 * time.Millisecond)
+	require.Equal(t, []int32{16, 16}, listGrantedAmps(), "each target is 20 A, but the other charger still counts as 24 A")
+}
