@@ -325,12 +325,36 @@ without the mutation, so the test now replays each seed on the unchanged code.
 The last four rows have scripted sequences with random timing in `races.go`, which take a tenth of the schedules. In the next run all 113 mutations were caught, 105 of them
 within 3,000 seeds. The slowest was a late budget report, at seed 26,109.
 
-## Open counterexamples
+## Toward two million schedules without a violation
 
-At `f1cabf6`, about 930,000 new schedules of `TestSchedules`, from seed 120000001, found nine. None overdrew a rating, and none is fixed.
+That goal is not reached. Each run below used new seeds of `TestSchedules`. The oracle changed between runs, in both directions, so the rates are only roughly comparable.
 
-| Check | Seeds | What is known |
+| Run | Schedules | Violations | Of them P1 | Violations in a million | Remark |
+|---|---|---|---|---|---|
+| 1 | 1,008,000 | 99 | 6 | 98 | |
+| 2 | 1,008,000 | 100 | 3 | 99 | Three exemptions of P1 were removed. |
+| 3 | 1,488,000 | 131 | 5 | 88 | Three of the P1 seeds had passed in the previous run's build. |
+| 4 | 1,124,000 | 82 | 2 | 73 | About half were new kinds with OCPP. |
+| 5 | 2,508,000 | 64 | 4 | 26 | |
+| 6 | 1,772,000 | 24 | 0 | 14 | |
+| 7 | 2,212,000 | 64 | 1 | 29 | The history was now checked after clock jumps; 37 failures were in the history. |
+| 8 | 2,124,000 | 20 | 2 | 9 | |
+| 9 | 3,024,000 | 34 | 3 | 11 | |
+| 10, at `d0e2e15` | 2,200,000 | 17 | 0 | 8 | These are in `test/simulation/testdata/open_seeds.txt`, and are not traced. |
+
+Run 6 also had no P1 violation, and the next three found six. So run 10 does not show that none is left.
+
+The P1 violations had four main causes:
+
+| Cause | Example | Rule that closed it |
 |---|---|---|
-| P1, a secured cap | 120718759 | A rating is lowered to the cap's value 6 s before the start, while a charger is cut off. Exposure is 22 A against 18 A. It looks as if the cap then gets no steps of its own, although the rating is still pending. The store's clock was also set twice. |
-| P8 | 120350518, 120699272 | Not traced. |
-| The cap history | 120208549, 120234300, 120461666, 120594042, 120630068, 120745263 | An excess is recorded too short or too small. In the first, the owner's clock was frozen, and the end is 0.24 s early. The others were not traced. |
+| A stored upper bound passed for current that had once had headroom. | After a restore, an OCPP charger's ceiling of 16 A became its worst-case share. | Without headroom, a charger keeps only its exposure, not its ceiling. |
+| A step passed for taken by the store's clock alone. | A jump between two owners made a lowered rating read as met. | Ratings, worst-case shares, unscheduled totals and foreign slots count only released steps. |
+| Limits moved to a second meter's reading too early. | The present caps fitted without the stale reading, but a secured cap did not. | They move only once the near caps and the shares fit too. |
+| A grant within reserved current passed for a cut. | A draining charger's lease was renewed after another depot had planned on its end. | A grant is judged by what the charger is known to have, and a draining one gets only 0 A. |
+
+Fixes caused many of the failures. One for a needless stop broke P1 and was reverted. Keeping every passed step ceiling closed three P1 seeds, but stopped a vehicle or expired
+a lease in 4 of 3,000 schedules. Replaying all seeds that had ever failed found such regressions in seconds, so `fixed_seeds.txt` keeps them. It lost 304 of 696 when `138cccc`
+changed their course. Some of the rest pass because the oracle was corrected, or because their timing changed.
+
+The fixes also undid the aim of a smaller controller: since `fbd6c88`, its code has gained about 7,500 lines and lost 3,900, the OCPP quirks included.

@@ -31,3 +31,12 @@ func TestFixedCounterexamples(t *testing.T) {
 		assert.Nil(t, violation, "seed %d", seed)
 	}
 }
+
+// These schedules show the untraced faults of docs/known-faults.md.
+func TestKnownFailures(t *testing.T) {
+	t.Parallel()
+	for _, seed := range readSeeds(t, "testdata/open_seeds.txt") {
+		_, violation := Run(Options{Seed: seed})
+		assert.NotNil(t, violation, "seed %d passes; move it to fixed_seeds.txt if its cause is fixed, and not only its timing changed", seed)
+	}
+}
