@@ -36,6 +36,8 @@ type depot struct {
 	sumCeilings            []int32
 	areSumCeilingsOutdated bool
 	loads                  depotLoads
+	// hasBudget is derived from the totals, which the view of a dry run lacks.
+	hasBudget bool
 	// demand is nil unless the owner has reported on a budget. It is replaced, never modified.
 	demand *wire.DepotDemand
 	// readings has the latest of each metered circuit, in revision order. It is never modified.

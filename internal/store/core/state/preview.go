@@ -161,7 +161,7 @@ func (p *batchPreview) build() *wire.Preview {
 // change of that depot's demand moves current to or from the others.
 func (s *State) newPreview(depots ...*wire.DepotPreview) *wire.Preview {
 	preview := &wire.Preview{Depots: depots}
-	if slices.ContainsFunc(depots, func(changed *wire.DepotPreview) bool { return s.depots[changed.DepotId].demand != nil }) {
+	if slices.ContainsFunc(depots, func(changed *wire.DepotPreview) bool { return s.depots[changed.DepotId].hasBudget }) {
 		preview.BudgetQuery = &wire.BudgetQuery{}
 	}
 	return preview

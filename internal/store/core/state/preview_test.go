@@ -27,3 +27,16 @@ func TestDryRunJudgesAStartThatHasPassedSinceTheLatestEntry(t *testing.T) {
 	h.now = h.now.Add(20 * time.Second)
 	assert.Nil(t, h.previewWrite(newCapWrite(t, fields)).ImmediatePreview)
 }
+
+func TestDryRunAsksForBudgetsBeforeTheFirstReport(t *testing.T) {
+	h := newFleetHarness(t)
+	getQuery := func() *wire.BudgetQuery {
+		stop := &wire.Rule{Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(0))}
+		return h.previewWrite(newRuleWrite("utility", "stop", stop)).Preview.BudgetQuery
+	}
+	require.Nil(t, getQuery())
+	h.requireSaved(newRuleWrite("utility", "feeder", newTotal(30)))
+	require.NotNil(t, getQuery())
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+	require.NotNil(t, getQuery())
+}

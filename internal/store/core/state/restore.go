@@ -40,6 +40,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 		s.scheduleRule(rule)
 	}
 	s.restoreTotals(snapshot.Totals)
+	s.markDepotsWithBudgets()
 	s.restoreLogs(snapshot)
 	return s, nil
 }

@@ -127,6 +127,7 @@ func (s *State) rebuildTotals() {
 			}
 		}
 	}
+	s.markDepotsWithBudgets()
 	s.forgetUnusedDemands()
 }
 
@@ -179,7 +180,7 @@ func (s *State) getUTCOffset(depot *depot) int32 {
 	return s.clock.offsetSeconds[depot.summary.timeZone]
 }
 
-func (s *State) forgetUnusedDemands() {
+func (s *State) markDepotsWithBudgets() {
 	hasBudget := map[string]bool{}
 	for _, total := range s.totals.list {
 		for _, budget := range total.budgets {
@@ -187,7 +188,13 @@ func (s *State) forgetUnusedDemands() {
 		}
 	}
 	for _, depot := range s.sortedDepots {
-		if !hasBudget[depot.id] {
+		depot.hasBudget = hasBudget[depot.id]
+	}
+}
+
+func (s *State) forgetUnusedDemands() {
+	for _, depot := range s.sortedDepots {
+		if !depot.hasBudget {
 			depot.demand = nil
 		}
 	}
