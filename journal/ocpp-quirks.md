@@ -166,6 +166,9 @@ it counted the chargers of a restarted gateway as fixed loads until the whole fa
 `TestKnownFaultOfOCPPChargersThatAwaitEachOthersHeadroom` pins the wait: two chargers with ceilings of 24 A under a cap of 40 A get nothing for 3 s, and then 16 A instead of 20 A.
 A shorter timeout was considered and not tried. It would send that needless cut also where a neighbour is only still reconnecting.
 
+Two later runs on ten idle machines had no violation: 276 faults at `d0e2e15` (seeds 221 to 230), and 263 at `36b2eb8` (seeds 231 to 240), which has the shorter exemption.
+Neither happened to reach the wait of seed 219.
+
 ## A second round of scripted chargers
 
 Four findings had only been written into the manual. They, and about 40 more variations of the quirks above, were run on real processes, nearly all on both versions.

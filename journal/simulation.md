@@ -357,4 +357,10 @@ Fixes caused many of the failures. One for a needless stop broke P1 and was reve
 a lease in 4 of 3,000 schedules. Replaying all seeds that had ever failed found such regressions in seconds, so `fixed_seeds.txt` keeps them. It lost 304 of 696 when `138cccc`
 changed their course. Some of the rest pass because the oracle was corrected, or because their timing changed.
 
+At `d0e2e15` all 113 mutations were caught, the slowest at seed 36,570. An independent review left these weak checks:
+
+- If a total lacks room for one vehicle, any stop under it passes, and the length of an OCPP pause is not judged.
+- A limit may rest on a lower reading for 45 s if the cut cannot reach the charger.
+- Schedules with OCPP quirks check only P3, panics and the chargers' draw.
+
 The fixes also undid the aim of a smaller controller: since `fbd6c88`, its code has gained about 7,500 lines and lost 3,900, the OCPP quirks included.
