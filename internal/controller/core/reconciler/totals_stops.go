@@ -76,9 +76,13 @@ func (r *Reconciler) hasNeedFallen(budget *wire.Rule) bool {
 func (r *Reconciler) allocateMinimums(budgeted *policy.Policy, getCap func(*wire.Rule) int32, allocate func(*planner, *policy.Policy)) *planner {
 	var raised []*wire.Rule
 	for _, id := range r.totals.budgetIDs {
-		if budget := budgeted.GetRule(id); budget != nil && getCap(budget) > *budget.MaxAmps {
+		budget := budgeted.GetRule(id)
+		if budget == nil {
+			continue
+		}
+		if capAmps := getCap(budget); capAmps > *budget.MaxAmps {
 			budget = budget.CloneVT()
-			budget.MaxAmps, raised = new(getCap(budget)), append(raised, budget)
+			budget.MaxAmps, raised = &capAmps, append(raised, budget)
 		}
 	}
 	if len(raised) == 0 {
