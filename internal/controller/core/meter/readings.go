@@ -186,7 +186,9 @@ func (s *Readings) IsEmpty() bool {
 
 // Clone returns an independent set.
 func (s *Readings) Clone() *Readings {
-	return &Readings{s.layout, slices.Clone(s.byCircuit), s.expiredRevision, s.latest, s.latestEnd, s.hasRisen}
+	clone := *s
+	clone.byCircuit = slices.Clone(s.byCircuit)
+	return &clone
 }
 
 // SumBaseLoad returns the base load if only the readings that have not reached a state may lower it.
