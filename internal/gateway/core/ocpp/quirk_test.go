@@ -247,6 +247,7 @@ func TestChargerThatNeverReplacesAProfileIsNamed(t *testing.T) {
 		h.connect()
 		h.charger.Fault = ocppcharger.RejectsProfiles
 		h.sendGrant(10, 6)
+		require.Equal(t, "SetChargingProfile: Rejected", h.status.Ocpp.Refusal.Description)
 		require.Empty(t, h.status.Ocpp.Warnings)
 		h.sendGrant(10, 6)
 		require.Equal(t, acceptedCount == 1, strings.Contains(strings.Join(h.status.Ocpp.Warnings, ""), "id 2000000001 only once"), acceptedCount)
