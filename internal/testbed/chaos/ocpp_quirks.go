@@ -84,7 +84,7 @@ func (r *run) startQuirkDepot(ctx context.Context) error {
 	}
 	depot := newQuirkDepot()
 	for _, circuit := range depot.Circuits[1:] {
-		if err := r.capQuirkDepot(ctx, rules.TierOperator, circuit.ID, quirkCapAmps); err != nil {
+		if err := r.capQuirkDepot(ctx, circuit.ID, quirkCapAmps); err != nil {
 			return err
 		}
 	}
@@ -98,8 +98,8 @@ func (r *run) startQuirkDepot(ctx context.Context) error {
 	return r.waitForQuirkDraw(ctx, topology.DefaultMinAmps, quirkCapAmps)
 }
 
-func (r *run) capQuirkDepot(ctx context.Context, tier rules.Tier, circuitID string, amps int32) error {
-	rule := rules.Rule{Tier: tier, Scope: rules.Scope{Depot: quirkDepotID, Circuit: circuitID}, MaxAmps: &amps}
+func (r *run) capQuirkDepot(ctx context.Context, circuitID string, amps int32) error {
+	rule := rules.Rule{Tier: rules.TierSafety, Scope: rules.Scope{Depot: quirkDepotID, Circuit: circuitID}, MaxAmps: &amps}
 	return r.generator.WriteRule(ctx, workload.Event{Put: &workload.RulePut{ID: quirkDepotID + "." + circuitID, Rule: rule}}, "")
 }
 
@@ -154,9 +154,9 @@ func (i *injection) disturbQuirkDepot(ctx context.Context) error {
 		}
 	}
 	root := depot.Circuits[0]
-	if err := i.capQuirkDepot(ctx, rules.TierSafety, root.ID, 0); err != nil {
+	if err := i.capQuirkDepot(ctx, root.ID, 0); err != nil {
 		return err
 	}
 	i.check(expectQuirksWithinCap, undoAfter(ctx, maxBriefDuration, func() error { return i.waitForQuirkDraw(ctx, 0, 0) }))
-	return i.capQuirkDepot(ctx, rules.TierSafety, root.ID, root.RatingAmps)
+	return i.capQuirkDepot(ctx, root.ID, root.RatingAmps)
 }
