@@ -25,7 +25,7 @@ const (
 )
 
 // authenticator checks bearer tokens against the directory. The store checks
-// the token's id again with every write and read, so there a revocation takes
+// the token again with every operation, so there a revocation takes
 // effect at once.
 type authenticator struct {
 	store       storeClient
@@ -48,11 +48,11 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 	}
 	current := a.directory.getLatest()
 	if !token.Matches(current.tokens[id], secret) {
-		if refusal := a.waitForToken(ctx, id); refusal != nil {
+		if refusal := a.waitForToken(ctx, id, secret); refusal != nil {
 			return nil, refusal
 		}
 		if current = a.directory.getLatest(); !token.Matches(current.tokens[id], secret) {
-			return nil, newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token is unknown or revoked")
+			return nil, newUnknownTokenProblem()
 		}
 	}
 	if current.tokens[id].HasExpired(time.Now().UnixMicro()) {
@@ -65,33 +65,41 @@ func (a *authenticator) authenticate(ctx context.Context, authorization string) 
 // waitForToken waits for the first directory, and for a token that exists in the
 // store but was created through another api node a moment ago. A node that is cut off may
 // lack a valid token, so it returns a 503, upon which the client tries another node.
-func (a *authenticator) waitForToken(ctx context.Context, id string) *problem {
+func (a *authenticator) waitForToken(ctx context.Context, id, secret string) *problem {
 	if a.directory.waitUntil(ctx, func(d *directory) bool { return d.entries != nil }).entries == nil {
 		return newProblem(http.StatusServiceUnavailable, "the node has not yet reached a store leader, so it cannot check tokens")
 	}
 	if !a.lookupLimit.Allow() && a.store.IsDirectoryFresh() {
 		return nil
 	}
-	exists, refusal := a.checkStoreIsReachable(ctx, id)
+	exists, refusal := a.checkTokenInStore(ctx, &wire.Token{Id: id, SecretSha256: token.HashSecret(secret)})
 	if exists {
-		a.directory.waitUntil(ctx, func(d *directory) bool { return d.tokens[id] != nil })
+		a.directory.waitUntil(ctx, func(d *directory) bool { return token.Matches(d.tokens[id], secret) })
 	}
 	return refusal
 }
 
-// checkStoreIsReachable precedes an answer that a stale directory would make wrong. It passes
+// checkTokenInStore precedes an answer that a stale directory would make wrong. It passes
 // while no node has a store leader, since the directory cannot change then.
-func (a *authenticator) checkStoreIsReachable(ctx context.Context, tokenID string) (storeHasToken bool, refusal *problem) {
+func (a *authenticator) checkTokenInStore(ctx context.Context, caller *wire.Token) (storeHasToken bool, refusal *problem) {
 	if a.store.IsDirectoryFresh() {
 		ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 		defer cancel()
 		// Any query will do: the store checks the token first.
-		if result, err := a.store.Read(ctx, &wire.Read{TokenId: tokenID, Query: &wire.Read_RuleId{RuleId: tokenID}}); err == nil {
-			return result.GetRefusal().GetCode() != wire.Refusal_CODE_UNAUTHENTICATED, nil
+		result, err := a.store.Read(ctx, &wire.Read{TokenId: caller.Id, TokenFingerprint: caller.GetFingerprint(), Query: &wire.Read_RuleId{RuleId: caller.Id}})
+		if result.GetRefusal().GetCode() == wire.Refusal_CODE_UNAUTHENTICATED {
+			return false, newUnknownTokenProblem()
+		}
+		if err == nil {
+			return true, nil
 		}
 	}
 	if a.isOutageShared.Load() {
 		return false, nil
 	}
 	return false, newProblem(http.StatusServiceUnavailable, "the node reaches no store leader, so its list of tokens may be out of date; use another api node")
+}
+
+func newUnknownTokenProblem() *problem {
+	return newFieldProblem(http.StatusUnauthorized, "Authorization", "", "the token is unknown or revoked")
 }

@@ -112,3 +112,48 @@ func TestNodeWithoutADirectoryIsUnavailableNotUnauthorized(t *testing.T) {
 	f.store.setFaults(storeFaults{})
 	assert.Equal(t, http.StatusOK, f.send("", "GET /readyz", "").status)
 }
+
+// rotateToken replaces a token with an admin token of the same id, as if through another api node.
+func (f *fixture) rotateToken(id string) (bearer string) {
+	bearer, record := token.Generate(id, token.RoleAdmin)
+	for _, write := range []*wire.Write{
+		{TokenId: "admin", Change: &wire.Write_RevokeTokenId{RevokeTokenId: id}},
+		{TokenId: "admin", Change: &wire.Write_CreateToken{CreateToken: record}},
+	} {
+		result, err := f.store.Write(f.t.Context(), write)
+		require.NoError(f.t, err)
+		require.Nil(f.t, result.Refusal)
+	}
+	return bearer
+}
+
+func TestStoreRefusesARotatedTokenThatTheDirectoryStillHas(t *testing.T) {
+	f := newFixture(t)
+	f.putRule("cut", northCap)
+	f.clients["leaked"] = f.createClient(client.TokenSpec{ID: "leaked", Role: token.RoleAdmin})
+	f.store.setFaults(storeFaults{directoryPaused: true})
+	f.rotateToken("leaked")
+	for route, body := range map[string]string{
+		"DELETE /v1/rules/cut":               "",
+		"DELETE /v1/rules/cut?dry_run=true":  "",
+		"GET /v1/rules":                      "",
+		"PUT /v1/topology":                   testTopology,
+		"POST /v1/tokens":                    `{"id": "backdoor", "role": "admin"}`,
+		"GET /v1/tokens":                     "",
+		"GET /v1/revoked-keys":               "",
+		"GET /v1/cluster/backup":             "",
+		"POST /v1/cluster/members":           `{"name": "store-2", "address": "127.0.0.1:2"}`,
+		"DELETE /v1/cluster/members/store-1": "",
+		"DELETE /v1/cluster/nodes/gateway-1": "",
+	} {
+		assert.Equal(t, http.StatusUnauthorized, f.send("leaked", route, body).status, route)
+	}
+}
+
+func TestRotatedTokenWorksWhileTheDirectoryHasItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	f.createClient(client.TokenSpec{ID: "leaked", Role: token.RoleAdmin})
+	f.store.setFaults(storeFaults{directoryPaused: true, afterRead: func() { f.store.setFaults(storeFaults{}) }})
+	_, err := f.newClient(f.rotateToken("leaked")).ListDepots(t.Context())
+	assert.NoError(t, err)
+}

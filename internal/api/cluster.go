@@ -42,7 +42,7 @@ func (s *server) addMember(ctx context.Context, caller *wire.Token, input *bodyI
 		return nil, err
 	}
 	s.node.Logger.Info("adding a store member", "token_id", caller.Id, "member", member.Name, "address", member.Address)
-	return nil, s.store.AddMember(ctx, member.Name, member.Address)
+	return nil, s.store.AddMember(ctx, caller.NewCaller(), member.Name, member.Address)
 }
 
 func validateMember(member client.StoreMember) error {
@@ -58,7 +58,7 @@ func (s *server) removeMember(ctx context.Context, caller *wire.Token, input *id
 		return nil, err
 	}
 	s.node.Logger.Info("removing a store member", "token_id", caller.Id, "member", input.ID)
-	return nil, s.store.RemoveMember(ctx, input.ID)
+	return nil, s.store.RemoveMember(ctx, caller.NewCaller(), input.ID)
 }
 
 func (s *server) forgetNode(ctx context.Context, caller *wire.Token, input *idInput) (*struct{}, error) {
@@ -66,7 +66,7 @@ func (s *server) forgetNode(ctx context.Context, caller *wire.Token, input *idIn
 		return nil, err
 	}
 	s.node.Logger.Info("forgetting a node", "token_id", caller.Id, "name", input.ID)
-	return nil, s.store.ForgetNode(ctx, input.ID)
+	return nil, s.store.ForgetNode(ctx, caller.NewCaller(), input.ID)
 }
 
 const fileContentType = "application/octet-stream"
@@ -75,7 +75,7 @@ const fileContentType = "application/octet-stream"
 // slow client does not hold a stream to the store leader.
 func (s *server) downloadBackup(ctx context.Context, caller *wire.Token, _ *struct{}) (*huma.StreamResponse, error) {
 	file := &backupBuffer{reserve: func(byteCount int) error { return reserveMemory(ctx, byteCount) }}
-	if err := s.store.Backup(ctx, file); err != nil {
+	if err := s.store.Backup(ctx, caller.NewCaller(), file); err != nil {
 		return nil, err
 	}
 	s.node.Logger.Info("sending a backup", "token_id", caller.Id, "size_bytes", file.sizeBytes)

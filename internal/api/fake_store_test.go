@@ -170,18 +170,33 @@ func (s *fakeStore) FetchLocalDirectory(context.Context) (*wire.Directory, error
 	return nil, storeclient.ErrUnavailable
 }
 
-func (s *fakeStore) ForgetNode(context.Context, string) error {
-	return storeclient.ErrMembershipRefused
+func (s *fakeStore) authorizeCaller(caller *wire.Caller) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if refusal := s.state.AuthorizeMembershipChange(caller); refusal != nil {
+		return &storeclient.CallerError{Refusal: refusal}
+	}
+	return nil
 }
 
-func (s *fakeStore) AddMember(_ context.Context, name, address string) error {
+func (s *fakeStore) ForgetNode(_ context.Context, caller *wire.Caller, _ string) error {
+	return cmp.Or(s.authorizeCaller(caller), storeclient.ErrMembershipRefused)
+}
+
+func (s *fakeStore) AddMember(_ context.Context, caller *wire.Caller, name, address string) error {
+	if err := s.authorizeCaller(caller); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.members = append(s.members, &wire.Member{Name: name, Address: address})
 	return nil
 }
 
-func (s *fakeStore) RemoveMember(_ context.Context, name string) error {
+func (s *fakeStore) RemoveMember(_ context.Context, caller *wire.Caller, name string) error {
+	if err := s.authorizeCaller(caller); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.IndexFunc(s.members, func(member *wire.Member) bool { return member.Name == name })
@@ -192,7 +207,10 @@ func (s *fakeStore) RemoveMember(_ context.Context, name string) error {
 	return nil
 }
 
-func (s *fakeStore) Backup(_ context.Context, output io.Writer) error {
+func (s *fakeStore) Backup(_ context.Context, caller *wire.Caller, output io.Writer) error {
+	if err := s.authorizeCaller(caller); err != nil {
+		return err
+	}
 	_, err := io.WriteString(output, fakeBackup)
 	if !s.IsDirectoryFresh() {
 		return storeclient.ErrUnavailable

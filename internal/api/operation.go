@@ -219,7 +219,7 @@ func (s *server) authorize(request *http.Request, op *operation) (*wire.Token, *
 	case op.access == accessMeter && !token.CanReportBaseLoad(caller.Role):
 		return nil, newFieldProblem(http.StatusForbidden, "role", caller.Role, "this operation needs a meter, safety or admin token")
 	}
-	return caller, s.checkRecoveryAccess(request, op, caller)
+	return caller, nil
 }
 
 func isRead(request *http.Request) bool {

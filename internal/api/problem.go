@@ -95,6 +95,9 @@ func (s *server) convertError(operationID string, err error) *problem {
 		}
 		return convertFieldError(http.StatusUnprocessableEntity, fieldError)
 	}
+	if refused, ok := errors.AsType[*storeclient.CallerError](err); ok {
+		err = refusalError{refused.Refusal}
+	}
 	if refusal, ok := errors.AsType[refusalError](err); ok && statusByRefusalCode[refusal.Code] != 0 {
 		p := newFieldProblem(statusByRefusalCode[refusal.Code], refusal.Field, refusal.Value, "%s", refusal.Message)
 		p.LoosenedRules = refusal.RuleIds

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -21,23 +20,10 @@ func (s *server) registerRecoveryOperations(r *router) {
 func (s *server) confirmRecovery(ctx context.Context, caller *wire.Token, input *struct{ WriteParameters }) (*output[client.WriteResult], error) {
 	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
 	if err == nil && !input.DryRun {
-		// The caller's next request must not meet the restrictions of a stale directory.
+		// The caller's next request must not see the restore in a stale directory.
 		s.directory.waitUntil(ctx, func(d *directory) bool { return d.entries.GetRecovery() == nil })
 	}
 	return response, err
-}
-
-// checkRecoveryAccess covers the admin operations that are no writes of the state
-// machine, such as changes of membership. The store checks all others itself.
-func (s *server) checkRecoveryAccess(request *http.Request, op *operation, caller *wire.Token) *problem {
-	recovery := s.directory.getLatest().entries.GetRecovery()
-	if op.access != accessAdmin || request.Method == http.MethodGet || !recovery.Restricts(caller.Id) {
-		return nil
-	}
-	if _, refusal := s.authenticator.checkStoreIsReachable(request.Context(), caller.Id); refusal != nil {
-		return refusal
-	}
-	return newFieldProblem(http.StatusForbidden, "token", caller.Id, "%s", recovery.ExplainRestriction())
 }
 
 // addRecovery reports an unconfirmed restore, which may be nil, as a problem of the cluster.

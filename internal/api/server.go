@@ -27,12 +27,12 @@ type storeClient interface {
 	WatchDirectory(context.Context, func(*wire.Directory))
 	IsDirectoryFresh() bool
 	ListMembers(context.Context) ([]*wire.Member, error)
-	AddMember(ctx context.Context, name, address string) error
-	RemoveMember(ctx context.Context, name string) error
+	AddMember(ctx context.Context, caller *wire.Caller, name, address string) error
+	RemoveMember(ctx context.Context, caller *wire.Caller, name string) error
 	GetClusterView() storeclient.ClusterView
 	FetchLocalDirectory(context.Context) (*wire.Directory, error)
-	ForgetNode(ctx context.Context, name string) error
-	Backup(context.Context, io.Writer) error
+	ForgetNode(ctx context.Context, caller *wire.Caller, name string) error
+	Backup(context.Context, *wire.Caller, io.Writer) error
 }
 
 // server holds what the handlers share.

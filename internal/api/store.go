@@ -18,7 +18,7 @@ type WriteParameters struct {
 
 // writeStore submits write on behalf of caller. A refusal is a refusalError.
 func (s *server) writeStore(ctx context.Context, caller *wire.Token, parameters WriteParameters, write *wire.Write) (*wire.WriteResult, error) {
-	write.TokenId, write.DryRun = caller.Id, parameters.DryRun
+	write.TokenId, write.TokenFingerprint, write.DryRun = caller.Id, caller.GetFingerprint(), parameters.DryRun
 	if !parameters.DryRun {
 		write.IdempotencyKey, write.CallUnixMicros = parameters.IdempotencyKey, parameters.CallTime
 	}
@@ -74,7 +74,7 @@ func (s *server) applyWrite(ctx context.Context, caller *wire.Token, parameters 
 // readStore runs read on behalf of caller. A refusal is a refusalError.
 func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.Read) (*wire.ReadResult, error) {
 	endDecoding(ctx)
-	read.TokenId = caller.Id
+	read.TokenId, read.TokenFingerprint = caller.Id, caller.GetFingerprint()
 	result, err := s.store.Read(ctx, read)
 	switch {
 	case err != nil:
@@ -87,7 +87,7 @@ func (s *server) readStore(ctx context.Context, caller *wire.Token, read *wire.R
 
 // readDirectory returns the directory for a response that lists its entries.
 func (s *server) readDirectory(ctx context.Context, caller *wire.Token) (*wire.Directory, error) {
-	if _, refusal := s.authenticator.checkStoreIsReachable(ctx, caller.Id); refusal != nil {
+	if _, refusal := s.authenticator.checkTokenInStore(ctx, caller); refusal != nil {
 		return nil, refusal
 	}
 	entries := s.directory.getLatest().entries

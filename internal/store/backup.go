@@ -24,8 +24,8 @@ const (
 // readableBackupHeaders has the header of every release. The layout is the same in all.
 var readableBackupHeaders = []string{backupMagic + "1\n", backupMagic + "2\n", backupHeader}
 
-func (s *server) Backup(_ *wire.BackupRequest, stream rpc.Store_BackupServer) error {
-	if err := s.requireCurrentState(stream.Context()); err != nil {
+func (s *server) Backup(request *wire.BackupRequest, stream rpc.Store_BackupServer) error {
+	if _, err := s.authorizeCaller(stream.Context(), request.Caller, (*state.State).AuthorizeBackup); err != nil {
 		return err
 	}
 	return writeBackup(backupSender{stream}, s.machine.takeSnapshot())

@@ -69,14 +69,16 @@ func (s *server) ListMembers(ctx context.Context, _ *wire.ListMembersRequest) (*
 }
 
 func (s *server) AddMember(ctx context.Context, request *wire.AddMemberRequest) (*wire.AddMemberResponse, error) {
-	if _, err := s.requireLeader(ctx, pki.RoleAPI); err != nil {
+	ctx, err := s.authorizeCaller(ctx, request.Caller, (*state.State).AuthorizeMembershipChange)
+	if err != nil {
 		return nil, err
 	}
 	return &wire.AddMemberResponse{}, convertMembershipError(s.replica.AddMember(ctx, request.Name, request.Address))
 }
 
 func (s *server) RemoveMember(ctx context.Context, request *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
-	if _, err := s.requireLeader(ctx, pki.RoleAPI); err != nil {
+	ctx, err := s.authorizeCaller(ctx, request.Caller, (*state.State).AuthorizeMembershipChange)
+	if err != nil {
 		return nil, err
 	}
 	return &wire.RemoveMemberResponse{}, convertMembershipError(s.replica.RemoveMember(ctx, request.Name))

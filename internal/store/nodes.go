@@ -45,6 +45,10 @@ func (s *server) listNodes() []*wire.NodeStatus {
 }
 
 func (s *server) ForgetNode(ctx context.Context, request *wire.ForgetNodeRequest) (*wire.ForgetNodeResponse, error) {
+	ctx, err := s.authorizeCaller(ctx, request.Caller, (*state.State).AuthorizeMembershipChange)
+	if err != nil {
+		return nil, err
+	}
 	term, err := s.requireLeader(ctx, pki.RoleAPI)
 	if err != nil {
 		return nil, err

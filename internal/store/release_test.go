@@ -165,7 +165,7 @@ func TestReleasedClusterResumesAtTheCurrentVersion(t *testing.T) {
 	var backup bytes.Buffer
 	require.Eventually(t, func() bool {
 		backup.Reset()
-		return api.Backup(ctx, &backup) == nil && decodeBackup(t, backup.Bytes()).FormatVersion == wire.Version
+		return api.Backup(ctx, adminCaller, &backup) == nil && decodeBackup(t, backup.Bytes()).FormatVersion == wire.Version
 	}, testTimeout, pollInterval)
 	assertSameConfiguration(t, decodeBackup(t, readReleasedBackup(t, directory)), decodeBackup(t, backup.Bytes()))
 	identity, err := os.ReadFile(filepath.Join(directory, "store-1", "data", "raft", "identity.json"))

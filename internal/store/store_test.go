@@ -180,13 +180,13 @@ func TestDirectoryHasTokensForAPINodesOnly(t *testing.T) {
 func TestClientFollowsMembershipChanges(t *testing.T) {
 	c := newCluster(t, 1)
 	version := c.saveWrite(newCreateWrite("cap", "safety"))
-	assert.ErrorIs(t, c.api.RemoveMember(t.Context(), "store-9"), storeclient.ErrMembershipRefused)
+	assert.ErrorIs(t, c.api.RemoveMember(t.Context(), adminCaller, "store-9"), storeclient.ErrMembershipRefused)
 	added := c.addMember("store-2")
-	require.NoError(t, c.api.AddMember(t.Context(), added.name, added.proxy.Addr().String()))
+	require.NoError(t, c.api.AddMember(t.Context(), adminCaller, added.name, added.proxy.Addr().String()))
 	c.startMember(added)
 	c.findLeader()
 
-	require.NoError(t, c.api.RemoveMember(t.Context(), "store-1"))
+	require.NoError(t, c.api.RemoveMember(t.Context(), adminCaller, "store-1"))
 	c.members["store-1"].stop()
 
 	assert.Equal(t, map[string]uint64{"cap": version}, c.readVersions())
@@ -206,7 +206,7 @@ func TestRestoreStartsANewGeneration(t *testing.T) {
 	c := newCluster(t, 3)
 	version := c.saveWrite(newCreateWrite("kept", "safety"))
 	var backup bytes.Buffer
-	c.waitUntil(func() bool { backup.Reset(); return c.api.Backup(t.Context(), &backup) == nil }, "a backup")
+	c.waitUntil(func() bool { backup.Reset(); return c.api.Backup(t.Context(), adminCaller, &backup) == nil }, "a backup")
 	lostVersion := c.saveWrite(newCreateWrite("lost", "safety"))
 	targets := c.stopAllMembers()
 

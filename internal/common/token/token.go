@@ -35,13 +35,18 @@ func CanReportBaseLoad(role string) bool {
 // Generate returns a new bearer token and the record that the store keeps of it.
 func Generate(id, role string) (bearer string, record *wire.Token) {
 	secret := rand.Text()
-	hash := sha256.Sum256([]byte(secret))
 	return id + "." + secret, &wire.Token{
 		Id:                id,
 		Role:              role,
-		SecretSha256:      hash[:],
+		SecretSha256:      HashSecret(secret),
 		CreatedUnixMicros: time.Now().UnixMicro(),
 	}
+}
+
+// HashSecret returns the value of wire.Token.SecretSha256.
+func HashSecret(secret string) []byte {
+	hash := sha256.Sum256([]byte(secret))
+	return hash[:]
 }
 
 // Split separates bearer at its last dot, since an id may contain dots. ok is
@@ -57,6 +62,5 @@ func Split(bearer string) (id, secret string, ok bool) {
 // Matches reports, in constant time, whether secret is the secret of record. A
 // nil record matches nothing.
 func Matches(record *wire.Token, secret string) bool {
-	hash := sha256.Sum256([]byte(secret))
-	return subtle.ConstantTimeCompare(hash[:], record.GetSecretSha256()) == 1
+	return subtle.ConstantTimeCompare(HashSecret(secret), record.GetSecretSha256()) == 1
 }

@@ -36,7 +36,8 @@ type Snapshot struct {
 	Controllers      []*ControllerEntry     `protobuf:"bytes,9,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// Least recently used first.
 	Clients []*StoredClient `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`
-	// Oldest first, 32 bytes each: key hash, body hash and version.
+	// Oldest first, 48 bytes each: key hash, body hash, version, token fingerprint and call time,
+	// which is negated if the caller's clock was ahead. Before version 4 the last two are absent.
 	IdempotencyRecords []byte `protobuf:"bytes,11,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
 	// The entries from cluster version 1, oldest first.
 	RoutineAuditEntries  []*AuditEntry `protobuf:"bytes,12,rep,name=routine_audit_entries,json=routineAuditEntries,proto3" json:"routine_audit_entries,omitempty"`
@@ -48,6 +49,8 @@ type Snapshot struct {
 	UtilityIdempotencyRecords []byte `protobuf:"bytes,16,opt,name=utility_idempotency_records,json=utilityIdempotencyRecords,proto3" json:"utility_idempotency_records,omitempty"`
 	// The keys of readings, which are in none of the other three.
 	ReadingIdempotencyRecords []byte `protobuf:"bytes,19,opt,name=reading_idempotency_records,json=readingIdempotencyRecords,proto3" json:"reading_idempotency_records,omitempty"`
+	// One for each token that has used a key, in fingerprint order.
+	DisplacedKeys []*DisplacedKeys `protobuf:"bytes,21,rep,name=displaced_keys,json=displacedKeys,proto3" json:"displaced_keys,omitempty"`
 	// The later entries: those of each tier in turn, oldest first.
 	AuditEntries []*AuditEntry `protobuf:"bytes,17,rep,name=audit_entries,json=auditEntries,proto3" json:"audit_entries,omitempty"`
 	AuditGaps    []*AuditGap   `protobuf:"bytes,18,rep,name=audit_gaps,json=auditGaps,proto3" json:"audit_gaps,omitempty"`
@@ -219,6 +222,13 @@ func (x *Snapshot) GetUtilityIdempotencyRecords() []byte {
 func (x *Snapshot) GetReadingIdempotencyRecords() []byte {
 	if x != nil {
 		return x.ReadingIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetDisplacedKeys() []*DisplacedKeys {
+	if x != nil {
+		return x.DisplacedKeys
 	}
 	return nil
 }
@@ -494,6 +504,77 @@ func (x *StoredDepot) GetDemand() *DepotDemand {
 	return nil
 }
 
+// DisplacedKeys describes one token's idempotency records that no table has any more.
+type DisplacedKeys struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	TokenFingerprint uint64                 `protobuf:"fixed64,1,opt,name=token_fingerprint,json=tokenFingerprint,proto3" json:"token_fingerprint,omitempty"`
+	// The latest of them, like Snapshot.idempotency_records.
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// The highest call time of the others, from callers whose clock was not ahead, and whose clock was.
+	MaxCallUnixMicros      int64 `protobuf:"varint,3,opt,name=max_call_unix_micros,json=maxCallUnixMicros,proto3" json:"max_call_unix_micros,omitempty"`
+	MaxAheadCallUnixMicros int64 `protobuf:"varint,4,opt,name=max_ahead_call_unix_micros,json=maxAheadCallUnixMicros,proto3" json:"max_ahead_call_unix_micros,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *DisplacedKeys) Reset() {
+	*x = DisplacedKeys{}
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisplacedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisplacedKeys) ProtoMessage() {}
+
+func (x *DisplacedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisplacedKeys.ProtoReflect.Descriptor instead.
+func (*DisplacedKeys) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DisplacedKeys) GetTokenFingerprint() uint64 {
+	if x != nil {
+		return x.TokenFingerprint
+	}
+	return 0
+}
+
+func (x *DisplacedKeys) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *DisplacedKeys) GetMaxCallUnixMicros() int64 {
+	if x != nil {
+		return x.MaxCallUnixMicros
+	}
+	return 0
+}
+
+func (x *DisplacedKeys) GetMaxAheadCallUnixMicros() int64 {
+	if x != nil {
+		return x.MaxAheadCallUnixMicros
+	}
+	return 0
+}
+
 type StoredClient struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Id                    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -506,7 +587,7 @@ type StoredClient struct {
 
 func (x *StoredClient) Reset() {
 	*x = StoredClient{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +599,7 @@ func (x *StoredClient) String() string {
 func (*StoredClient) ProtoMessage() {}
 
 func (x *StoredClient) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +612,7 @@ func (x *StoredClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClient.ProtoReflect.Descriptor instead.
 func (*StoredClient) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredClient) GetId() uint64 {
@@ -565,7 +646,7 @@ type ClientResult struct {
 
 func (x *ClientResult) Reset() {
 	*x = ClientResult{}
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +658,7 @@ func (x *ClientResult) String() string {
 func (*ClientResult) ProtoMessage() {}
 
 func (x *ClientResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +671,7 @@ func (x *ClientResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResult.ProtoReflect.Descriptor instead.
 func (*ClientResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClientResult) GetSequence() uint64 {
@@ -611,7 +692,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xcd\r\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x95\x0e\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -631,7 +712,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\faudit_number\x18\x0e \x01(\x04R\vauditNumber\x12@\n" +
 	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x12>\n" +
 	"\x1butility_idempotency_records\x18\x10 \x01(\fR\x19utilityIdempotencyRecords\x12>\n" +
-	"\x1breading_idempotency_records\x18\x13 \x01(\fR\x19readingIdempotencyRecords\x12A\n" +
+	"\x1breading_idempotency_records\x18\x13 \x01(\fR\x19readingIdempotencyRecords\x12F\n" +
+	"\x0edisplaced_keys\x18\x15 \x03(\v2\x1f.ampgrant.wire.v1.DisplacedKeysR\rdisplacedKeys\x12A\n" +
 	"\raudit_entries\x18\x11 \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x129\n" +
 	"\n" +
 	"audit_gaps\x18\x12 \x03(\v2\x1a.ampgrant.wire.v1.AuditGapR\tauditGaps\x124\n" +
@@ -667,7 +749,12 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fsum_ceilings\x18\r \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x125\n" +
-	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\x90\x01\n" +
+	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xc3\x01\n" +
+	"\rDisplacedKeys\x12+\n" +
+	"\x11token_fingerprint\x18\x01 \x01(\x06R\x10tokenFingerprint\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12/\n" +
+	"\x14max_call_unix_micros\x18\x03 \x01(\x03R\x11maxCallUnixMicros\x12:\n" +
+	"\x1amax_ahead_call_unix_micros\x18\x04 \x01(\x03R\x16maxAheadCallUnixMicros\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x128\n" +
@@ -688,67 +775,69 @@ func file_ampgrant_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_snapshot_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ampgrant_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ampgrant_wire_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),         // 0: ampgrant.wire.v1.Snapshot
 	(*StoredDepot)(nil),      // 1: ampgrant.wire.v1.StoredDepot
-	(*StoredClient)(nil),     // 2: ampgrant.wire.v1.StoredClient
-	(*ClientResult)(nil),     // 3: ampgrant.wire.v1.ClientResult
-	(*ZoneOffset)(nil),       // 4: ampgrant.wire.v1.ZoneOffset
-	(*Rule)(nil),             // 5: ampgrant.wire.v1.Rule
-	(*Token)(nil),            // 6: ampgrant.wire.v1.Token
-	(*ControllerEntry)(nil),  // 7: ampgrant.wire.v1.ControllerEntry
-	(*AuditEntry)(nil),       // 8: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 9: ampgrant.wire.v1.AuditGap
-	(*ExpectedNode)(nil),     // 10: ampgrant.wire.v1.ExpectedNode
-	(*DepotWork)(nil),        // 11: ampgrant.wire.v1.DepotWork
-	(*Fragment)(nil),         // 12: ampgrant.wire.v1.Fragment
-	(*Recovery)(nil),         // 13: ampgrant.wire.v1.Recovery
-	(*DeviceBinding)(nil),    // 14: ampgrant.wire.v1.DeviceBinding
-	(*Depot)(nil),            // 15: ampgrant.wire.v1.Depot
-	(*StoredCapHistory)(nil), // 16: ampgrant.wire.v1.StoredCapHistory
-	(*OpenCapPeriod)(nil),    // 17: ampgrant.wire.v1.OpenCapPeriod
-	(*CapRecord)(nil),        // 18: ampgrant.wire.v1.CapRecord
-	(*StoredTotals)(nil),     // 19: ampgrant.wire.v1.StoredTotals
-	(*DrainingCharger)(nil),  // 20: ampgrant.wire.v1.DrainingCharger
-	(*ChargerRecord)(nil),    // 21: ampgrant.wire.v1.ChargerRecord
-	(*Reading)(nil),          // 22: ampgrant.wire.v1.Reading
-	(*DepotDemand)(nil),      // 23: ampgrant.wire.v1.DepotDemand
-	(*WriteResult)(nil),      // 24: ampgrant.wire.v1.WriteResult
+	(*DisplacedKeys)(nil),    // 2: ampgrant.wire.v1.DisplacedKeys
+	(*StoredClient)(nil),     // 3: ampgrant.wire.v1.StoredClient
+	(*ClientResult)(nil),     // 4: ampgrant.wire.v1.ClientResult
+	(*ZoneOffset)(nil),       // 5: ampgrant.wire.v1.ZoneOffset
+	(*Rule)(nil),             // 6: ampgrant.wire.v1.Rule
+	(*Token)(nil),            // 7: ampgrant.wire.v1.Token
+	(*ControllerEntry)(nil),  // 8: ampgrant.wire.v1.ControllerEntry
+	(*AuditEntry)(nil),       // 9: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 10: ampgrant.wire.v1.AuditGap
+	(*ExpectedNode)(nil),     // 11: ampgrant.wire.v1.ExpectedNode
+	(*DepotWork)(nil),        // 12: ampgrant.wire.v1.DepotWork
+	(*Fragment)(nil),         // 13: ampgrant.wire.v1.Fragment
+	(*Recovery)(nil),         // 14: ampgrant.wire.v1.Recovery
+	(*DeviceBinding)(nil),    // 15: ampgrant.wire.v1.DeviceBinding
+	(*Depot)(nil),            // 16: ampgrant.wire.v1.Depot
+	(*StoredCapHistory)(nil), // 17: ampgrant.wire.v1.StoredCapHistory
+	(*OpenCapPeriod)(nil),    // 18: ampgrant.wire.v1.OpenCapPeriod
+	(*CapRecord)(nil),        // 19: ampgrant.wire.v1.CapRecord
+	(*StoredTotals)(nil),     // 20: ampgrant.wire.v1.StoredTotals
+	(*DrainingCharger)(nil),  // 21: ampgrant.wire.v1.DrainingCharger
+	(*ChargerRecord)(nil),    // 22: ampgrant.wire.v1.ChargerRecord
+	(*Reading)(nil),          // 23: ampgrant.wire.v1.Reading
+	(*DepotDemand)(nil),      // 24: ampgrant.wire.v1.DepotDemand
+	(*WriteResult)(nil),      // 25: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
-	4,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
+	5,  // 0: ampgrant.wire.v1.Snapshot.zone_offsets:type_name -> ampgrant.wire.v1.ZoneOffset
 	1,  // 1: ampgrant.wire.v1.Snapshot.depots:type_name -> ampgrant.wire.v1.StoredDepot
-	5,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
-	6,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
-	7,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	2,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
-	8,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	8,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	8,  // 8: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 9: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	10, // 10: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
-	11, // 11: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
-	12, // 12: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
-	13, // 13: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
-	14, // 14: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
-	15, // 15: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
-	16, // 16: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
-	17, // 17: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
-	18, // 18: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
-	19, // 19: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
-	15, // 20: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	20, // 21: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	21, // 22: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	22, // 23: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	23, // 24: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	3,  // 25: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	24, // 26: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 2: ampgrant.wire.v1.Snapshot.rules:type_name -> ampgrant.wire.v1.Rule
+	7,  // 3: ampgrant.wire.v1.Snapshot.tokens:type_name -> ampgrant.wire.v1.Token
+	8,  // 4: ampgrant.wire.v1.Snapshot.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	3,  // 5: ampgrant.wire.v1.Snapshot.clients:type_name -> ampgrant.wire.v1.StoredClient
+	9,  // 6: ampgrant.wire.v1.Snapshot.routine_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	9,  // 7: ampgrant.wire.v1.Snapshot.critical_audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	2,  // 8: ampgrant.wire.v1.Snapshot.displaced_keys:type_name -> ampgrant.wire.v1.DisplacedKeys
+	9,  // 9: ampgrant.wire.v1.Snapshot.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 10: ampgrant.wire.v1.Snapshot.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	11, // 11: ampgrant.wire.v1.Snapshot.nodes:type_name -> ampgrant.wire.v1.ExpectedNode
+	12, // 12: ampgrant.wire.v1.Snapshot.depot_work:type_name -> ampgrant.wire.v1.DepotWork
+	13, // 13: ampgrant.wire.v1.Snapshot.fragments:type_name -> ampgrant.wire.v1.Fragment
+	14, // 14: ampgrant.wire.v1.Snapshot.recovery:type_name -> ampgrant.wire.v1.Recovery
+	15, // 15: ampgrant.wire.v1.Snapshot.removed_bindings:type_name -> ampgrant.wire.v1.DeviceBinding
+	16, // 16: ampgrant.wire.v1.Snapshot.removed_elements:type_name -> ampgrant.wire.v1.Depot
+	17, // 17: ampgrant.wire.v1.Snapshot.cap_history:type_name -> ampgrant.wire.v1.StoredCapHistory
+	18, // 18: ampgrant.wire.v1.Snapshot.open_cap_periods:type_name -> ampgrant.wire.v1.OpenCapPeriod
+	19, // 19: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
+	20, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
+	16, // 21: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
+	21, // 22: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	22, // 23: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	23, // 24: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	24, // 25: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 26: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	25, // 27: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }
@@ -769,7 +858,7 @@ func file_ampgrant_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_snapshot_proto_rawDesc), len(file_ampgrant_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -108,6 +109,13 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ReadingIdempotencyRecords = tmpBytes
+	}
+	if rhs := m.DisplacedKeys; rhs != nil {
+		tmpContainer := make([]*DisplacedKeys, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DisplacedKeys = tmpContainer
 	}
 	if rhs := m.AuditEntries; rhs != nil {
 		tmpContainer := make([]*AuditEntry, len(rhs))
@@ -249,6 +257,30 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 }
 
 func (m *StoredDepot) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DisplacedKeys) CloneVT() *DisplacedKeys {
+	if m == nil {
+		return (*DisplacedKeys)(nil)
+	}
+	r := new(DisplacedKeys)
+	r.TokenFingerprint = m.TokenFingerprint
+	r.MaxCallUnixMicros = m.MaxCallUnixMicros
+	r.MaxAheadCallUnixMicros = m.MaxAheadCallUnixMicros
+	if rhs := m.Records; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Records = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DisplacedKeys) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -505,6 +537,23 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		vy := that.RevokedKeyIds[i]
 		if string(vx) != string(vy) {
 			return false
+		}
+	}
+	if len(this.DisplacedKeys) != len(that.DisplacedKeys) {
+		return false
+	}
+	for i, vx := range this.DisplacedKeys {
+		vy := that.DisplacedKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DisplacedKeys{}
+			}
+			if q == nil {
+				q = &DisplacedKeys{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
@@ -764,6 +813,34 @@ func (this *StoredDepot) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *DisplacedKeys) EqualVT(that *DisplacedKeys) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TokenFingerprint != that.TokenFingerprint {
+		return false
+	}
+	if string(this.Records) != string(that.Records) {
+		return false
+	}
+	if this.MaxCallUnixMicros != that.MaxCallUnixMicros {
+		return false
+	}
+	if this.MaxAheadCallUnixMicros != that.MaxAheadCallUnixMicros {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DisplacedKeys) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DisplacedKeys)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *StoredClient) EqualVT(that *StoredClient) bool {
 	if this == that {
 		return true
@@ -986,6 +1063,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.DisplacedKeys) > 0 {
+		for iNdEx := len(m.DisplacedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DisplacedKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.RevokedKeyIds) > 0 {
 		for iNdEx := len(m.RevokedKeyIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1392,6 +1483,62 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *DisplacedKeys) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DisplacedKeys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DisplacedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxAheadCallUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxAheadCallUnixMicros))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MaxCallUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCallUnixMicros))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Records) > 0 {
+		i -= len(m.Records)
+		copy(dAtA[i:], m.Records)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Records)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.TokenFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenFingerprint))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StoredClient) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1598,6 +1745,12 @@ func (m *Snapshot) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.DisplacedKeys) > 0 {
+		for _, e := range m.DisplacedKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1737,6 +1890,29 @@ func (m *StoredDepot) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DisplacedKeys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TokenFingerprint != 0 {
+		n += 9
+	}
+	l = len(m.Records)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxCallUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCallUnixMicros))
+	}
+	if m.MaxAheadCallUnixMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxAheadCallUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2412,6 +2588,40 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedKeyIds = append(m.RevokedKeyIds, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedKeyIds[len(m.RevokedKeyIds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplacedKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DisplacedKeys = append(m.DisplacedKeys, &DisplacedKeys{})
+			if err := m.DisplacedKeys[len(m.DisplacedKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
@@ -3382,6 +3592,139 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DisplacedKeys) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DisplacedKeys: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DisplacedKeys: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprint", wireType)
+			}
+			m.TokenFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Records = append(m.Records[:0], dAtA[iNdEx:postIndex]...)
+			if m.Records == nil {
+				m.Records = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCallUnixMicros", wireType)
+			}
+			m.MaxCallUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCallUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxAheadCallUnixMicros", wireType)
+			}
+			m.MaxAheadCallUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxAheadCallUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -134,7 +134,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Write is one atomic change on behalf of a token. The state machine
@@ -142,6 +142,8 @@ func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
 type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// As in Caller. It is 0 in entries from before version 4.
+	TokenFingerprint uint64 `protobuf:"fixed64,13,opt,name=token_fingerprint,json=tokenFingerprint,proto3" json:"token_fingerprint,omitempty"`
 	// The caller's Idempotency-Key, if any.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The caller's Ampgrant-Call-Time, or 0. All transmissions of one call have the same.
@@ -208,6 +210,13 @@ func (x *Write) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *Write) GetTokenFingerprint() uint64 {
+	if x != nil {
+		return x.TokenFingerprint
+	}
+	return 0
 }
 
 func (x *Write) GetIdempotencyKey() string {
@@ -668,6 +677,8 @@ type TopologyChange struct {
 	// Set if the change is the difference between a request and the stored topology. It
 	// identifies the request, whose repetition may have another difference.
 	RequestSha256 []byte `protobuf:"bytes,12,opt,name=request_sha256,json=requestSha256,proto3" json:"request_sha256,omitempty"`
+	// The api node has refused that request. The store only looks up its key, and records the refusal.
+	IsRefused     bool `protobuf:"varint,13,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +760,13 @@ func (x *TopologyChange) GetRequestSha256() []byte {
 		return x.RequestSha256
 	}
 	return nil
+}
+
+func (x *TopologyChange) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
 }
 
 type Token struct {
@@ -847,6 +865,60 @@ func (x *Token) GetExpiresUnixMicros() int64 {
 	return 0
 }
 
+// Caller identifies the token whose secret an api node has verified.
+type Caller struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// The first 8 bytes of secret_sha256. They distinguish the token from a later one with its id.
+	TokenFingerprint uint64 `protobuf:"fixed64,2,opt,name=token_fingerprint,json=tokenFingerprint,proto3" json:"token_fingerprint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Caller) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Caller) GetTokenFingerprint() uint64 {
+	if x != nil {
+		return x.TokenFingerprint
+	}
+	return 0
+}
+
 type WriteResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -859,14 +931,16 @@ type WriteResult struct {
 	// For a dry run: the edits whose old or new rule has a schedule.
 	ScheduleEdits []*ScheduleEdit `protobuf:"bytes,13,rep,name=schedule_edits,json=scheduleEdits,proto3" json:"schedule_edits,omitempty"`
 	// The time by which a dry run has judged schedules.
-	UnixMicros    int64 `protobuf:"varint,14,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	UnixMicros int64 `protobuf:"varint,14,opt,name=unix_micros,json=unixMicros,proto3" json:"unix_micros,omitempty"`
+	// For a change with request_sha256: version is that of an earlier write with the same key.
+	IsRepeat      bool `protobuf:"varint,15,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +952,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +965,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResult) GetVersion() uint64 {
@@ -936,6 +1010,13 @@ func (x *WriteResult) GetUnixMicros() int64 {
 	return 0
 }
 
+func (x *WriteResult) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
 // Preview is a hypothetical change of the depots' active rules or readings.
 type Preview struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -950,7 +1031,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1043,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1056,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Preview) GetDepots() []*DepotPreview {
@@ -1013,7 +1094,7 @@ type BudgetQuery struct {
 
 func (x *BudgetQuery) Reset() {
 	*x = BudgetQuery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1106,7 @@ func (x *BudgetQuery) String() string {
 func (*BudgetQuery) ProtoMessage() {}
 
 func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1119,7 @@ func (x *BudgetQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetQuery.ProtoReflect.Descriptor instead.
 func (*BudgetQuery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BudgetQuery) GetPutTotals() []*Rule {
@@ -1076,7 +1157,7 @@ type ScheduleEdit struct {
 
 func (x *ScheduleEdit) Reset() {
 	*x = ScheduleEdit{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1169,7 @@ func (x *ScheduleEdit) String() string {
 func (*ScheduleEdit) ProtoMessage() {}
 
 func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1182,7 @@ func (x *ScheduleEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleEdit.ProtoReflect.Descriptor instead.
 func (*ScheduleEdit) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScheduleEdit) GetRuleId() string {
@@ -1149,7 +1230,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1242,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1255,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1223,6 +1304,8 @@ func (x *Refusal) GetRuleIds() []string {
 type Read struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TokenId string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// As in Caller.
+	TokenFingerprint uint64 `protobuf:"fixed64,12,opt,name=token_fingerprint,json=tokenFingerprint,proto3" json:"token_fingerprint,omitempty"`
 	// Types that are valid to be assigned to Query:
 	//
 	//	*Read_RuleId
@@ -1242,7 +1325,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1337,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1350,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Read) GetTokenId() string {
@@ -1275,6 +1358,13 @@ func (x *Read) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *Read) GetTokenFingerprint() uint64 {
+	if x != nil {
+		return x.TokenFingerprint
+	}
+	return 0
 }
 
 func (x *Read) GetQuery() isRead_Query {
@@ -1456,7 +1546,7 @@ type RuleFilter struct {
 
 func (x *RuleFilter) Reset() {
 	*x = RuleFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1558,7 @@ func (x *RuleFilter) String() string {
 func (*RuleFilter) ProtoMessage() {}
 
 func (x *RuleFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1571,7 @@ func (x *RuleFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleFilter.ProtoReflect.Descriptor instead.
 func (*RuleFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RuleFilter) GetTier() string {
@@ -1536,7 +1626,7 @@ type TopologyFilter struct {
 
 func (x *TopologyFilter) Reset() {
 	*x = TopologyFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1638,7 @@ func (x *TopologyFilter) String() string {
 func (*TopologyFilter) ProtoMessage() {}
 
 func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1651,7 @@ func (x *TopologyFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFilter.ProtoReflect.Descriptor instead.
 func (*TopologyFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TopologyFilter) GetDepotIds() []string {
@@ -1583,7 +1673,7 @@ type DeviceFilter struct {
 
 func (x *DeviceFilter) Reset() {
 	*x = DeviceFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1685,7 @@ func (x *DeviceFilter) String() string {
 func (*DeviceFilter) ProtoMessage() {}
 
 func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1698,7 @@ func (x *DeviceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceFilter.ProtoReflect.Descriptor instead.
 func (*DeviceFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeviceFilter) GetDepotId() string {
@@ -1645,7 +1735,7 @@ type DeviceBinding struct {
 
 func (x *DeviceBinding) Reset() {
 	*x = DeviceBinding{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1747,7 @@ func (x *DeviceBinding) String() string {
 func (*DeviceBinding) ProtoMessage() {}
 
 func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1760,7 @@ func (x *DeviceBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceBinding.ProtoReflect.Descriptor instead.
 func (*DeviceBinding) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeviceBinding) GetChargerId() string {
@@ -1718,7 +1808,7 @@ type AuditFilter struct {
 
 func (x *AuditFilter) Reset() {
 	*x = AuditFilter{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1820,7 @@ func (x *AuditFilter) String() string {
 func (*AuditFilter) ProtoMessage() {}
 
 func (x *AuditFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1833,7 @@ func (x *AuditFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
 func (*AuditFilter) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditFilter) GetRuleId() string {
@@ -1821,7 +1911,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1923,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1936,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResult) GetRefusal() *Refusal {
@@ -2008,7 +2098,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2110,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2123,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditEntry) GetNumber() uint64 {
@@ -2125,7 +2215,7 @@ type AuditGap struct {
 
 func (x *AuditGap) Reset() {
 	*x = AuditGap{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2227,7 @@ func (x *AuditGap) String() string {
 func (*AuditGap) ProtoMessage() {}
 
 func (x *AuditGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2240,7 @@ func (x *AuditGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
 func (*AuditGap) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditGap) GetTier() string {
@@ -2192,7 +2282,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2294,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2307,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Directory) GetRevision() uint64 {
@@ -2274,7 +2364,7 @@ type ControllerEntry struct {
 
 func (x *ControllerEntry) Reset() {
 	*x = ControllerEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2376,7 @@ func (x *ControllerEntry) String() string {
 func (*ControllerEntry) ProtoMessage() {}
 
 func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2389,7 @@ func (x *ControllerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEntry.ProtoReflect.Descriptor instead.
 func (*ControllerEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ControllerEntry) GetName() string {
@@ -2343,7 +2433,7 @@ type DepotEntry struct {
 
 func (x *DepotEntry) Reset() {
 	*x = DepotEntry{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2445,7 @@ func (x *DepotEntry) String() string {
 func (*DepotEntry) ProtoMessage() {}
 
 func (x *DepotEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[23]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2458,7 @@ func (x *DepotEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotEntry.ProtoReflect.Descriptor instead.
 func (*DepotEntry) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DepotEntry) GetId() string {
@@ -2415,7 +2505,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2517,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[24]
+	mi := &file_ampgrant_wire_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2530,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_ampgrant_wire_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Recovery) GetTokenId() string {
@@ -2475,9 +2565,10 @@ var File_ampgrant_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xbe\x06\n" +
+	"\x1campgrant/wire/v1/store.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1eampgrant/wire/v1/inspect.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1campgrant/wire/v1/total.proto\"\xeb\x06\n" +
 	"\x05Write\x12\x19\n" +
-	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12'\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
+	"\x11token_fingerprint\x18\r \x01(\x06R\x10tokenFingerprint\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12(\n" +
 	"\x10call_unix_micros\x18\v \x01(\x03R\x0ecallUnixMicros\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x123\n" +
@@ -2514,7 +2605,7 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"VersionSet\x12\x10\n" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x1a\n" +
-	"\bversions\x18\x02 \x03(\x04R\bversions\"\xf2\x02\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\"\x91\x03\n" +
 	"\x0eTopologyChange\x126\n" +
 	"\n" +
 	"put_depots\x18\x01 \x03(\v2\x17.ampgrant.wire.v1.DepotR\tputDepots\x12*\n" +
@@ -2525,7 +2616,9 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\fprecondition\x18\n" +
 	" \x01(\v2\x1e.ampgrant.wire.v1.PreconditionR\fprecondition\x122\n" +
 	"\x15precondition_depot_id\x18\v \x01(\tR\x13preconditionDepotId\x12%\n" +
-	"\x0erequest_sha256\x18\f \x01(\fR\rrequestSha256B\x0e\n" +
+	"\x0erequest_sha256\x18\f \x01(\fR\rrequestSha256\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\r \x01(\bR\tisRefusedB\x0e\n" +
 	"\f_if_revision\"\xc5\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -2537,7 +2630,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x13expires_unix_micros\x18\a \x01(\x03R\x11expiresUnixMicros\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
+	"\x06Caller\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
+	"\x11token_fingerprint\x18\x02 \x01(\x06R\x10tokenFingerprint\"\xea\x02\n" +
 	"\vWriteResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x19.ampgrant.wire.v1.RefusalR\arefusal\x123\n" +
@@ -2545,7 +2641,8 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x11immediate_preview\x18\f \x01(\v2\x19.ampgrant.wire.v1.PreviewR\x10immediatePreview\x12E\n" +
 	"\x0eschedule_edits\x18\r \x03(\v2\x1e.ampgrant.wire.v1.ScheduleEditR\rscheduleEdits\x12\x1f\n" +
 	"\vunix_micros\x18\x0e \x01(\x03R\n" +
-	"unixMicrosJ\x04\b\x03\x10\x04J\x04\b\n" +
+	"unixMicros\x12\x1b\n" +
+	"\tis_repeat\x18\x0f \x01(\bR\bisRepeatJ\x04\b\x03\x10\x04J\x04\b\n" +
 	"\x10\v\"\xb9\x01\n" +
 	"\aPreview\x126\n" +
 	"\x06depots\x18\x01 \x03(\v2\x1e.ampgrant.wire.v1.DepotPreviewR\x06depots\x124\n" +
@@ -2576,9 +2673,10 @@ const file_ampgrant_wire_v1_store_proto_rawDesc = "" +
 	"\x0eCODE_NOT_FOUND\x10\x04\x12\x19\n" +
 	"\x15CODE_VERSION_MISMATCH\x10\x05\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x06\x12\x17\n" +
-	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xca\x04\n" +
+	"\x13CODE_LIMIT_EXCEEDED\x10\a\"\xf7\x04\n" +
 	"\x04Read\x12\x19\n" +
-	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12+\n" +
+	"\x11token_fingerprint\x18\f \x01(\x06R\x10tokenFingerprint\x12\x19\n" +
 	"\arule_id\x18\x02 \x01(\tH\x00R\x06ruleId\x124\n" +
 	"\x05rules\x18\x03 \x01(\v2\x1c.ampgrant.wire.v1.RuleFilterH\x00R\x05rules\x12>\n" +
 	"\btopology\x18\x04 \x01(\v2 .ampgrant.wire.v1.TopologyFilterH\x00R\btopology\x125\n" +
@@ -2716,7 +2814,7 @@ func file_ampgrant_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ampgrant_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(Priority)(0),            // 0: ampgrant.wire.v1.Priority
 	(Refusal_Code)(0),        // 1: ampgrant.wire.v1.Refusal.Code
@@ -2727,92 +2825,93 @@ var file_ampgrant_wire_v1_store_proto_goTypes = []any{
 	(*VersionSet)(nil),       // 6: ampgrant.wire.v1.VersionSet
 	(*TopologyChange)(nil),   // 7: ampgrant.wire.v1.TopologyChange
 	(*Token)(nil),            // 8: ampgrant.wire.v1.Token
-	(*WriteResult)(nil),      // 9: ampgrant.wire.v1.WriteResult
-	(*Preview)(nil),          // 10: ampgrant.wire.v1.Preview
-	(*BudgetQuery)(nil),      // 11: ampgrant.wire.v1.BudgetQuery
-	(*ScheduleEdit)(nil),     // 12: ampgrant.wire.v1.ScheduleEdit
-	(*Refusal)(nil),          // 13: ampgrant.wire.v1.Refusal
-	(*Read)(nil),             // 14: ampgrant.wire.v1.Read
-	(*RuleFilter)(nil),       // 15: ampgrant.wire.v1.RuleFilter
-	(*TopologyFilter)(nil),   // 16: ampgrant.wire.v1.TopologyFilter
-	(*DeviceFilter)(nil),     // 17: ampgrant.wire.v1.DeviceFilter
-	(*DeviceBinding)(nil),    // 18: ampgrant.wire.v1.DeviceBinding
-	(*AuditFilter)(nil),      // 19: ampgrant.wire.v1.AuditFilter
-	(*ReadResult)(nil),       // 20: ampgrant.wire.v1.ReadResult
-	(*AuditEntry)(nil),       // 21: ampgrant.wire.v1.AuditEntry
-	(*AuditGap)(nil),         // 22: ampgrant.wire.v1.AuditGap
-	(*Directory)(nil),        // 23: ampgrant.wire.v1.Directory
-	(*ControllerEntry)(nil),  // 24: ampgrant.wire.v1.ControllerEntry
-	(*DepotEntry)(nil),       // 25: ampgrant.wire.v1.DepotEntry
-	(*Recovery)(nil),         // 26: ampgrant.wire.v1.Recovery
-	nil,                      // 27: ampgrant.wire.v1.Token.LabelsEntry
-	nil,                      // 28: ampgrant.wire.v1.DepotEntry.LabelsEntry
-	(*Reading)(nil),          // 29: ampgrant.wire.v1.Reading
-	(*Rule)(nil),             // 30: ampgrant.wire.v1.Rule
-	(*Depot)(nil),            // 31: ampgrant.wire.v1.Depot
-	(*DepotPreview)(nil),     // 32: ampgrant.wire.v1.DepotPreview
-	(*WideRuleUpdate)(nil),   // 33: ampgrant.wire.v1.WideRuleUpdate
-	(*DemandPreview)(nil),    // 34: ampgrant.wire.v1.DemandPreview
-	(*CapHistoryFilter)(nil), // 35: ampgrant.wire.v1.CapHistoryFilter
-	(*ShortfallFilter)(nil),  // 36: ampgrant.wire.v1.ShortfallFilter
-	(*CapHistoryResult)(nil), // 37: ampgrant.wire.v1.CapHistoryResult
-	(*DepotShortfalls)(nil),  // 38: ampgrant.wire.v1.DepotShortfalls
-	(*TotalStatus)(nil),      // 39: ampgrant.wire.v1.TotalStatus
+	(*Caller)(nil),           // 9: ampgrant.wire.v1.Caller
+	(*WriteResult)(nil),      // 10: ampgrant.wire.v1.WriteResult
+	(*Preview)(nil),          // 11: ampgrant.wire.v1.Preview
+	(*BudgetQuery)(nil),      // 12: ampgrant.wire.v1.BudgetQuery
+	(*ScheduleEdit)(nil),     // 13: ampgrant.wire.v1.ScheduleEdit
+	(*Refusal)(nil),          // 14: ampgrant.wire.v1.Refusal
+	(*Read)(nil),             // 15: ampgrant.wire.v1.Read
+	(*RuleFilter)(nil),       // 16: ampgrant.wire.v1.RuleFilter
+	(*TopologyFilter)(nil),   // 17: ampgrant.wire.v1.TopologyFilter
+	(*DeviceFilter)(nil),     // 18: ampgrant.wire.v1.DeviceFilter
+	(*DeviceBinding)(nil),    // 19: ampgrant.wire.v1.DeviceBinding
+	(*AuditFilter)(nil),      // 20: ampgrant.wire.v1.AuditFilter
+	(*ReadResult)(nil),       // 21: ampgrant.wire.v1.ReadResult
+	(*AuditEntry)(nil),       // 22: ampgrant.wire.v1.AuditEntry
+	(*AuditGap)(nil),         // 23: ampgrant.wire.v1.AuditGap
+	(*Directory)(nil),        // 24: ampgrant.wire.v1.Directory
+	(*ControllerEntry)(nil),  // 25: ampgrant.wire.v1.ControllerEntry
+	(*DepotEntry)(nil),       // 26: ampgrant.wire.v1.DepotEntry
+	(*Recovery)(nil),         // 27: ampgrant.wire.v1.Recovery
+	nil,                      // 28: ampgrant.wire.v1.Token.LabelsEntry
+	nil,                      // 29: ampgrant.wire.v1.DepotEntry.LabelsEntry
+	(*Reading)(nil),          // 30: ampgrant.wire.v1.Reading
+	(*Rule)(nil),             // 31: ampgrant.wire.v1.Rule
+	(*Depot)(nil),            // 32: ampgrant.wire.v1.Depot
+	(*DepotPreview)(nil),     // 33: ampgrant.wire.v1.DepotPreview
+	(*WideRuleUpdate)(nil),   // 34: ampgrant.wire.v1.WideRuleUpdate
+	(*DemandPreview)(nil),    // 35: ampgrant.wire.v1.DemandPreview
+	(*CapHistoryFilter)(nil), // 36: ampgrant.wire.v1.CapHistoryFilter
+	(*ShortfallFilter)(nil),  // 37: ampgrant.wire.v1.ShortfallFilter
+	(*CapHistoryResult)(nil), // 38: ampgrant.wire.v1.CapHistoryResult
+	(*DepotShortfalls)(nil),  // 39: ampgrant.wire.v1.DepotShortfalls
+	(*TotalStatus)(nil),      // 40: ampgrant.wire.v1.TotalStatus
 }
 var file_ampgrant_wire_v1_store_proto_depIdxs = []int32{
 	3,  // 0: ampgrant.wire.v1.Write.rules:type_name -> ampgrant.wire.v1.RuleBatch
 	7,  // 1: ampgrant.wire.v1.Write.topology:type_name -> ampgrant.wire.v1.TopologyChange
 	8,  // 2: ampgrant.wire.v1.Write.create_token:type_name -> ampgrant.wire.v1.Token
-	29, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
+	30, // 3: ampgrant.wire.v1.Write.reading:type_name -> ampgrant.wire.v1.Reading
 	0,  // 4: ampgrant.wire.v1.Write.priority:type_name -> ampgrant.wire.v1.Priority
 	4,  // 5: ampgrant.wire.v1.RuleBatch.operations:type_name -> ampgrant.wire.v1.RuleOperation
-	30, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
+	31, // 6: ampgrant.wire.v1.RuleOperation.rule:type_name -> ampgrant.wire.v1.Rule
 	5,  // 7: ampgrant.wire.v1.RuleOperation.precondition:type_name -> ampgrant.wire.v1.Precondition
 	6,  // 8: ampgrant.wire.v1.Precondition.if_match:type_name -> ampgrant.wire.v1.VersionSet
 	6,  // 9: ampgrant.wire.v1.Precondition.if_none_match:type_name -> ampgrant.wire.v1.VersionSet
-	31, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
+	32, // 10: ampgrant.wire.v1.TopologyChange.put_depots:type_name -> ampgrant.wire.v1.Depot
 	5,  // 11: ampgrant.wire.v1.TopologyChange.precondition:type_name -> ampgrant.wire.v1.Precondition
-	27, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
-	13, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	10, // 14: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
-	10, // 15: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
-	12, // 16: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
-	32, // 17: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
-	33, // 18: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
-	11, // 19: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
-	30, // 20: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
-	34, // 21: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
-	30, // 22: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
-	30, // 23: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
+	28, // 12: ampgrant.wire.v1.Token.labels:type_name -> ampgrant.wire.v1.Token.LabelsEntry
+	14, // 13: ampgrant.wire.v1.WriteResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	11, // 14: ampgrant.wire.v1.WriteResult.preview:type_name -> ampgrant.wire.v1.Preview
+	11, // 15: ampgrant.wire.v1.WriteResult.immediate_preview:type_name -> ampgrant.wire.v1.Preview
+	13, // 16: ampgrant.wire.v1.WriteResult.schedule_edits:type_name -> ampgrant.wire.v1.ScheduleEdit
+	33, // 17: ampgrant.wire.v1.Preview.depots:type_name -> ampgrant.wire.v1.DepotPreview
+	34, // 18: ampgrant.wire.v1.Preview.wide:type_name -> ampgrant.wire.v1.WideRuleUpdate
+	12, // 19: ampgrant.wire.v1.Preview.budget_query:type_name -> ampgrant.wire.v1.BudgetQuery
+	31, // 20: ampgrant.wire.v1.BudgetQuery.put_totals:type_name -> ampgrant.wire.v1.Rule
+	35, // 21: ampgrant.wire.v1.BudgetQuery.demands:type_name -> ampgrant.wire.v1.DemandPreview
+	31, // 22: ampgrant.wire.v1.ScheduleEdit.old_rule:type_name -> ampgrant.wire.v1.Rule
+	31, // 23: ampgrant.wire.v1.ScheduleEdit.new_rule:type_name -> ampgrant.wire.v1.Rule
 	1,  // 24: ampgrant.wire.v1.Refusal.code:type_name -> ampgrant.wire.v1.Refusal.Code
-	15, // 25: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
-	16, // 26: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
-	19, // 27: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
+	16, // 25: ampgrant.wire.v1.Read.rules:type_name -> ampgrant.wire.v1.RuleFilter
+	17, // 26: ampgrant.wire.v1.Read.topology:type_name -> ampgrant.wire.v1.TopologyFilter
+	20, // 27: ampgrant.wire.v1.Read.audit:type_name -> ampgrant.wire.v1.AuditFilter
 	2,  // 28: ampgrant.wire.v1.Read.dry_run:type_name -> ampgrant.wire.v1.Write
-	11, // 29: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
-	17, // 30: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
-	35, // 31: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
-	36, // 32: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
-	13, // 33: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
-	30, // 34: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
-	31, // 35: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
-	21, // 36: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
-	9,  // 37: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
-	32, // 38: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
-	22, // 39: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
-	18, // 40: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
-	37, // 41: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
-	38, // 42: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
-	39, // 43: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
-	30, // 44: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
-	30, // 45: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
-	31, // 46: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
-	31, // 47: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
-	24, // 48: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
-	25, // 49: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
+	12, // 29: ampgrant.wire.v1.Read.budgets:type_name -> ampgrant.wire.v1.BudgetQuery
+	18, // 30: ampgrant.wire.v1.Read.devices:type_name -> ampgrant.wire.v1.DeviceFilter
+	36, // 31: ampgrant.wire.v1.Read.cap_history:type_name -> ampgrant.wire.v1.CapHistoryFilter
+	37, // 32: ampgrant.wire.v1.Read.shortfalls:type_name -> ampgrant.wire.v1.ShortfallFilter
+	14, // 33: ampgrant.wire.v1.ReadResult.refusal:type_name -> ampgrant.wire.v1.Refusal
+	31, // 34: ampgrant.wire.v1.ReadResult.rules:type_name -> ampgrant.wire.v1.Rule
+	32, // 35: ampgrant.wire.v1.ReadResult.depots:type_name -> ampgrant.wire.v1.Depot
+	22, // 36: ampgrant.wire.v1.ReadResult.audit_entries:type_name -> ampgrant.wire.v1.AuditEntry
+	10, // 37: ampgrant.wire.v1.ReadResult.dry_run_result:type_name -> ampgrant.wire.v1.WriteResult
+	33, // 38: ampgrant.wire.v1.ReadResult.budget_previews:type_name -> ampgrant.wire.v1.DepotPreview
+	23, // 39: ampgrant.wire.v1.ReadResult.audit_gaps:type_name -> ampgrant.wire.v1.AuditGap
+	19, // 40: ampgrant.wire.v1.ReadResult.devices:type_name -> ampgrant.wire.v1.DeviceBinding
+	38, // 41: ampgrant.wire.v1.ReadResult.cap_history:type_name -> ampgrant.wire.v1.CapHistoryResult
+	39, // 42: ampgrant.wire.v1.ReadResult.shortfalls:type_name -> ampgrant.wire.v1.DepotShortfalls
+	40, // 43: ampgrant.wire.v1.ReadResult.total:type_name -> ampgrant.wire.v1.TotalStatus
+	31, // 44: ampgrant.wire.v1.AuditEntry.rule:type_name -> ampgrant.wire.v1.Rule
+	31, // 45: ampgrant.wire.v1.AuditEntry.previous_rule:type_name -> ampgrant.wire.v1.Rule
+	32, // 46: ampgrant.wire.v1.AuditEntry.depot:type_name -> ampgrant.wire.v1.Depot
+	32, // 47: ampgrant.wire.v1.AuditEntry.previous_depot:type_name -> ampgrant.wire.v1.Depot
+	25, // 48: ampgrant.wire.v1.Directory.controllers:type_name -> ampgrant.wire.v1.ControllerEntry
+	26, // 49: ampgrant.wire.v1.Directory.depots:type_name -> ampgrant.wire.v1.DepotEntry
 	8,  // 50: ampgrant.wire.v1.Directory.tokens:type_name -> ampgrant.wire.v1.Token
-	26, // 51: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
-	28, // 52: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
+	27, // 51: ampgrant.wire.v1.Directory.recovery:type_name -> ampgrant.wire.v1.Recovery
+	29, // 52: ampgrant.wire.v1.DepotEntry.labels:type_name -> ampgrant.wire.v1.DepotEntry.LabelsEntry
 	53, // [53:53] is the sub-list for method output_type
 	53, // [53:53] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name
@@ -2845,7 +2944,7 @@ func file_ampgrant_wire_v1_store_proto_init() {
 	}
 	file_ampgrant_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ampgrant_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ampgrant_wire_v1_store_proto_msgTypes[12].OneofWrappers = []any{
+	file_ampgrant_wire_v1_store_proto_msgTypes[13].OneofWrappers = []any{
 		(*Read_RuleId)(nil),
 		(*Read_Rules)(nil),
 		(*Read_Topology)(nil),
@@ -2857,14 +2956,14 @@ func file_ampgrant_wire_v1_store_proto_init() {
 		(*Read_CapHistory)(nil),
 		(*Read_Shortfalls)(nil),
 	}
-	file_ampgrant_wire_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
+	file_ampgrant_wire_v1_store_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_proto_rawDesc), len(file_ampgrant_wire_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

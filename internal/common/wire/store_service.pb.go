@@ -317,6 +317,7 @@ func (x *NodeStatus) GetUnavailableReason() string {
 type ForgetNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +357,13 @@ func (x *ForgetNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ForgetNodeRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type ForgetNodeResponse struct {
@@ -939,6 +947,7 @@ type AddMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +996,13 @@ func (x *AddMemberRequest) GetAddress() string {
 	return ""
 }
 
+func (x *AddMemberRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type AddMemberResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1026,6 +1042,7 @@ func (*AddMemberResponse) Descriptor() ([]byte, []int) {
 type RemoveMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1084,13 @@ func (x *RemoveMemberRequest) GetName() string {
 	return ""
 }
 
+func (x *RemoveMemberRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type RemoveMemberResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1105,6 +1129,7 @@ func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
 
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1162,13 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BackupRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 // The concatenated chunks are a backup file.
@@ -1209,9 +1241,10 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12-\n" +
-	"\x12unavailable_reason\x18\x05 \x01(\tR\x11unavailableReason\"'\n" +
+	"\x12unavailable_reason\x18\x05 \x01(\tR\x11unavailableReason\"Y\n" +
 	"\x11ForgetNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x06caller\x18\x02 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"\x14\n" +
 	"\x12ForgetNodeResponse\"\x17\n" +
 	"\x15LocalDirectoryRequest\"\xbe\x02\n" +
 	"\x06Member\x12\x12\n" +
@@ -1247,15 +1280,18 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x1d.ampgrant.wire.v1.WriteResultR\x06result\"\x14\n" +
 	"\x12ListMembersRequest\"I\n" +
 	"\x13ListMembersResponse\x122\n" +
-	"\amembers\x18\x01 \x03(\v2\x18.ampgrant.wire.v1.MemberR\amembers\"@\n" +
+	"\amembers\x18\x01 \x03(\v2\x18.ampgrant.wire.v1.MemberR\amembers\"r\n" +
 	"\x10AddMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x13\n" +
-	"\x11AddMemberResponse\")\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
+	"\x06caller\x18\x03 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"\x13\n" +
+	"\x11AddMemberResponse\"[\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
-	"\x14RemoveMemberResponse\"\x0f\n" +
-	"\rBackupRequest\"!\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x06caller\x18\x02 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"\x16\n" +
+	"\x14RemoveMemberResponse\"A\n" +
+	"\rBackupRequest\x120\n" +
+	"\x06caller\x18\x01 \x01(\v2\x18.ampgrant.wire.v1.CallerR\x06caller\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04dataB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
@@ -1296,24 +1332,29 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),  // 20: ampgrant.wire.v1.RemoveMemberResponse
 	(*BackupRequest)(nil),         // 21: ampgrant.wire.v1.BackupRequest
 	(*BackupChunk)(nil),           // 22: ampgrant.wire.v1.BackupChunk
-	(*Directory)(nil),             // 23: ampgrant.wire.v1.Directory
-	(*Write)(nil),                 // 24: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 25: ampgrant.wire.v1.WriteResult
+	(*Caller)(nil),                // 23: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 24: ampgrant.wire.v1.Directory
+	(*Write)(nil),                 // 25: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 26: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	8,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
 	4,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
-	23, // 2: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	12, // 3: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	24, // 4: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	14, // 5: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	25, // 6: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	8,  // 7: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	23, // 2: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 3: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	12, // 4: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	25, // 5: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	14, // 6: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	26, // 7: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	8,  // 8: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	23, // 9: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	23, // 10: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	23, // 11: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }

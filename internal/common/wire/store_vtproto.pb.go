@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -25,6 +26,7 @@ func (m *Write) CloneVT() *Write {
 	}
 	r := new(Write)
 	r.TokenId = m.TokenId
+	r.TokenFingerprint = m.TokenFingerprint
 	r.IdempotencyKey = m.IdempotencyKey
 	r.CallUnixMicros = m.CallUnixMicros
 	r.DryRun = m.DryRun
@@ -246,6 +248,7 @@ func (m *TopologyChange) CloneVT() *TopologyChange {
 	r.AllowLoosening = m.AllowLoosening
 	r.Precondition = m.Precondition.CloneVT()
 	r.PreconditionDepotId = m.PreconditionDepotId
+	r.IsRefused = m.IsRefused
 	if rhs := m.PutDepots; rhs != nil {
 		tmpContainer := make([]*Depot, len(rhs))
 		for k, v := range rhs {
@@ -315,6 +318,24 @@ func (m *Token) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Caller) CloneVT() *Caller {
+	if m == nil {
+		return (*Caller)(nil)
+	}
+	r := new(Caller)
+	r.TokenId = m.TokenId
+	r.TokenFingerprint = m.TokenFingerprint
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Caller) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *WriteResult) CloneVT() *WriteResult {
 	if m == nil {
 		return (*WriteResult)(nil)
@@ -325,6 +346,7 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.Preview = m.Preview.CloneVT()
 	r.ImmediatePreview = m.ImmediatePreview.CloneVT()
 	r.UnixMicros = m.UnixMicros
+	r.IsRepeat = m.IsRepeat
 	if rhs := m.ScheduleEdits; rhs != nil {
 		tmpContainer := make([]*ScheduleEdit, len(rhs))
 		for k, v := range rhs {
@@ -455,6 +477,7 @@ func (m *Read) CloneVT() *Read {
 	}
 	r := new(Read)
 	r.TokenId = m.TokenId
+	r.TokenFingerprint = m.TokenFingerprint
 	if m.Query != nil {
 		r.Query = m.Query.(interface{ CloneVT() isRead_Query }).CloneVT()
 	}
@@ -965,6 +988,9 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.MayDropFields != that.MayDropFields {
 		return false
 	}
+	if this.TokenFingerprint != that.TokenFingerprint {
+		return false
+	}
 	if this.AllowKeyInUse != that.AllowKeyInUse {
 		return false
 	}
@@ -1355,6 +1381,9 @@ func (this *TopologyChange) EqualVT(that *TopologyChange) bool {
 	if string(this.RequestSha256) != string(that.RequestSha256) {
 		return false
 	}
+	if this.IsRefused != that.IsRefused {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1417,6 +1446,28 @@ func (this *Token) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Caller) EqualVT(that *Caller) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TokenId != that.TokenId {
+		return false
+	}
+	if this.TokenFingerprint != that.TokenFingerprint {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Caller) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Caller)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *WriteResult) EqualVT(that *WriteResult) bool {
 	if this == that {
 		return true
@@ -1453,6 +1504,9 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 		}
 	}
 	if this.UnixMicros != that.UnixMicros {
+		return false
+	}
+	if this.IsRepeat != that.IsRepeat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1648,6 +1702,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		}
 	}
 	if this.TokenId != that.TokenId {
+		return false
+	}
+	if this.TokenFingerprint != that.TokenFingerprint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2541,6 +2598,12 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.TokenFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenFingerprint))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.MayDropFields {
 		i--
 		if m.MayDropFields {
@@ -3031,6 +3094,16 @@ func (m *TopologyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRefused {
+		i--
+		if m.IsRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.RequestSha256) > 0 {
 		i -= len(m.RequestSha256)
 		copy(dAtA[i:], m.RequestSha256)
@@ -3186,6 +3259,52 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Caller) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Caller) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenFingerprint))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.TokenId) > 0 {
+		i -= len(m.TokenId)
+		copy(dAtA[i:], m.TokenId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *WriteResult) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3215,6 +3334,16 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRepeat {
+		i--
+		if m.IsRepeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.UnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMicros))
@@ -3582,6 +3711,12 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.TokenFingerprint != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenFingerprint))
+		i--
+		dAtA[i] = 0x61
 	}
 	if len(m.TokenId) > 0 {
 		i -= len(m.TokenId)
@@ -4792,6 +4927,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.MayDropFields {
 		n += 2
 	}
+	if m.TokenFingerprint != 0 {
+		n += 9
+	}
 	if m.AllowKeyInUse {
 		n += 3
 	}
@@ -5031,6 +5169,9 @@ func (m *TopologyChange) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsRefused {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5077,6 +5218,23 @@ func (m *Token) SizeVT() (n int) {
 	return n
 }
 
+func (m *Caller) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.TokenId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokenFingerprint != 0 {
+		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *WriteResult) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5106,6 +5264,9 @@ func (m *WriteResult) SizeVT() (n int) {
 	}
 	if m.UnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMicros))
+	}
+	if m.IsRepeat {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5235,6 +5396,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Query.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.TokenFingerprint != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6168,6 +6332,16 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayDropFields = bool(v != 0)
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprint", wireType)
+			}
+			m.TokenFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokeKeyId", wireType)
@@ -7137,6 +7311,26 @@ func (m *TopologyChange) UnmarshalVT(dAtA []byte) error {
 				m.RequestSha256 = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7505,6 +7699,99 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Caller) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Caller: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Caller: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprint", wireType)
+			}
+			m.TokenFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -7714,6 +8001,26 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8778,6 +9085,16 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				m.Query = &Read_Budgets{Budgets: v}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenFingerprint", wireType)
+			}
+			m.TokenFingerprint = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Devices", wireType)

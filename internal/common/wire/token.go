@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
@@ -20,4 +21,16 @@ func (t *Token) CanAccessDepot(depotID string, labels map[string]string) bool {
 // HasExpired is false for a token without an expiry time.
 func (t *Token) HasExpired(unixMicros int64) bool {
 	return t.ExpiresUnixMicros != 0 && unixMicros >= t.ExpiresUnixMicros
+}
+
+// GetFingerprint returns the value of Caller.TokenFingerprint.
+func (t *Token) GetFingerprint() uint64 {
+	var prefix [8]byte
+	copy(prefix[:], t.GetSecretSha256())
+	return binary.BigEndian.Uint64(prefix[:])
+}
+
+// NewCaller identifies the token in a request to the store.
+func (t *Token) NewCaller() *Caller {
+	return &Caller{TokenId: t.Id, TokenFingerprint: t.GetFingerprint()}
 }

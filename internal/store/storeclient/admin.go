@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,25 @@ import (
 // ErrMembershipRefused wraps the reason why the leader refused to add or remove
 // a member.
 var ErrMembershipRefused = errors.New("membership change refused")
+
+// CallerError means that the leader has refused the token of a backup or of a change of membership.
+type CallerError struct {
+	Refusal *wire.Refusal
+}
+
+func (e *CallerError) Error() string {
+	return fmt.Sprintf("token %s: %s", e.Refusal.Value, e.Refusal.Message)
+}
+
+// findCallerError returns nil unless the gRPC status of err has a refusal.
+func findCallerError(err error) error {
+	for _, detail := range status.Convert(err).Details() {
+		if refusal, ok := detail.(*wire.Refusal); ok {
+			return &CallerError{refusal}
+		}
+	}
+	return nil
+}
 
 // ListMembers returns the members in name order, and whether this client
 // reaches each. Without a leader it returns the list of any reachable member,
@@ -52,24 +72,24 @@ func (c *Client) fetchMembers(ctx context.Context) (members []*wire.Member, err 
 }
 
 // AddMember adds a member, which votes once it has been started and has caught up.
-// The errors are ErrMembershipRefused, ErrNotSaved and ErrOutcomeUnknown.
-func (c *Client) AddMember(ctx context.Context, name, address string) error {
+// The errors are *CallerError, ErrMembershipRefused, ErrNotSaved and ErrOutcomeUnknown.
+func (c *Client) AddMember(ctx context.Context, caller *wire.Caller, name, address string) error {
 	isDone := func(members []*wire.Member) bool {
 		return slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Name == name && member.Address == address })
 	}
 	return c.changeMembership(ctx, isDone, func(ctx context.Context, store rpc.StoreClient) error {
-		_, err := store.AddMember(ctx, &wire.AddMemberRequest{Name: name, Address: address})
+		_, err := store.AddMember(ctx, &wire.AddMemberRequest{Name: name, Address: address, Caller: caller})
 		return err
 	})
 }
 
 // RemoveMember removes a member, which may be the leader. It has the errors of AddMember.
-func (c *Client) RemoveMember(ctx context.Context, name string) error {
+func (c *Client) RemoveMember(ctx context.Context, caller *wire.Caller, name string) error {
 	isDone := func(members []*wire.Member) bool {
 		return !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Name == name })
 	}
 	return c.changeMembership(ctx, isDone, func(ctx context.Context, store rpc.StoreClient) error {
-		_, err := store.RemoveMember(ctx, &wire.RemoveMemberRequest{Name: name})
+		_, err := store.RemoveMember(ctx, &wire.RemoveMemberRequest{Name: name, Caller: caller})
 		return err
 	})
 }
@@ -94,7 +114,7 @@ func (c *Client) changeMembership(
 	case err == nil:
 		return nil
 	case !errors.Is(err, ErrUnavailable):
-		return fmt.Errorf("%w: %s", ErrMembershipRefused, status.Convert(err).Message())
+		return cmp.Or(findCallerError(err), fmt.Errorf("%w: %s", ErrMembershipRefused, status.Convert(err).Message()))
 	case wasSent:
 		return ErrOutcomeUnknown
 	default:
@@ -104,7 +124,7 @@ func (c *Client) changeMembership(
 
 // Backup writes a backup file that holds every write acknowledged before the
 // call. After an error, output holds an incomplete file that a restore refuses.
-func (c *Client) Backup(ctx context.Context, output io.Writer) error {
+func (c *Client) Backup(ctx context.Context, caller *wire.Caller, output io.Writer) error {
 	waitCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	leader, err := c.tracker.waitForLeader(waitCtx)
@@ -112,16 +132,16 @@ func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 		return ErrUnavailable
 	}
 	err = leader.call(ctx, func(ctx context.Context, store rpc.StoreClient) error {
-		return receiveBackup(ctx, store, output)
+		return receiveBackup(ctx, store, caller, output)
 	})
 	if isTransient(err) {
 		return ErrUnavailable
 	}
-	return err
+	return cmp.Or(findCallerError(err), err)
 }
 
-func receiveBackup(ctx context.Context, store rpc.StoreClient, output io.Writer) error {
-	stream, err := store.Backup(ctx, &wire.BackupRequest{})
+func receiveBackup(ctx context.Context, store rpc.StoreClient, caller *wire.Caller, output io.Writer) error {
+	stream, err := store.Backup(ctx, &wire.BackupRequest{Caller: caller})
 	if err != nil {
 		return err
 	}

@@ -101,7 +101,7 @@ func (c *Client) Write(ctx context.Context, write *wire.Write) (*wire.WriteResul
 			Message: fmt.Sprintf("the encoded write exceeds %d bytes", wire.MaxWriteBytes),
 		}}, nil
 	case write.DryRun:
-		result, err := c.Read(ctx, &wire.Read{TokenId: write.TokenId, Query: &wire.Read_DryRun{DryRun: write}})
+		result, err := c.Read(ctx, &wire.Read{TokenId: write.TokenId, TokenFingerprint: write.TokenFingerprint, Query: &wire.Read_DryRun{DryRun: write}})
 		return result.GetDryRunResult(), err
 	}
 	return c.lanes[write.GetLane(sizeBytes)].submitWrite(ctx, write, sizeBytes)

@@ -80,12 +80,12 @@ func (c *Client) GetClusterView() ClusterView {
 
 // ForgetNode removes a stopped controller, gateway or api node from the expected
 // ones. It has the errors of AddMember.
-func (c *Client) ForgetNode(ctx context.Context, name string) error {
+func (c *Client) ForgetNode(ctx context.Context, caller *wire.Caller, name string) error {
 	isDone := func([]*wire.Member) bool {
 		return !slices.ContainsFunc(c.GetClusterView().Nodes, func(node *wire.NodeStatus) bool { return node.Name == name })
 	}
 	return c.changeMembership(ctx, isDone, func(ctx context.Context, store rpc.StoreClient) error {
-		_, err := store.ForgetNode(ctx, &wire.ForgetNodeRequest{Name: name})
+		_, err := store.ForgetNode(ctx, &wire.ForgetNodeRequest{Name: name, Caller: caller})
 		return err
 	})
 }

@@ -11,9 +11,9 @@ func mayLackStoredFields(operation *wire.RuleOperation) bool {
 
 // checkDroppedFields refuses such an operation if the stored rule has a later field. That CLI shows no
 // difference for the fields that it drops, so a cap would vanish unseen.
-func (s *State) checkDroppedFields(tokenID string, operation *wire.RuleOperation) *wire.Refusal {
+func (s *State) checkDroppedFields(request credential, operation *wire.RuleOperation) *wire.Refusal {
 	stored := s.rules.getRule(operation.Id)
-	if stored.GetVersion() != operation.GetIfVersion() || findLaterField(stored) == "" || !s.canWriteRule(tokenID, stored) {
+	if stored.GetVersion() != operation.GetIfVersion() || findLaterField(stored) == "" || !s.canWriteRule(request, stored) {
 		return nil
 	}
 	return refuse(wire.Refusal_CODE_CONFLICT, "id", operation.Id,

@@ -12,7 +12,7 @@ import (
 // key of a refused one.
 func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 	write := prepared.Write
-	caller, refusal := s.authenticate(write.TokenId)
+	caller, refusal := s.authenticate(write)
 	if refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}

@@ -18,7 +18,7 @@ func CheckRulesOnLeader(write *wire.Write, now time.Time, runLocked func(Operati
 		rule := operation.Rule
 		var refusal *wire.Refusal
 		if write.MayDropFields && mayLackStoredFields(operation) {
-			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkDroppedFields(write.TokenId, operation) })
+			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkDroppedFields(write, operation) })
 		}
 		if refusal == nil && hasSchedule(rule) && !rule.GetSchedule().OccursInEveryZone(now) {
 			if rule.IsWide() && *rule.EndUnixMicros > now.UnixMicro() {
@@ -28,7 +28,7 @@ func CheckRulesOnLeader(write *wire.Write, now time.Time, runLocked func(Operati
 			if wideCount > maxSavedWideRuleCount {
 				return nil
 			}
-			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkOccurrence(write.TokenId, rule, now) })
+			refusal = runLocked(func(s *State) *wire.Refusal { return s.checkOccurrence(write, rule, now) })
 		}
 		if refusal != nil {
 			refusal.OperationIndex = uint32(index)
@@ -39,7 +39,7 @@ func CheckRulesOnLeader(write *wire.Write, now time.Time, runLocked func(Operati
 }
 
 // canWriteRule keeps a refusal from telling a token about rules or depots outside its limits.
-func (s *State) canWriteRule(tokenID string, rule *wire.Rule) bool {
-	caller, refusal := s.authenticate(tokenID)
+func (s *State) canWriteRule(request credential, rule *wire.Rule) bool {
+	caller, refusal := s.authenticate(request)
 	return refusal == nil && s.authorizeRule(caller, rule) == nil
 }

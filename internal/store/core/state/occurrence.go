@@ -12,8 +12,8 @@ import (
 const maxSavedWideRuleCount = len(tiers)*MaxWideRuleCount + SafetyWideRuleReserve
 
 // checkOccurrence refuses a rule that would never be active from now on, unless it only ends the stored rule.
-func (s *State) checkOccurrence(tokenID string, rule *wire.Rule, now time.Time) *wire.Refusal {
-	if !s.canWriteRule(tokenID, rule) || onlyEndsRule(s.rules.getRule(rule.Id), rule, now) {
+func (s *State) checkOccurrence(request credential, rule *wire.Rule, now time.Time) *wire.Refusal {
+	if !s.canWriteRule(request, rule) || onlyEndsRule(s.rules.getRule(rule.Id), rule, now) {
 		return nil
 	}
 	return s.findMissingOccurrence(rule, now)

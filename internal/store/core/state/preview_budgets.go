@@ -9,8 +9,8 @@ import (
 
 // previewBudgets divides the totals as they would be after a change, and returns the
 // budgets that differ. It modifies the totals and depots, so it needs a View.
-func (s *State) previewBudgets(tokenID string, query *wire.BudgetQuery) *wire.ReadResult {
-	caller, refusal := s.authenticate(tokenID)
+func (s *State) previewBudgets(request credential, query *wire.BudgetQuery) *wire.ReadResult {
+	caller, refusal := s.authenticate(request)
 	if refusal != nil {
 		return &wire.ReadResult{Refusal: refusal}
 	}

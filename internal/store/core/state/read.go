@@ -39,7 +39,7 @@ func (a Answer) Decode() *wire.ReadResult {
 
 // Read answers a query from the current state. It is read-only.
 func (s *State) Read(read *wire.Read) Answer {
-	caller, refusal := s.authenticate(read.TokenId)
+	caller, refusal := s.authenticate(read)
 	if refusal != nil {
 		return Answer{result: &wire.ReadResult{Refusal: refusal}}
 	}

@@ -14,15 +14,41 @@ func isAdmin(caller *wire.Token) bool {
 	return caller.Role == token.RoleAdmin
 }
 
-func (s *State) authenticate(tokenID string) (*wire.Token, *wire.Refusal) {
+// credential is a wire.Caller, wire.Write or wire.Read.
+type credential interface {
+	GetTokenId() string
+	GetTokenFingerprint() uint64
+}
+
+// authenticate compares the fingerprint too, because a rotation gives the id of a revoked token to a new one.
+func (s *State) authenticate(request credential) (*wire.Token, *wire.Refusal) {
+	tokenID, fingerprint := request.GetTokenId(), request.GetTokenFingerprint()
 	caller := s.tokens[tokenID]
-	if caller == nil {
+	if caller == nil || fingerprint != 0 && fingerprint != caller.GetFingerprint() {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "is unknown or revoked")
 	}
 	if s.IsVersionAtLeast(Version2) && caller.HasExpired(s.clock.unixMicros) {
 		return nil, refuse(wire.Refusal_CODE_UNAUTHENTICATED, "token", tokenID, "has expired")
 	}
 	return caller, nil
+}
+
+// AuthorizeBackup returns nil if the caller may download a backup. It is read-only.
+func (s *State) AuthorizeBackup(request *wire.Caller) *wire.Refusal {
+	caller, refusal := s.authenticate(request)
+	if refusal == nil && !isAdmin(caller) {
+		return refuse(wire.Refusal_CODE_FORBIDDEN, "token", caller.Id, "has the role %s; this operation needs the role admin", caller.Role)
+	}
+	return refusal
+}
+
+// AuthorizeMembershipChange returns nil if the caller may add, remove or forget a node. It is read-only.
+func (s *State) AuthorizeMembershipChange(request *wire.Caller) *wire.Refusal {
+	refusal := s.AuthorizeBackup(request)
+	if refusal == nil && s.recovery.Restricts(request.TokenId) {
+		return refuse(wire.Refusal_CODE_FORBIDDEN, "token", request.TokenId, "%s", s.recovery.ExplainRestriction())
+	}
+	return refusal
 }
 
 func (s *State) canAccessDepot(caller *wire.Token, depotID string) bool {

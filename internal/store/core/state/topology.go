@@ -85,6 +85,9 @@ func (s *State) getSummary(depotID string) *configSummary {
 
 // planTopologyChange plans the edits of the depots that really change.
 func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, *wire.Refusal) {
+	if change.IsRefused {
+		return nil, refuse(wire.Refusal_CODE_CONFLICT, "", "", "the api node has refused the request")
+	}
 	if refusal := s.checkTopologyPrecondition(change); refusal != nil {
 		return nil, refusal
 	}

@@ -84,7 +84,7 @@ func (v *View) Read(isCanceled func() bool) *wire.ReadResult {
 		query.DryRun.DryRun = true
 		result = &wire.ReadResult{DryRunResult: v.state.applyKeyedWrite(&wire.ClientWrite{Write: query.DryRun})}
 	case *wire.Read_Budgets:
-		result = v.state.previewBudgets(v.read.TokenId, query.Budgets)
+		result = v.state.previewBudgets(v.read, query.Budgets)
 	default:
 		result = v.state.Read(v.read).Decode()
 	}
