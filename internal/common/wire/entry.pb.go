@@ -561,9 +561,11 @@ type Fragment struct {
 	// Each lane has at most one incomplete entry.
 	Lane uint32 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
 	// 0 discards the lane's incomplete entry, which an earlier leader has left.
-	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	IsLast        bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Index  uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IsLast bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// Only in a snapshot: the proposal id of the fragment's log entry. Releases up to version 3 left it 0.
+	ProposalId    uint64 `protobuf:"fixed64,5,opt,name=proposal_id,json=proposalId,proto3" json:"proposal_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *Fragment) GetData() []byte {
 	return nil
 }
 
+func (x *Fragment) GetProposalId() uint64 {
+	if x != nil {
+		return x.ProposalId
+	}
+	return 0
+}
+
 var File_ampgrant_wire_v1_entry_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
@@ -679,12 +688,14 @@ const file_ampgrant_wire_v1_entry_proto_rawDesc = "" +
 	"\rchange_counts\x18\x01 \x03(\v2-.ampgrant.wire.v1.DepotWork.ChangeCountsEntryR\fchangeCounts\x1a?\n" +
 	"\x11ChangeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x82\x01\n" +
 	"\bFragment\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04dataB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1f\n" +
+	"\vproposal_id\x18\x05 \x01(\x06R\n" +
+	"proposalIdB8Z6github.com/veltra-depots/ampgrant/internal/common/wireb\x06proto3"
 
 var (
 	file_ampgrant_wire_v1_entry_proto_rawDescOnce sync.Once

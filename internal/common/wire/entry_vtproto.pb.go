@@ -197,6 +197,7 @@ func (m *Fragment) CloneVT() *Fragment {
 	r.Lane = m.Lane
 	r.Index = m.Index
 	r.IsLast = m.IsLast
+	r.ProposalId = m.ProposalId
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -497,6 +498,9 @@ func (this *Fragment) EqualVT(that *Fragment) bool {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
+		return false
+	}
+	if this.ProposalId != that.ProposalId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -981,6 +985,12 @@ func (m *Fragment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProposalId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProposalId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
 		copy(dAtA[i:], m.Data)
@@ -1209,6 +1219,9 @@ func (m *Fragment) SizeVT() (n int) {
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProposalId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2514,6 +2527,16 @@ func (m *Fragment) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposalId", wireType)
+			}
+			m.ProposalId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProposalId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,8 +71,11 @@ type MemberStatus struct {
 	// Sent to api nodes only: the nodes that are expected or that report to this member.
 	Nodes          []*NodeStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	ClusterVersion uint32        `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Generation     *Generation   `protobuf:"bytes,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The revoked keys at generation.revision.
+	RevokedKeyIds [][]byte `protobuf:"bytes,8,rep,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -147,6 +150,76 @@ func (x *MemberStatus) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *MemberStatus) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *MemberStatus) GetRevokedKeyIds() [][]byte {
+	if x != nil {
+		return x.RevokedKeyIds
+	}
+	return nil
+}
+
+// Generation orders the clusters that init, restores and overrides create. Each starts
+// above every revision of the earlier ones.
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a member with an empty data directory.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Any revision that the cluster has reached.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Generation) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Generation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // NodeReport is the heartbeat that each other node sends to every member.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,13 +227,17 @@ type NodeReport struct {
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The result of the node's readiness check, or empty if it is ready.
 	UnavailableReason string `protobuf:"bytes,2,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node receives no MemberStatus from this member.
+	IsMemberSilent bool `protobuf:"varint,20,opt,name=is_member_silent,json=isMemberSilent,proto3" json:"is_member_silent,omitempty"`
+	// The latest generation that the node has seen.
+	Generation    *Generation `protobuf:"bytes,21,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +249,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[2]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +262,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{2}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeReport) GetVersion() uint32 {
@@ -202,6 +279,20 @@ func (x *NodeReport) GetUnavailableReason() string {
 	return ""
 }
 
+func (x *NodeReport) GetIsMemberSilent() bool {
+	if x != nil {
+		return x.IsMemberSilent
+	}
+	return false
+}
+
+func (x *NodeReport) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
 type ReportNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -210,7 +301,7 @@ type ReportNodeResponse struct {
 
 func (x *ReportNodeResponse) Reset() {
 	*x = ReportNodeResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +313,7 @@ func (x *ReportNodeResponse) String() string {
 func (*ReportNodeResponse) ProtoMessage() {}
 
 func (x *ReportNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[3]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +326,7 @@ func (x *ReportNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportNodeResponse.ProtoReflect.Descriptor instead.
 func (*ReportNodeResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{3}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{4}
 }
 
 type NodeStatus struct {
@@ -251,7 +342,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +354,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[4]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +367,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{4}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -324,7 +415,7 @@ type ForgetNodeRequest struct {
 
 func (x *ForgetNodeRequest) Reset() {
 	*x = ForgetNodeRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +427,7 @@ func (x *ForgetNodeRequest) String() string {
 func (*ForgetNodeRequest) ProtoMessage() {}
 
 func (x *ForgetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[5]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +440,7 @@ func (x *ForgetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetNodeRequest.ProtoReflect.Descriptor instead.
 func (*ForgetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForgetNodeRequest) GetName() string {
@@ -374,7 +465,7 @@ type ForgetNodeResponse struct {
 
 func (x *ForgetNodeResponse) Reset() {
 	*x = ForgetNodeResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +477,7 @@ func (x *ForgetNodeResponse) String() string {
 func (*ForgetNodeResponse) ProtoMessage() {}
 
 func (x *ForgetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[6]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +490,7 @@ func (x *ForgetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetNodeResponse.ProtoReflect.Descriptor instead.
 func (*ForgetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{7}
 }
 
 type LocalDirectoryRequest struct {
@@ -410,7 +501,7 @@ type LocalDirectoryRequest struct {
 
 func (x *LocalDirectoryRequest) Reset() {
 	*x = LocalDirectoryRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +513,7 @@ func (x *LocalDirectoryRequest) String() string {
 func (*LocalDirectoryRequest) ProtoMessage() {}
 
 func (x *LocalDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[7]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +526,7 @@ func (x *LocalDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*LocalDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{8}
 }
 
 type Member struct {
@@ -463,7 +554,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +566,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[8]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +579,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetName() string {
@@ -576,7 +667,7 @@ type WatchDirectoryRequest struct {
 
 func (x *WatchDirectoryRequest) Reset() {
 	*x = WatchDirectoryRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +679,7 @@ func (x *WatchDirectoryRequest) String() string {
 func (*WatchDirectoryRequest) ProtoMessage() {}
 
 func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[9]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +692,7 @@ func (x *WatchDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{10}
 }
 
 // DirectoryUpdate is sent on every change and at least every 500 ms.
@@ -615,7 +706,7 @@ type DirectoryUpdate struct {
 
 func (x *DirectoryUpdate) Reset() {
 	*x = DirectoryUpdate{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +718,7 @@ func (x *DirectoryUpdate) String() string {
 func (*DirectoryUpdate) ProtoMessage() {}
 
 func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[10]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +731,7 @@ func (x *DirectoryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpdate.ProtoReflect.Descriptor instead.
 func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{10}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DirectoryUpdate) GetDirectory() *Directory {
@@ -665,7 +756,7 @@ type WriteRequests struct {
 
 func (x *WriteRequests) Reset() {
 	*x = WriteRequests{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +768,7 @@ func (x *WriteRequests) String() string {
 func (*WriteRequests) ProtoMessage() {}
 
 func (x *WriteRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[11]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +781,7 @@ func (x *WriteRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequests.ProtoReflect.Descriptor instead.
 func (*WriteRequests) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{11}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteRequests) GetClientId() uint64 {
@@ -724,7 +815,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +827,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[12]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +840,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{12}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteRequest) GetSequence() uint64 {
@@ -775,7 +866,7 @@ type WriteReplies struct {
 
 func (x *WriteReplies) Reset() {
 	*x = WriteReplies{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +878,7 @@ func (x *WriteReplies) String() string {
 func (*WriteReplies) ProtoMessage() {}
 
 func (x *WriteReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[13]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +891,7 @@ func (x *WriteReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReplies.ProtoReflect.Descriptor instead.
 func (*WriteReplies) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{13}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteReplies) GetReplies() []*WriteReply {
@@ -821,7 +912,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +924,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[14]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +937,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{14}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteReply) GetSequence() uint64 {
@@ -871,7 +962,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +974,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[15]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +987,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{15}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{16}
 }
 
 type ListMembersResponse struct {
@@ -908,7 +999,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1011,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[16]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1024,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{16}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -954,7 +1045,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1057,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[17]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1070,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{17}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddMemberRequest) GetName() string {
@@ -1011,7 +1102,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1114,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[18]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1127,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{18}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{19}
 }
 
 type RemoveMemberRequest struct {
@@ -1049,7 +1140,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1152,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[19]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1165,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{19}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1099,7 +1190,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1202,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[20]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1215,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{20}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{21}
 }
 
 type BackupRequest struct {
@@ -1136,7 +1227,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1239,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[21]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1252,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{21}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupRequest) GetCaller() *Caller {
@@ -1181,7 +1272,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1284,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[22]
+	mi := &file_ampgrant_wire_v1_store_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1297,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{22}
+	return file_ampgrant_wire_v1_store_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1221,7 +1312,7 @@ var File_ampgrant_wire_v1_store_service_proto protoreflect.FileDescriptor
 const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\n" +
 	"$ampgrant/wire/v1/store_service.proto\x12\x10ampgrant.wire.v1\x1a\x1campgrant/wire/v1/store.proto\"\x14\n" +
-	"\x12WatchMemberRequest\"\x83\x02\n" +
+	"\x12WatchMemberRequest\"\xe9\x02\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -1229,11 +1320,24 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x18.ampgrant.wire.v1.MemberR\amembers\x12-\n" +
 	"\x12unavailable_reason\x18\x04 \x01(\tR\x11unavailableReason\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.ampgrant.wire.v1.NodeStatusR\x05nodes\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\"U\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12<\n" +
+	"\n" +
+	"generation\x18\a \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
+	"generation\x12&\n" +
+	"\x0frevoked_key_ids\x18\b \x03(\fR\rrevokedKeyIds\"G\n" +
+	"\n" +
+	"Generation\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xbd\x01\n" +
 	"\n" +
 	"NodeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12-\n" +
-	"\x12unavailable_reason\x18\x02 \x01(\tR\x11unavailableReason\"\x14\n" +
+	"\x12unavailable_reason\x18\x02 \x01(\tR\x11unavailableReason\x12(\n" +
+	"\x10is_member_silent\x18\x14 \x01(\bR\x0eisMemberSilent\x12<\n" +
+	"\n" +
+	"generation\x18\x15 \x01(\v2\x1c.ampgrant.wire.v1.GenerationR\n" +
+	"generation\"\x14\n" +
 	"\x12ReportNodeResponse\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1307,54 +1411,57 @@ func file_ampgrant_wire_v1_store_service_proto_rawDescGZIP() []byte {
 	return file_ampgrant_wire_v1_store_service_proto_rawDescData
 }
 
-var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ampgrant_wire_v1_store_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*WatchMemberRequest)(nil),    // 0: ampgrant.wire.v1.WatchMemberRequest
 	(*MemberStatus)(nil),          // 1: ampgrant.wire.v1.MemberStatus
-	(*NodeReport)(nil),            // 2: ampgrant.wire.v1.NodeReport
-	(*ReportNodeResponse)(nil),    // 3: ampgrant.wire.v1.ReportNodeResponse
-	(*NodeStatus)(nil),            // 4: ampgrant.wire.v1.NodeStatus
-	(*ForgetNodeRequest)(nil),     // 5: ampgrant.wire.v1.ForgetNodeRequest
-	(*ForgetNodeResponse)(nil),    // 6: ampgrant.wire.v1.ForgetNodeResponse
-	(*LocalDirectoryRequest)(nil), // 7: ampgrant.wire.v1.LocalDirectoryRequest
-	(*Member)(nil),                // 8: ampgrant.wire.v1.Member
-	(*WatchDirectoryRequest)(nil), // 9: ampgrant.wire.v1.WatchDirectoryRequest
-	(*DirectoryUpdate)(nil),       // 10: ampgrant.wire.v1.DirectoryUpdate
-	(*WriteRequests)(nil),         // 11: ampgrant.wire.v1.WriteRequests
-	(*WriteRequest)(nil),          // 12: ampgrant.wire.v1.WriteRequest
-	(*WriteReplies)(nil),          // 13: ampgrant.wire.v1.WriteReplies
-	(*WriteReply)(nil),            // 14: ampgrant.wire.v1.WriteReply
-	(*ListMembersRequest)(nil),    // 15: ampgrant.wire.v1.ListMembersRequest
-	(*ListMembersResponse)(nil),   // 16: ampgrant.wire.v1.ListMembersResponse
-	(*AddMemberRequest)(nil),      // 17: ampgrant.wire.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),     // 18: ampgrant.wire.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),   // 19: ampgrant.wire.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),  // 20: ampgrant.wire.v1.RemoveMemberResponse
-	(*BackupRequest)(nil),         // 21: ampgrant.wire.v1.BackupRequest
-	(*BackupChunk)(nil),           // 22: ampgrant.wire.v1.BackupChunk
-	(*Caller)(nil),                // 23: ampgrant.wire.v1.Caller
-	(*Directory)(nil),             // 24: ampgrant.wire.v1.Directory
-	(*Write)(nil),                 // 25: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 26: ampgrant.wire.v1.WriteResult
+	(*Generation)(nil),            // 2: ampgrant.wire.v1.Generation
+	(*NodeReport)(nil),            // 3: ampgrant.wire.v1.NodeReport
+	(*ReportNodeResponse)(nil),    // 4: ampgrant.wire.v1.ReportNodeResponse
+	(*NodeStatus)(nil),            // 5: ampgrant.wire.v1.NodeStatus
+	(*ForgetNodeRequest)(nil),     // 6: ampgrant.wire.v1.ForgetNodeRequest
+	(*ForgetNodeResponse)(nil),    // 7: ampgrant.wire.v1.ForgetNodeResponse
+	(*LocalDirectoryRequest)(nil), // 8: ampgrant.wire.v1.LocalDirectoryRequest
+	(*Member)(nil),                // 9: ampgrant.wire.v1.Member
+	(*WatchDirectoryRequest)(nil), // 10: ampgrant.wire.v1.WatchDirectoryRequest
+	(*DirectoryUpdate)(nil),       // 11: ampgrant.wire.v1.DirectoryUpdate
+	(*WriteRequests)(nil),         // 12: ampgrant.wire.v1.WriteRequests
+	(*WriteRequest)(nil),          // 13: ampgrant.wire.v1.WriteRequest
+	(*WriteReplies)(nil),          // 14: ampgrant.wire.v1.WriteReplies
+	(*WriteReply)(nil),            // 15: ampgrant.wire.v1.WriteReply
+	(*ListMembersRequest)(nil),    // 16: ampgrant.wire.v1.ListMembersRequest
+	(*ListMembersResponse)(nil),   // 17: ampgrant.wire.v1.ListMembersResponse
+	(*AddMemberRequest)(nil),      // 18: ampgrant.wire.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),     // 19: ampgrant.wire.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),   // 20: ampgrant.wire.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),  // 21: ampgrant.wire.v1.RemoveMemberResponse
+	(*BackupRequest)(nil),         // 22: ampgrant.wire.v1.BackupRequest
+	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
+	(*Caller)(nil),                // 24: ampgrant.wire.v1.Caller
+	(*Directory)(nil),             // 25: ampgrant.wire.v1.Directory
+	(*Write)(nil),                 // 26: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 27: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
-	8,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
-	4,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
-	23, // 2: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 3: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	12, // 4: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	25, // 5: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	14, // 6: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	26, // 7: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	8,  // 8: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	23, // 9: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	23, // 10: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	23, // 11: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
+	5,  // 1: ampgrant.wire.v1.MemberStatus.nodes:type_name -> ampgrant.wire.v1.NodeStatus
+	2,  // 2: ampgrant.wire.v1.MemberStatus.generation:type_name -> ampgrant.wire.v1.Generation
+	2,  // 3: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
+	24, // 4: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	25, // 5: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
+	13, // 6: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	26, // 7: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	15, // 8: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	27, // 9: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	9,  // 10: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	24, // 11: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 12: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 13: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }
@@ -1369,7 +1476,7 @@ func file_ampgrant_wire_v1_store_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_wire_v1_store_service_proto_rawDesc), len(file_ampgrant_wire_v1_store_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

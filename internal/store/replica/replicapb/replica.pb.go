@@ -281,6 +281,8 @@ type Identity struct {
 	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	RaftId        uint64 `protobuf:"varint,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	// The CRC-32C of the fields above. Releases up to version 3 wrote none.
+	Checksum      *uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Identity) GetName() string {
 func (x *Identity) GetRaftId() uint64 {
 	if x != nil {
 		return x.RaftId
+	}
+	return 0
+}
+
+func (x *Identity) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
 	}
 	return 0
 }
@@ -526,9 +535,11 @@ type PeerStatus struct {
 	StateChecksum *StateChecksum `protobuf:"bytes,13,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
 	// The node has not applied what was committed at its previous peer status,
 	// for example because it is loading a snapshot.
-	IsLagging     bool `protobuf:"varint,14,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLagging bool `protobuf:"varint,14,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// For each role of clients, how many have a stable connection to the node.
+	StableClientCounts []uint32 `protobuf:"varint,15,rep,packed,name=stable_client_counts,json=stableClientCounts,proto3" json:"stable_client_counts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -657,6 +668,13 @@ func (x *PeerStatus) GetIsLagging() bool {
 		return x.IsLagging
 	}
 	return false
+}
+
+func (x *PeerStatus) GetStableClientCounts() []uint32 {
+	if x != nil {
+		return x.StableClientCounts
+	}
+	return nil
 }
 
 // StateChecksum covers the state machine after one proposal.
@@ -882,13 +900,15 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x1b.ampgrant.replica.v1.MemberR\amembers\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"}\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xab\x01\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
-	"\araft_id\x18\x04 \x01(\x04R\x06raftId\"\x8c\x01\n" +
+	"\araft_id\x18\x04 \x01(\x04R\x06raftId\x12\x1f\n" +
+	"\bchecksum\x18\x05 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum\"\x8c\x01\n" +
 	"\x0eSnapshotHeader\x120\n" +
 	"\x04last\x18\x01 \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12H\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\".ampgrant.replica.v1.ConfigurationR\rconfiguration\"\x98\x02\n" +
@@ -901,7 +921,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xf2\x05\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xa4\x06\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -920,7 +940,8 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\aversion\x18\f \x01(\rR\aversion\x12I\n" +
 	"\x0estate_checksum\x18\r \x01(\v2\".ampgrant.replica.v1.StateChecksumR\rstateChecksum\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\x0e \x01(\bR\tisLagging\"\x95\x01\n" +
+	"is_lagging\x18\x0e \x01(\bR\tisLagging\x120\n" +
+	"\x14stable_client_counts\x18\x0f \x03(\rR\x12stableClientCounts\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +
@@ -996,6 +1017,7 @@ func file_ampgrant_replica_v1_replica_proto_init() {
 	if File_ampgrant_replica_v1_replica_proto != nil {
 		return
 	}
+	file_ampgrant_replica_v1_replica_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

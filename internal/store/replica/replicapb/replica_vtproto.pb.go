@@ -5,6 +5,7 @@
 package replicapb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -91,6 +92,10 @@ func (m *Identity) CloneVT() *Identity {
 	r.ClusterId = m.ClusterId
 	r.Name = m.Name
 	r.RaftId = m.RaftId
+	if rhs := m.Checksum; rhs != nil {
+		tmpVal := *rhs
+		r.Checksum = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,6 +173,11 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Configurations = tmpContainer
+	}
+	if rhs := m.StableClientCounts; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StableClientCounts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -374,6 +384,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if this.RaftId != that.RaftId {
 		return false
 	}
+	if p, q := this.Checksum, that.Checksum; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -507,6 +520,15 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 	}
 	if this.IsLagging != that.IsLagging {
 		return false
+	}
+	if len(this.StableClientCounts) != len(that.StableClientCounts) {
+		return false
+	}
+	for i, vx := range this.StableClientCounts {
+		vy := that.StableClientCounts[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -799,6 +821,12 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Checksum != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.Checksum))
+		i--
+		dAtA[i] = 0x2d
+	}
 	if m.RaftId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaftId))
 		i--
@@ -995,6 +1023,26 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StableClientCounts) > 0 {
+		var pksize2 int
+		for _, num := range m.StableClientCounts {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.StableClientCounts {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.IsLagging {
 		i--
@@ -1370,6 +1418,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.RaftId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaftId))
 	}
+	if m.Checksum != nil {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1482,6 +1533,13 @@ func (m *PeerStatus) SizeVT() (n int) {
 	}
 	if m.IsLagging {
 		n += 2
+	}
+	if len(m.StableClientCounts) > 0 {
+		l = 0
+		for _, e := range m.StableClientCounts {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2053,6 +2111,17 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Checksum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2808,6 +2877,82 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 15:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.StableClientCounts = append(m.StableClientCounts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.StableClientCounts) == 0 {
+					m.StableClientCounts = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StableClientCounts = append(m.StableClientCounts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableClientCounts", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
