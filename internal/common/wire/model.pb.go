@@ -123,6 +123,8 @@ type Circuit struct {
 	Parent          string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	RatingAmps      int32                  `protobuf:"varint,3,opt,name=rating_amps,json=ratingAmps,proto3" json:"rating_amps,omitempty"`
 	MaxBaseLoadAmps int32                  `protobuf:"varint,4,opt,name=max_base_load_amps,json=maxBaseLoadAmps,proto3" json:"max_base_load_amps,omitempty"`
+	// In Snapshot.removed_elements only: the last reading's highest phase, if that was above max_base_load_amps.
+	HighReadingAmps int32 `protobuf:"varint,30,opt,name=high_reading_amps,json=highReadingAmps,proto3" json:"high_reading_amps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *Circuit) GetRatingAmps() int32 {
 func (x *Circuit) GetMaxBaseLoadAmps() int32 {
 	if x != nil {
 		return x.MaxBaseLoadAmps
+	}
+	return 0
+}
+
+func (x *Circuit) GetHighReadingAmps() int32 {
+	if x != nil {
+		return x.HighReadingAmps
 	}
 	return 0
 }
@@ -846,13 +855,14 @@ const file_ampgrant_wire_v1_model_proto_rawDesc = "" +
 	"\avoltage\x18\a \x01(\x05R\avoltage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x01\n" +
 	"\aCircuit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1f\n" +
 	"\vrating_amps\x18\x03 \x01(\x05R\n" +
 	"ratingAmps\x12+\n" +
-	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\"\xbc\x03\n" +
+	"\x12max_base_load_amps\x18\x04 \x01(\x05R\x0fmaxBaseLoadAmps\x12*\n" +
+	"\x11high_reading_amps\x18\x1e \x01(\x05R\x0fhighReadingAmps\"\xbc\x03\n" +
 	"\aCharger\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acircuit\x18\x02 \x01(\tR\acircuit\x12\x19\n" +

@@ -69,6 +69,7 @@ func (m *Circuit) CloneVT() *Circuit {
 	r.Parent = m.Parent
 	r.RatingAmps = m.RatingAmps
 	r.MaxBaseLoadAmps = m.MaxBaseLoadAmps
+	r.HighReadingAmps = m.HighReadingAmps
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -374,6 +375,9 @@ func (this *Circuit) EqualVT(that *Circuit) bool {
 		return false
 	}
 	if this.MaxBaseLoadAmps != that.MaxBaseLoadAmps {
+		return false
+	}
+	if this.HighReadingAmps != that.HighReadingAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -816,6 +820,13 @@ func (m *Circuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighReadingAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighReadingAmps))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MaxBaseLoadAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBaseLoadAmps))
@@ -1476,6 +1487,9 @@ func (m *Circuit) SizeVT() (n int) {
 	}
 	if m.MaxBaseLoadAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBaseLoadAmps))
+	}
+	if m.HighReadingAmps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighReadingAmps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2210,6 +2224,25 @@ func (m *Circuit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxBaseLoadAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighReadingAmps", wireType)
+			}
+			m.HighReadingAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighReadingAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

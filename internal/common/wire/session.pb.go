@@ -564,9 +564,12 @@ type DrainingCharger struct {
 	// CHARGER@DEPOT, under which no device can connect.
 	IsForeign bool `protobuf:"varint,3,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
 	// In a StoredDepot only. An Assignment has it merged into charger and circuit_ids.
-	Displacement  *Displacement `protobuf:"bytes,4,opt,name=displacement,proto3" json:"displacement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Displacement *Displacement `protobuf:"bytes,4,opt,name=displacement,proto3" json:"displacement,omitempty"`
+	// In a StoredDepot only. The drain may repeat one that a restore has lost, so the next
+	// device or slot of this id may hold grants already.
+	MayRepeatLostDrain bool `protobuf:"varint,5,opt,name=may_repeat_lost_drain,json=mayRepeatLostDrain,proto3" json:"may_repeat_lost_drain,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DrainingCharger) Reset() {
@@ -627,6 +630,13 @@ func (x *DrainingCharger) GetDisplacement() *Displacement {
 	return nil
 }
 
+func (x *DrainingCharger) GetMayRepeatLostDrain() bool {
+	if x != nil {
+		return x.MayRepeatLostDrain
+	}
+	return false
+}
+
 // ChargerRecord is what the store holds for one charger.
 type ChargerRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -668,8 +678,11 @@ type ChargerRecord struct {
 	IsEstimate bool `protobuf:"varint,17,opt,name=is_estimate,json=isEstimate,proto3" json:"is_estimate,omitempty"`
 	// When the limit may rise again after min_increase_interval_seconds, by the store leader's clock.
 	PacedUntilUnixMicros int64 `protobuf:"varint,18,opt,name=paced_until_unix_micros,json=pacedUntilUnixMicros,proto3" json:"paced_until_unix_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The charger is draining and uncontrolled, so its ceilings never reach 0. It is connected, and
+	// has accepted 0 A or has no transaction. It may then take its new slot at these ceilings.
+	IsStopped     bool `protobuf:"varint,30,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChargerRecord) Reset() {
@@ -840,6 +853,13 @@ func (x *ChargerRecord) GetPacedUntilUnixMicros() int64 {
 		return x.PacedUntilUnixMicros
 	}
 	return 0
+}
+
+func (x *ChargerRecord) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
 }
 
 type StepCeiling struct {
@@ -1145,14 +1165,15 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\redit_revision\x18\n" +
 	" \x01(\x04R\feditRevision\x12!\n" +
 	"\fsum_ceilings\x18\f \x03(\x05R\vsumCeilings\x129\n" +
-	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\"\xca\x01\n" +
+	"\x19are_sum_ceilings_outdated\x18\r \x01(\bR\x16areSumCeilingsOutdated\"\xfd\x01\n" +
 	"\x0fDrainingCharger\x123\n" +
 	"\acharger\x18\x01 \x01(\v2\x19.ampgrant.wire.v1.ChargerR\acharger\x12\x1f\n" +
 	"\vcircuit_ids\x18\x02 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +
 	"\n" +
 	"is_foreign\x18\x03 \x01(\bR\tisForeign\x12B\n" +
-	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\"\xd3\x06\n" +
+	"\fdisplacement\x18\x04 \x01(\v2\x1e.ampgrant.wire.v1.DisplacementR\fdisplacement\x121\n" +
+	"\x15may_repeat_lost_drain\x18\x05 \x01(\bR\x12mayRepeatLostDrain\"\xf2\x06\n" +
 	"\rChargerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1f\n" +
 	"\vtarget_amps\x18\x02 \x01(\x05R\n" +
@@ -1179,7 +1200,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\rstep_delay_ms\x18\x10 \x01(\rR\vstepDelayMs\x12\x1f\n" +
 	"\vis_estimate\x18\x11 \x01(\bR\n" +
 	"isEstimate\x125\n" +
-	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicrosB\x14\n" +
+	"\x17paced_until_unix_micros\x18\x12 \x01(\x03R\x14pacedUntilUnixMicros\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\x1e \x01(\bR\tisStoppedB\x14\n" +
 	"\x12_ocpp_device_state\"y\n" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +

@@ -210,6 +210,7 @@ func (m *DrainingCharger) CloneVT() *DrainingCharger {
 	r.Charger = m.Charger.CloneVT()
 	r.IsForeign = m.IsForeign
 	r.Displacement = m.Displacement.CloneVT()
+	r.MayRepeatLostDrain = m.MayRepeatLostDrain
 	if rhs := m.CircuitIds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -247,6 +248,7 @@ func (m *ChargerRecord) CloneVT() *ChargerRecord {
 	r.StepDelayMs = m.StepDelayMs
 	r.IsEstimate = m.IsEstimate
 	r.PacedUntilUnixMicros = m.PacedUntilUnixMicros
+	r.IsStopped = m.IsStopped
 	if rhs := m.DeviceId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -723,6 +725,9 @@ func (this *DrainingCharger) EqualVT(that *DrainingCharger) bool {
 	if !this.Displacement.EqualVT(that.Displacement) {
 		return false
 	}
+	if this.MayRepeatLostDrain != that.MayRepeatLostDrain {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -817,6 +822,9 @@ func (this *ChargerRecord) EqualVT(that *ChargerRecord) bool {
 		return false
 	}
 	if p, q := this.OcppDeviceState, that.OcppDeviceState; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
+	if this.IsStopped != that.IsStopped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1490,6 +1498,16 @@ func (m *DrainingCharger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayRepeatLostDrain {
+		i--
+		if m.MayRepeatLostDrain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Displacement != nil {
 		size, err := m.Displacement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1561,6 +1579,18 @@ func (m *ChargerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStopped {
+		i--
+		if m.IsStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.OcppDeviceState != nil {
 		i -= len(m.OcppDeviceState)
@@ -2183,6 +2213,9 @@ func (m *DrainingCharger) SizeVT() (n int) {
 		l = m.Displacement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MayRepeatLostDrain {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2260,6 +2293,9 @@ func (m *ChargerRecord) SizeVT() (n int) {
 	if m.OcppDeviceState != nil {
 		l = len(m.OcppDeviceState)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsStopped {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3791,6 +3827,26 @@ func (m *DrainingCharger) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeatLostDrain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeatLostDrain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4284,6 +4340,26 @@ func (m *ChargerRecord) UnmarshalVT(dAtA []byte) error {
 				m.OcppDeviceState = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

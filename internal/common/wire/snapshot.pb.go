@@ -71,10 +71,13 @@ type Snapshot struct {
 	// In rule id order.
 	OpenCapPeriods []*OpenCapPeriod `protobuf:"bytes,71,rep,name=open_cap_periods,json=openCapPeriods,proto3" json:"open_cap_periods,omitempty"`
 	// Those of each log in turn, oldest first.
-	CapRecords    []*CapRecord  `protobuf:"bytes,72,rep,name=cap_records,json=capRecords,proto3" json:"cap_records,omitempty"`
-	Totals        *StoredTotals `protobuf:"bytes,50,opt,name=totals,proto3" json:"totals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CapRecords []*CapRecord  `protobuf:"bytes,72,rep,name=cap_records,json=capRecords,proto3" json:"cap_records,omitempty"`
+	Totals     *StoredTotals `protobuf:"bytes,50,opt,name=totals,proto3" json:"totals,omitempty"`
+	// The signed sum of the clock's recent jumps, and the clock after the latest one.
+	ClockJumpSumMicros  int64 `protobuf:"varint,80,opt,name=clock_jump_sum_micros,json=clockJumpSumMicros,proto3" json:"clock_jump_sum_micros,omitempty"`
+	ClockJumpUnixMicros int64 `protobuf:"varint,81,opt,name=clock_jump_unix_micros,json=clockJumpUnixMicros,proto3" json:"clock_jump_unix_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -324,15 +327,31 @@ func (x *Snapshot) GetTotals() *StoredTotals {
 	return nil
 }
 
+func (x *Snapshot) GetClockJumpSumMicros() int64 {
+	if x != nil {
+		return x.ClockJumpSumMicros
+	}
+	return 0
+}
+
+func (x *Snapshot) GetClockJumpUnixMicros() int64 {
+	if x != nil {
+		return x.ClockJumpUnixMicros
+	}
+	return 0
+}
+
 type StoredDepot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Absent if the depot was removed and its chargers are still draining.
-	Config      *Depot `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
-	Owner       string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Epoch       uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Revision    uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	WriteNumber uint64 `protobuf:"varint,6,opt,name=write_number,json=writeNumber,proto3" json:"write_number,omitempty"`
+	Config *Depot `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	// The last config of such a depot, without chargers.
+	RemovedConfig *Depot `protobuf:"bytes,32,opt,name=removed_config,json=removedConfig,proto3" json:"removed_config,omitempty"`
+	Owner         string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	WriteNumber   uint64 `protobuf:"varint,6,opt,name=write_number,json=writeNumber,proto3" json:"write_number,omitempty"`
 	// The indexes in config.chargers of the chargers that are not draining.
 	ActiveIndexes      []uint32           `protobuf:"varint,7,rep,packed,name=active_indexes,json=activeIndexes,proto3" json:"active_indexes,omitempty"`
 	Draining           []*DrainingCharger `protobuf:"bytes,8,rep,name=draining,proto3" json:"draining,omitempty"`
@@ -395,6 +414,13 @@ func (x *StoredDepot) GetId() string {
 func (x *StoredDepot) GetConfig() *Depot {
 	if x != nil {
 		return x.Config
+	}
+	return nil
+}
+
+func (x *StoredDepot) GetRemovedConfig() *Depot {
+	if x != nil {
+		return x.RemovedConfig
 	}
 	return nil
 }
@@ -692,7 +718,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\x95\x0e\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfd\x0e\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -730,10 +756,13 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x10open_cap_periods\x18G \x03(\v2\x1f.ampgrant.wire.v1.OpenCapPeriodR\x0eopenCapPeriods\x12<\n" +
 	"\vcap_records\x18H \x03(\v2\x1b.ampgrant.wire.v1.CapRecordR\n" +
 	"capRecords\x126\n" +
-	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\"\xee\x05\n" +
+	"\x06totals\x182 \x01(\v2\x1e.ampgrant.wire.v1.StoredTotalsR\x06totals\x121\n" +
+	"\x15clock_jump_sum_micros\x18P \x01(\x03R\x12clockJumpSumMicros\x123\n" +
+	"\x16clock_jump_unix_micros\x18Q \x01(\x03R\x13clockJumpUnixMicros\"\xae\x06\n" +
 	"\vStoredDepot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
-	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12\x14\n" +
+	"\x06config\x18\x02 \x01(\v2\x17.ampgrant.wire.v1.DepotR\x06config\x12>\n" +
+	"\x0eremoved_config\x18  \x01(\v2\x17.ampgrant.wire.v1.DepotR\rremovedConfig\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12!\n" +
@@ -827,17 +856,18 @@ var file_ampgrant_wire_v1_snapshot_proto_depIdxs = []int32{
 	19, // 19: ampgrant.wire.v1.Snapshot.cap_records:type_name -> ampgrant.wire.v1.CapRecord
 	20, // 20: ampgrant.wire.v1.Snapshot.totals:type_name -> ampgrant.wire.v1.StoredTotals
 	16, // 21: ampgrant.wire.v1.StoredDepot.config:type_name -> ampgrant.wire.v1.Depot
-	21, // 22: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
-	22, // 23: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
-	23, // 24: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
-	24, // 25: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
-	4,  // 26: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
-	25, // 27: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 22: ampgrant.wire.v1.StoredDepot.removed_config:type_name -> ampgrant.wire.v1.Depot
+	21, // 23: ampgrant.wire.v1.StoredDepot.draining:type_name -> ampgrant.wire.v1.DrainingCharger
+	22, // 24: ampgrant.wire.v1.StoredDepot.records:type_name -> ampgrant.wire.v1.ChargerRecord
+	23, // 25: ampgrant.wire.v1.StoredDepot.readings:type_name -> ampgrant.wire.v1.Reading
+	24, // 26: ampgrant.wire.v1.StoredDepot.demand:type_name -> ampgrant.wire.v1.DepotDemand
+	4,  // 27: ampgrant.wire.v1.StoredClient.results:type_name -> ampgrant.wire.v1.ClientResult
+	25, // 28: ampgrant.wire.v1.ClientResult.result:type_name -> ampgrant.wire.v1.WriteResult
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_snapshot_proto_init() }

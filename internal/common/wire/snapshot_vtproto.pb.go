@@ -34,6 +34,8 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.Recovery = m.Recovery.CloneVT()
 	r.CapHistory = m.CapHistory.CloneVT()
 	r.Totals = m.Totals.CloneVT()
+	r.ClockJumpSumMicros = m.ClockJumpSumMicros
+	r.ClockJumpUnixMicros = m.ClockJumpUnixMicros
 	if rhs := m.ZoneOffsets; rhs != nil {
 		tmpContainer := make([]*ZoneOffset, len(rhs))
 		for k, v := range rhs {
@@ -200,6 +202,7 @@ func (m *StoredDepot) CloneVT() *StoredDepot {
 	r := new(StoredDepot)
 	r.Id = m.Id
 	r.Config = m.Config.CloneVT()
+	r.RemovedConfig = m.RemovedConfig.CloneVT()
 	r.Owner = m.Owner
 	r.Epoch = m.Epoch
 	r.Revision = m.Revision
@@ -670,6 +673,12 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			}
 		}
 	}
+	if this.ClockJumpSumMicros != that.ClockJumpSumMicros {
+		return false
+	}
+	if this.ClockJumpUnixMicros != that.ClockJumpUnixMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -781,6 +790,9 @@ func (this *StoredDepot) EqualVT(that *StoredDepot) bool {
 		}
 	}
 	if this.MayHaveChangedSite != that.MayHaveChangedSite {
+		return false
+	}
+	if !this.RemovedConfig.EqualVT(that.RemovedConfig) {
 		return false
 	}
 	if !this.Demand.EqualVT(that.Demand) {
@@ -931,6 +943,20 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockJumpUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockJumpUnixMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ClockJumpSumMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockJumpSumMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.CapRecords) > 0 {
 		for iNdEx := len(m.CapRecords) - 1; iNdEx >= 0; iNdEx-- {
@@ -1328,6 +1354,18 @@ func (m *StoredDepot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.RemovedConfig != nil {
+		size, err := m.RemovedConfig.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.MayHaveChangedSite {
 		i--
@@ -1803,6 +1841,12 @@ func (m *Snapshot) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ClockJumpSumMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockJumpSumMicros))
+	}
+	if m.ClockJumpUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockJumpUnixMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1880,6 +1924,10 @@ func (m *StoredDepot) SizeVT() (n int) {
 	}
 	if m.MayHaveChangedSite {
 		n += 3
+	}
+	if m.RemovedConfig != nil {
+		l = m.RemovedConfig.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Demand != nil {
 		l = m.Demand.SizeVT()
@@ -2971,6 +3019,44 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpSumMicros", wireType)
+			}
+			m.ClockJumpSumMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockJumpSumMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockJumpUnixMicros", wireType)
+			}
+			m.ClockJumpUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockJumpUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3522,6 +3608,42 @@ func (m *StoredDepot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveChangedSite = bool(v != 0)
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedConfig", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RemovedConfig == nil {
+				m.RemovedConfig = &Depot{}
+			}
+			if err := m.RemovedConfig.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demand", wireType)
