@@ -63,38 +63,87 @@ func (p *proposal) isLeadingFragment() bool {
 	return p.entry.Fragment != nil && !p.entry.Fragment.IsLast
 }
 
-// fragmentTable holds the applied fragments of each lane's incomplete entry. It is
-// replicated state: a snapshot may be taken between two fragments.
+// fragmentTable holds the applied fragments of each lane's incomplete entries, in log order.
+// It is replicated state: a snapshot may be taken between two fragments.
+//
+// In logs up to version 3, leading fragments of an ended term may interrupt an entry. The
+// leader acknowledged that entry if each index was 0 or followed the previous one in the
+// lane, and otherwise every member stopped. So the first kind is applied, from its own
+// fragments alone, and the second is discarded.
 type fragmentTable [laneCount][]*wire.Fragment
 
-func (t *fragmentTable) addFragment(fragment *wire.Fragment) error {
+const (
+	// retainedFragmentCount fragments remain when an entry starts. An ended term appended at
+	// most 8, so an entry that could continue after them had at most 8 too.
+	retainedFragmentCount = 32
+	// maxProposalIDDistance exceeds the number of proposals between two fragments of an entry.
+	maxProposalIDDistance = 1 << 32
+)
+
+func checkLane(fragment *wire.Fragment) error {
 	if fragment.Lane >= uint32(laneCount) {
 		return fmt.Errorf("a fragment has lane %d, which this build does not know", fragment.Lane)
 	}
-	if fragment.Index == 0 {
-		t[fragment.Lane] = nil
-	}
-	if expected := len(t[fragment.Lane]); int(fragment.Index) != expected {
-		return fmt.Errorf("a fragment has index %d, expected %d", fragment.Index, expected)
-	}
-	t[fragment.Lane] = append(t[fragment.Lane], fragment)
 	return nil
 }
 
-// assembleEntry gives the proposal of a last fragment the writes of the whole entry.
-func (t *fragmentTable) assembleEntry(applied *proposal) error {
-	fragment := applied.entry.Fragment
-	if err := t.addFragment(fragment); err != nil || !fragment.IsLast {
-		return err
-	}
+// haveSameProposer relies on each proposer counting its ids up from a random value. It is
+// true for a fragment from a snapshot without ids.
+func haveSameProposer(earlier, later *wire.Fragment) bool {
+	return earlier.ProposalId == 0 || later.ProposalId-earlier.ProposalId < maxProposalIDDistance
+}
+
+// addFragment returns all fragments of the entry that fragment completes, or nil.
+func (t *fragmentTable) addFragment(fragment *wire.Fragment) []*wire.Fragment {
 	fragments := t[fragment.Lane]
 	t[fragment.Lane] = nil
-	if len(applied.entry.Writes) > 0 {
+	if fragment.Index == 0 {
+		fragments = slices.Delete(fragments, 0, max(len(fragments)-retainedFragmentCount, 0))
+	} else if len(fragments) == 0 || fragment.Index != fragments[len(fragments)-1].Index+1 {
+		return nil
+	}
+	fragments = append(fragments, fragment)
+	if !fragment.IsLast {
+		t[fragment.Lane] = fragments
+		return nil
+	}
+	parts, index := make([]*wire.Fragment, fragment.Index+1), fragment.Index
+	for _, part := range slices.Backward(fragments) {
+		if part.Index != index || !haveSameProposer(part, fragment) {
+			continue
+		}
+		parts[index] = part
+		if index == 0 {
+			return parts
+		}
+		index--
+	}
+	return nil
+}
+
+// assembleEntry gives the proposal of a last fragment the writes of the whole entry, or
+// none if that is incomplete.
+func (t *fragmentTable) assembleEntry(proposalID uint64, applied *proposal) error {
+	entry := applied.entry
+	if err := checkLane(entry.Fragment); err != nil {
+		return err
+	}
+	entry.Fragment.ProposalId = proposalID
+	parts := t.addFragment(entry.Fragment)
+	if parts == nil {
+		entry.Writes = nil
+		return nil
+	}
+	if len(entry.Writes) > 0 {
 		return nil // This member has proposed it.
 	}
-	data := make([]byte, 0, len(fragments)*maxFragmentBytes)
-	for _, part := range fragments {
+	data := make([]byte, 0, len(parts)*maxFragmentBytes)
+	for _, part := range parts {
 		data = append(data, part.Data...)
 	}
-	return applied.entry.UnmarshalVT(data)
+	// Only the decoder can tell that fragments without ids belong to another entry.
+	if parts[0].ProposalId == 0 && new(wire.Entry).UnmarshalVT(data) != nil {
+		data = nil
+	}
+	return entry.UnmarshalVT(data)
 }

@@ -37,6 +37,7 @@ func newDepotProposal(t *testing.T, id string, chargerCount int) *proposal {
 func TestFragmentsSurviveSnapshotsAndALeaderThatLeftSome(t *testing.T) {
 	leader, log := newAdminMachine(), &stalledLog{}
 	startTerm := func(number uint64) *proposer {
+		log.term = number
 		leader.replaceTerm(newLeaderTerm(number, termConfig{
 			log: log, machine: leader, presence: &presenceTable{}, logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), leader),
 		}))
@@ -94,4 +95,62 @@ func TestLargeEntryFailsIfTheLogRefusesAFragment(t *testing.T) {
 	assert.Equal(t, []error{replica.ErrNotLeader}, failures)
 	assert.Zero(t, proposer.lanes.backlogBytes)
 	assert.Zero(t, proposer.fragmentInLogCount)
+}
+
+// buildFragments returns the log entries of one write, each time from a new proposer.
+func buildFragments(t *testing.T, depotID string, chargerCount int) [][]byte {
+	proposer, log := newTestProposer()
+	require.NoError(t, proposer.submitProposal(newDepotProposal(t, depotID, chargerCount), laneBulkOperator))
+	proposer.takeProposals()
+	return log.entries
+}
+
+// Up to version 3, the proposer of an ended term could append fragments in a later term.
+func TestInterleavedFragmentsAreNeverJoined(t *testing.T) {
+	const currentCount, nextCount = 9_000, 5_000
+	stale, current, next := buildFragments(t, "south", currentCount), buildFragments(t, "north", currentCount), buildFragments(t, "west", nextCount)
+	for name, test := range map[string]struct{ entries, expectedEntries [][]byte }{
+		"equal counts, so the leader acknowledged the write": {slices.Concat(current[:2], stale[:2], current[2:], next), slices.Concat(current, next)},
+		"unequal counts, so every member stopped":            {slices.Concat(current[:1], stale[:3], current[1:], next), next},
+		"stale fragments after the last one":                 {slices.Concat(stale[:1], current, stale[1:3], next), slices.Concat(current, next)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expected, actual := newAdminMachine(), newAdminMachine()
+			require.NoError(t, expected.Apply(test.expectedEntries))
+			require.GreaterOrEqual(t, expected.state.GetCounts().ChargerCount, nextCount)
+			for entries := range slices.Chunk(test.entries, 1) {
+				require.NoError(t, actual.Apply(entries))
+				var snapshot bytes.Buffer
+				require.NoError(t, actual.Snapshot()(&snapshot))
+				require.NoError(t, actual.Restore(&snapshot))
+			}
+			expectedChecksum, _ := expected.takeSnapshot().ComputeChecksum()
+			actualChecksum, _ := actual.takeSnapshot().ComputeChecksum()
+			assert.Equal(t, expectedChecksum, actualChecksum)
+		})
+	}
+}
+
+func TestEntryContinuesFromASnapshotWithoutProposalIDs(t *testing.T) {
+	entries, member := buildFragments(t, "north", 9_000), newAdminMachine()
+	require.NoError(t, member.Apply(entries[:2]))
+	for _, fragment := range member.fragments[laneBulkOperator] {
+		fragment.ProposalId = 0
+	}
+	require.NoError(t, member.Apply(entries[2:]))
+	assert.Equal(t, 9_000, member.state.GetCounts().ChargerCount)
+}
+
+func TestEndedTermAppendsNothing(t *testing.T) {
+	leader, log := newAdminMachine(), &stalledLog{term: 2}
+	ended := newLeaderTerm(1, termConfig{
+		log: log, machine: leader, presence: &presenceTable{}, logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), leader),
+	})
+	var failure error
+	large := newDepotProposal(t, "north", 9_000)
+	large.handleFailure = func(err error) { failure = err }
+	require.NoError(t, ended.proposer.submitProposal(large, laneBulkOperator))
+	assert.ErrorIs(t, failure, replica.ErrNotLeader)
+	assert.ErrorIs(t, ended.proposer.submitProposal(newSizedProposal(100), laneControl), replica.ErrNotLeader)
+	assert.Empty(t, log.entries)
 }

@@ -72,7 +72,7 @@ func (m *machine) Apply(entries [][]byte) error {
 		}
 		entry := proposals[index].entry
 		if entry.Fragment != nil {
-			if err := m.fragments.assembleEntry(proposals[index]); err != nil {
+			if err := m.fragments.assembleEntry(ids[index], proposals[index]); err != nil {
 				return err
 			}
 		}
@@ -152,9 +152,10 @@ func (m *machine) Restore(input io.Reader) error {
 	}
 	m.fragments = fragmentTable{}
 	for _, fragment := range fragments {
-		if err := m.fragments.addFragment(fragment); err != nil {
+		if err := checkLane(fragment); err != nil {
 			return err
 		}
+		m.fragments[fragment.Lane] = append(m.fragments[fragment.Lane], fragment)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

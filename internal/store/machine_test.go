@@ -15,7 +15,7 @@ import (
 // A complete update that included later entries would be followed by their
 // incremental updates, and the controller could start an epoch twice (S10).
 func TestRegistrationIsPublishedBeforeTheNextEntryIsApplied(t *testing.T) {
-	m, log := newMachine(), &stalledLog{}
+	m, log := newMachine(), &stalledLog{term: 1}
 	term := newLeaderTerm(1, termConfig{log: log, machine: m, presence: &presenceTable{},
 		logger: slog.New(slog.DiscardHandler), metrics: newMetrics(prometheus.NewRegistry(), m)})
 	m.replaceTerm(term)

@@ -49,13 +49,14 @@ func encodeEntry(entry *wire.Entry) ([]byte, error) {
 // full, so that those overtake them. The log's group commit does the batching.
 type proposer struct {
 	log     replicatedLog
+	term    uint64
 	metrics *metrics
 
 	mutex sync.Mutex
 	zones zoneOffsets
 	// clusterVersion is the format version of the entries, once it exceeds wire.MinPeerVersion.
 	clusterVersion uint32
-	// nextID starts at a random value, so that ids differ between terms.
+	// nextID starts at a random value, so that ids differ between terms. See haveSameProposer.
 	nextID uint64
 	inLog  map[uint64]*proposal
 	lanes  laneSet
@@ -63,8 +64,8 @@ type proposer struct {
 	fragmentInLogCount int
 }
 
-func newProposer(log replicatedLog, metrics *metrics) *proposer {
-	return &proposer{log: log, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}}
+func newProposer(log replicatedLog, term uint64, metrics *metrics) *proposer {
+	return &proposer{log: log, term: term, metrics: metrics, zones: newZoneOffsets(), nextID: rand.Uint64(), inLog: map[uint64]*proposal{}}
 }
 
 // submitProposal does not block. After an error the entry is certainly not in the
@@ -110,7 +111,7 @@ func (p *proposer) proposeLocked(next *proposal) error {
 	next.entry.FormatVersion, next.entry.UnixMicros, next.entry.ZoneOffsets = header.FormatVersion, header.UnixMicros, header.ZoneOffsets
 	p.nextID++
 	binary.BigEndian.PutUint64(next.data, p.nextID)
-	if err := p.log.Propose(append(next.data, encodedHeader...)); err != nil {
+	if err := p.log.Propose(p.term, append(next.data, encodedHeader...)); err != nil {
 		return err
 	}
 	p.zones.markProposed(now)
@@ -179,7 +180,7 @@ func (p *proposer) refillWindowsLocked() {
 	}
 }
 
-// stop discards the queued proposals of a term that has ended.
+// stop discards the queued proposals of a term that has ended. The log refuses later ones.
 func (p *proposer) stop() {
 	p.changeLanes(func() { clear(p.lanes.queues[:]) })
 }

@@ -17,12 +17,16 @@ import (
 
 // stalledLog accepts proposals and commits none by itself.
 type stalledLog struct {
+	term          uint64
 	entries       [][]byte
 	err           error
 	expediteCount int
 }
 
-func (l *stalledLog) Propose(data []byte) error {
+func (l *stalledLog) Propose(term uint64, data []byte) error {
+	if term != l.term {
+		return replica.ErrNotLeader
+	}
 	if l.err == nil {
 		l.entries = append(l.entries, data)
 	}
@@ -35,7 +39,7 @@ func (l *stalledLog) ReadIndex(context.Context) error { return l.err }
 
 func newTestProposer() (*proposer, *stalledLog) {
 	log := &stalledLog{}
-	return newProposer(log, newMetrics(prometheus.NewRegistry(), newMachine())), log
+	return newProposer(log, log.term, newMetrics(prometheus.NewRegistry(), newMachine())), log
 }
 
 // getLogEntries is for tests in which the timer that ends a pause appends to the log.

@@ -55,7 +55,7 @@ type Config struct {
 
 // replicatedLog is the part of replica.Replica that a leaderTerm uses.
 type replicatedLog interface {
-	Propose(data []byte) error
+	Propose(term uint64, data []byte) error
 	ExpediteCommit()
 	ReadIndex(ctx context.Context) error
 }

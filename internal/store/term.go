@@ -68,7 +68,7 @@ func newLeaderTerm(number uint64, config termConfig) *leaderTerm {
 		number:       number,
 		ctx:          ctx,
 		cancel:       cancel,
-		proposer:     newProposer(config.log, config.metrics),
+		proposer:     newProposer(config.log, number, config.metrics),
 		liveness:     newLivenessTable(config.controllerTimeout, time.Now()),
 		sessions:     map[string]*session{},
 		changeCounts: map[string]uint32{},

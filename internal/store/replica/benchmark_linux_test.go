@@ -56,7 +56,7 @@ func (r *latencyRecorder) warmUp(b *testing.B, leader *Replica) {
 	const proposalBytes = 256 << 10
 	for range defaultSnapshotLogBytes / proposalBytes {
 		r.pending.Add(1)
-		require.NoError(b, leader.Propose(make([]byte, proposalBytes)))
+		require.NoError(b, leader.Propose(leader.GetStatus().Term, make([]byte, proposalBytes)))
 		r.pending.Wait()
 	}
 	time.Sleep(time.Second)
@@ -76,7 +76,7 @@ func BenchmarkCommitLatency(b *testing.B) {
 			leader, _ := c.waitForLeader()
 			recorder.warmUp(b, leader.replica)
 			startCPU, startTime := getCPUTime(b), time.Since(recorder.start)
-			scheduled := startTime
+			scheduled, term := startTime, leader.replica.GetStatus().Term
 			for b.Loop() {
 				scheduled += time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(load.perSecond))
 				// time.Sleep rounds up to a millisecond when the process is idle.
@@ -86,7 +86,7 @@ func BenchmarkCommitLatency(b *testing.B) {
 				data := make([]byte, load.sizeBytes)
 				binary.BigEndian.PutUint64(data, uint64(min(scheduled, time.Since(recorder.start))))
 				recorder.pending.Add(1)
-				require.NoError(b, leader.replica.Propose(data))
+				require.NoError(b, leader.replica.Propose(term, data))
 			}
 			recorder.pending.Wait()
 			b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(time.Since(recorder.start)-startTime), "cores")

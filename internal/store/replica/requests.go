@@ -13,9 +13,10 @@ import (
 // Propose queues data for the log without blocking and takes ownership of it.
 // An accepted proposal is applied, in the order of the calls, unless
 // OnLeadership first reports the end of this leadership; then its outcome is unknown.
-func (r *Replica) Propose(data []byte) error {
+// It returns ErrNotLeader unless term is that of the current leadership.
+func (r *Replica) Propose(term uint64, data []byte) error {
 	err := ErrNotLeader
-	r.update(func() { err = r.core.Propose(data) })
+	r.update(func() { err = r.core.Propose(term, data) })
 	return err
 }
 

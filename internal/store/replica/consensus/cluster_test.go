@@ -187,7 +187,7 @@ func (c *cluster) findLeader() *machine {
 func (c *cluster) propose(m *machine) {
 	c.proposalCount++
 	value := fmt.Sprintf("%s-%d", m.name, c.proposalCount)
-	if m.process.Propose([]byte(value)) == nil {
+	if m.process.Propose(m.process.log.hardState.GetTerm(), []byte(value)) == nil {
 		m.process.proposals = append(m.process.proposals, value)
 	}
 }

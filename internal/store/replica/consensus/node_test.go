@@ -44,8 +44,8 @@ func TestVoterIsNotRemovedBeforeItsReplacementVotes(t *testing.T) {
 func TestProposalsPastTheLimitAreRefused(t *testing.T) {
 	s := newScenario(t, 3)
 	s.leader.process.writer.isActive = true
-	require.NoError(t, s.leader.process.Propose(make([]byte, maxUnappliedBytes)))
-	assert.ErrorIs(t, s.leader.process.Propose([]byte("x")), ErrOverloaded)
+	require.NoError(t, s.leader.process.Propose(s.leader.process.leadership.Term, make([]byte, maxUnappliedBytes)))
+	assert.ErrorIs(t, s.leader.process.Propose(s.leader.process.leadership.Term, []byte("x")), ErrOverloaded)
 }
 
 func TestReadInProgressEndsWhenTheLastFollowerIsRemoved(t *testing.T) {
@@ -93,4 +93,18 @@ func TestEntriesForASlowFollowerStayInMemoryUpToABound(t *testing.T) {
 		s.write()
 	}
 	assert.Greater(t, log.getDroppedIndex(), followerIndex)
+}
+
+func TestReelectedLeaderRefusesProposalsOfItsEarlierTerm(t *testing.T) {
+	s := newScenario(t, 3)
+	leader, endedTerm := s.leader.process, s.leader.process.leadership.Term
+	for _, follower := range s.followers {
+		follower.process.Drain()
+	}
+	s.partition([]*machine{s.leader})
+	s.waitUntil("the leader steps down", func() bool { return !leader.leadership.IsLeader })
+	s.healNetwork()
+	s.waitUntil("it leads again", func() bool { return leader.leadership.IsLeader })
+	assert.ErrorIs(t, leader.Propose(endedTerm, []byte("x")), ErrNotLeader)
+	assert.NoError(t, leader.Propose(leader.leadership.Term, []byte("x")))
 }

@@ -22,13 +22,14 @@ type proposalState struct {
 	isPaced bool
 }
 
-// Propose accepts data for the log. If it returns an error, data was not appended.
-func (n *Node) Propose(data []byte) error {
+// Propose accepts data for the log if this node leads in term, so that no work of an
+// ended term reaches the log after the node is elected again. If it returns an error, data was not appended.
+func (n *Node) Propose(term uint64, data []byte) error {
 	if len(data) == 0 {
 		return errors.New("proposal data is empty")
 	}
 	p, entry := &n.proposals, &raftpb.Entry{Data: data}
-	if !p.isServing || n.election.isTransferring {
+	if !p.isServing || term != n.log.hardState.GetTerm() || n.election.isTransferring {
 		return ErrNotLeader
 	}
 	if p.unappliedBytes > 0 && p.unappliedBytes+getEntryBytes(entry) > maxUnappliedBytes {
