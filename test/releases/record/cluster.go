@@ -37,6 +37,9 @@ func (r *recorder) startDev(fleet object) (kill func()) {
 	requireSuccess(os.WriteFile(topologyPath, requireValue(json.Marshal(fleet)), 0o600))
 	defer os.Remove(topologyPath)
 	dev := exec.Command(r.binary, "dev", "--data-dir", r.directory, "--topology", topologyPath, "--idle", "--stores", "1", "--base-port", strconv.Itoa(r.basePort))
+	if r.version >= 3 {
+		dev.Args = append(dev.Args, "--allow-loosening")
+	}
 	startProcess(dev)
 	waitUntil(func() (err error) {
 		r.manifest, err = localcluster.ReadManifest(filepath.Join(r.directory, localcluster.ManifestFileName))

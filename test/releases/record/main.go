@@ -1,6 +1,6 @@
 // Command record creates the archive of a release for package releases, in about four minutes:
 //
-//	go run ./test/releases/record -binary ampgrant-fbd6c88 -version 2 -base-port 11600 -output test/releases/fbd6c88.zip
+//	go run ./test/releases/record -binary ampgrant-cd1c64c -version 3 -base-port 11700 -output test/releases/cd1c64c.zip
 //
 // Each archive needs 100 ports of its own.
 package main

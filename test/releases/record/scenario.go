@@ -208,6 +208,9 @@ func (g *region) makeChanges() {
 	}
 	g.exceedCaps()
 	g.changeTopology()
+	if g.version >= 3 {
+		g.makeVersion3Changes()
+	}
 	if g.version >= 2 {
 		g.changeKeys()
 		g.patchCharger(g.formatID("repaired"), object{"measured_amps": 0})
@@ -255,6 +258,10 @@ func (g *region) changeRules() {
 	g.putRule("priority", "operator", object{"charger": g.formatID("van")}, object{"priority": 10, "floor_amps": 12, "max_amps": 20})
 	g.putRule("daily", "operator", north, object{"priority": -1, "daily": object{"start": "22:00", "end": "06:30"}})
 	g.putRule("future", "utility", north, object{"max_amps": 90, "start_time": "2099-01-01T00:00:00Z", "end_time": "2099-02-01T00:00:00Z"})
+	if g.version >= 3 {
+		// A new rule that has already ended is refused.
+		g.putRule("ended", "safety", north, object{"max_amps": 0})
+	}
 	g.putRule("ended", "safety", north, object{"max_amps": 0, "end_time": "2020-01-01T00:00:00Z"})
 	g.putRule("brief", "utility", north, object{"max_amps": 110, "start_time": time.Now().Add(settleDuration), "end_time": time.Now().Add(2 * settleDuration)})
 	for amps := range 40 {
@@ -285,10 +292,12 @@ func (g *region) changeVersion2Rules() {
 	g.putRule("total-watts", "safety", labels, object{"total_max_watts": 400_000})
 	g.putRule("future-total", "utility", labels, object{"total_max_amps": 200, "start_time": "2099-01-01T00:00:00Z"})
 	g.putRule("weekdays", "operator", labels, object{"floor_amps": 7, "daily": object{"start": "06:00", "end": "09:00", "weekdays": []string{"mon", "sat"}}})
-	// 1 January 2099 is a Thursday. A later release refuses such a schedule, but must still load it.
-	g.putRule("never", "utility", labels, object{
-		"max_amps": 10, "start_time": "2099-01-01T00:00:00Z", "end_time": "2099-01-02T00:00:00Z", "daily": object{"start": "06:00", "end": "09:00", "weekdays": []string{"mon"}},
-	})
+	if g.version == 2 {
+		// 1 January 2099 is a Thursday. A later release refuses such a schedule, but must still load it.
+		g.putRule("never", "utility", labels, object{
+			"max_amps": 10, "start_time": "2099-01-01T00:00:00Z", "end_time": "2099-01-02T00:00:00Z", "daily": object{"start": "06:00", "end": "09:00", "weekdays": []string{"mon"}},
+		})
+	}
 	requireStatus(http.StatusPreconditionFailed, g.manifest.APIURL, releases.Request{
 		Route: "DELETE /v1/rules/" + g.formatID("watts"), Bearer: g.bearers["utility"], Header: http.Header{"If-None-Match": {"*"}, "If-Match": {`"1", "2"`}},
 	})
@@ -318,7 +327,11 @@ func (g *region) changeTopology() {
 	if g.version >= 2 {
 		// A later release asks for a confirmation of this edit, but must still replay it.
 		g.south["chargers"].([]object)[4]["hardware_max_amps"] = 32
-		g.saveWrite("admin", "PATCH /v1/topology", object{"depots": []object{g.south}})
+		route := "PATCH /v1/topology"
+		if g.version >= 3 {
+			route += query
+		}
+		g.saveWrite("admin", route, object{"depots": []object{g.south}})
 		g.callAPI(http.StatusConflict, "admin", "DELETE /v1/depots/"+g.formatID("south"), nil)
 	}
 	g.north["chargers"] = g.north["chargers"].([]object)[3:]
@@ -328,6 +341,16 @@ func (g *region) changeTopology() {
 	g.saveWrite("admin", "PUT /v1/depots/"+g.formatID("south")+query, g.south)
 	g.saveWrite("admin", "DELETE /v1/depots/"+g.formatID("closing")+query, nil)
 	g.saveWrite("admin", "POST /v1/chargers/"+g.formatID("isolated")+"/isolate", nil)
+}
+
+// makeVersion3Changes saves writes that a later release applies in another way, but must still replay.
+func (g *region) makeVersion3Changes() {
+	maps.Copy(g.south["chargers"].([]object)[3], object{"settle_seconds": 5, "ocpp": object{"trust": "acknowledged"}})
+	g.south["chargers"].([]object)[4]["phases"] = []int{1}
+	g.saveWrite("admin", "PUT /v1/depots/"+g.formatID("south")+g.getLooseningQuery(), g.south)
+	// A removed depot is still draining.
+	g.putRule("fleet-total", "safety", object{"fleet": true}, object{"total_max_amps": 5000})
+	g.putRule("fleet-cap", "safety", object{"fleet": true}, object{"max_amps": 190})
 }
 
 func (g *region) changeKeys() {
