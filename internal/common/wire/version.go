@@ -6,7 +6,8 @@ package wire
 //   - 1: the first release. It exchanges no version.
 //   - 2: the version exchange, and all that CHANGELOG.md lists for the second release.
 //   - 3: all that CHANGELOG.md lists for the third release.
-const Version uint32 = 3
+//   - 4: all that CHANGELOG.md lists for the fourth release.
+const Version uint32 = 4
 
 // MinPeerVersion is the lowest Version of a node that this build connects to.
-const MinPeerVersion uint32 = 3
+const MinPeerVersion uint32 = 4

@@ -17,6 +17,8 @@ const (
 	Version2 uint32 = 2
 	// Version3 is the behaviour of the third release.
 	Version3 uint32 = 3
+	// Version4 is the behaviour of the fourth release.
+	Version4 uint32 = 4
 	// FormatVersion is the highest cluster version that this build supports.
 	FormatVersion = wire.Version
 )

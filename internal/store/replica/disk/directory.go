@@ -31,9 +31,9 @@ import (
 )
 
 const (
-	// formatVersion 3 has the layout of versions 1 and 2. It keeps earlier releases,
+	// formatVersion 4 has the layout of versions 1 to 3. It keeps earlier releases,
 	// which would misread later log entries, from opening the directory.
-	formatVersion = 3
+	formatVersion = 4
 	// recordOverheadBytes covers an entry's framing and a hard state after it.
 	recordOverheadBytes = 64
 

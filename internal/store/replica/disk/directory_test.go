@@ -157,9 +157,9 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 func TestNewerFormatIsRefusedAndNotTakenForCorruption(t *testing.T) {
 	d := createDirectory(t)
 	_, err := d.reload(func() {
-		d.editFile(d.getPath(identityName), func([]byte) []byte { return []byte(`{"format_version": 4}`) })
+		d.editFile(d.getPath(identityName), func([]byte) []byte { return []byte(`{"format_version": 5}`) })
 	})
-	assert.ErrorContains(t, err, "format_version 4")
+	assert.ErrorContains(t, err, "format_version 5")
 	assert.NotErrorIs(t, err, ErrCorrupt)
 }
 
