@@ -64,6 +64,7 @@ func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
 	if o := s.station.getOutlet(s.station.startingOutletID); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
 		t, parsed := &o.transaction, parseAuthorization(reply)
 		t.id, t.isVetoed = cmp.Or(copyValue(parsed.TransactionID), t.id), t.isVetoed || cmp.Or(parsed.getStatus(), "Accepted") != "Accepted"
+		t.driver.transactionID = cmp.Or(t.driver.transactionID, copyValue(parsed.TransactionID))
 	}
 	held := heldReply{action, reply, now}
 	if !s.mustHold(&held) {
@@ -153,10 +154,14 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 		}
 		action := version.choose("RemoteStopTransaction", "RequestStopTransaction")
 		t.isStopUnanswered = true
+		transactionID := t.id
 		s.calls.urgent = append(s.calls.urgent, &call{action: action, payload: formatPayload(`{"transactionId":%s}`, t.id), handleReply: func(now time.Time, reply Frame) {
 			// The charger needs time to carry out a stop that a stalled link has delayed, before the next one.
 			if stopped := &s.station.outlets[outletID].transaction; reply.IsAccepted() && !stopped.stopSentAt.IsZero() {
 				stopped.stopSentAt = now
+				if stopped.state == transactionRunning {
+					stopped.driver.recordStop(transactionID, "Remote")
+				}
 			}
 		}})
 	}

@@ -36,11 +36,12 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 			continue
 		}
 		known := &chargerpb.OcppTransaction{
-			OutletId: int32(id), TransactionId: t.id, MayBeReplaced: t.mayBeReplaced, IsVetoed: t.isVetoed,
+			OutletId: int32(id), TransactionId: t.id, IsVetoed: t.isVetoed,
 			IsStopping: !t.isVetoed && (s.admission.refusesTransactions || t.followsOwnStop(cmp.Or(t.endedAt, now))),
 		}
-		if s.config.Proxy != nil && !t.isEndUnseen && !t.isVetoed {
-			known.IdToken = t.idToken
+		// No message on a later connection could show that the vehicle of an ended transaction is still there.
+		if s.config.Proxy != nil && t.state == transactionRunning && !t.isVetoed && t.id != "" && t.id == t.driver.transactionID {
+			known.IdToken = t.driver.idToken
 		}
 		if t.state == transactionRunning {
 			handover.Running = append(handover.Running, known)
@@ -119,18 +120,21 @@ func (s *Session) inheritTransaction(now time.Time, earlier *chargerpb.OcppTrans
 		return
 	}
 	t := &o.transaction
-	t.idToken = cmp.Or(t.idToken, earlier.IdToken)
+	if d := &t.driver; wasRunning && earlier.TransactionId != "" && d.idToken == "" && cmp.Or(d.transactionID, earlier.TransactionId) == earlier.TransactionId {
+		*d = driver{idToken: earlier.IdToken, transactionID: earlier.TransactionId}
+		d.recordStop(t.endedID, t.endReason)
+	}
 	if earlier.IsStopping || s.station.mayHaveStopped {
 		t.stopSentAt = now.Add(-stopRetryDelay)
 	}
 	if t.id == "" || t.id == earlier.TransactionId {
-		t.isVetoed, t.mayBeReplaced = t.isVetoed || earlier.IsVetoed, t.mayBeReplaced || earlier.MayBeReplaced
+		t.isVetoed, t.mayBeReplaced = t.isVetoed || earlier.IsVetoed, t.mayBeReplaced || t.endedAt.IsZero()
 	}
 	switch {
 	case !wasRunning:
 		if t.state != transactionRunning {
 			t.state = transactionInterrupted
-			t.id, t.mayBeReplaced = earlier.TransactionId, earlier.MayBeReplaced || s.boot.firmwareVersion != ""
+			t.id = earlier.TransactionId
 		}
 	case t.state == transactionEnded || t.state == transactionInterrupted:
 		s.judgeEnd(o)

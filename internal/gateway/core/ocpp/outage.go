@@ -85,20 +85,23 @@ func (o *outageState) recordRestart() {
 
 // prepareForOutage reads the charger's settings, and writes only those that fall short.
 func (s *Session) prepareForOutage() {
-	if s.config.Proxy == nil || s.outage.isPreparing {
+	if s.config.Proxy == nil {
 		return
 	}
-	s.outage.isPreparing = true
-	s.raiseAttempts(attemptCounts, 0)
+	if !s.outage.isPreparing {
+		s.outage.isPreparing = true
+		s.raiseAttempts(attemptCounts, 0)
+	}
 	s.readOfflineAuthorization()
 }
 
 // readOfflineAuthorization writes neither setting, because the operator decides who may charge.
 func (s *Session) readOfflineAuthorization() {
 	s.queueCall(s.newSettingRead(offlineStartSetting, func(_ time.Time, startValue string, _ Frame) {
-		s.outage.allowsOfflineStart = strings.EqualFold(startValue, "true")
-		if s.outage.allowsOfflineStart {
+		s.outage.allowsOfflineStart = false
+		if strings.EqualFold(startValue, "true") {
 			s.setAuthorizationWarning("")
+			s.readTagStorage()
 			return
 		}
 		s.queueCall(s.newSettingRead(localAuthorizationSetting, func(_ time.Time, localValue string, _ Frame) {
@@ -108,6 +111,16 @@ func (s *Session) readOfflineAuthorization() {
 					offlineStartSetting.getName(version), startValue, localAuthorizationSetting.getName(version), localValue)
 			}
 			s.setAuthorizationWarning(warning)
+		}))
+	}))
+}
+
+// readTagStorage finds out whether every id tag is unknown to the charger. Offline, it would
+// refuse one that its local list or its cache has as blocked, and no call shows their entries.
+func (s *Session) readTagStorage() {
+	s.queueCall(s.newSettingRead(localListSetting, func(_ time.Time, _ string, listReply Frame) {
+		s.queueCall(s.newSettingRead(authorizationCacheSetting, func(_ time.Time, _ string, cacheReply Frame) {
+			s.outage.allowsOfflineStart = localListSetting.isDisabledIn(listReply) && authorizationCacheSetting.isDisabledIn(cacheReply)
 		}))
 	}))
 }

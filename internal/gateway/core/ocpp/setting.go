@@ -20,6 +20,8 @@ var (
 	retryIntervalSetting      = setting{"TransactionMessageRetryInterval", "OCPPCommCtrlr", "MessageAttemptInterval", "TransactionEvent"}
 	offlineStartSetting       = setting{"AllowOfflineTxForUnknownId", "AuthCtrlr", "OfflineTxForUnknownIdEnabled", ""}
 	localAuthorizationSetting = setting{"LocalAuthorizeOffline", "AuthCtrlr", "LocalAuthorizeOffline", ""}
+	localListSetting          = setting{"LocalAuthListEnabled", "LocalAuthListCtrlr", "Enabled", ""}
+	authorizationCacheSetting = setting{"AuthorizationCacheEnabled", "AuthCacheCtrlr", "Enabled", ""}
 )
 
 func (t setting) getName(version Version) string {
@@ -59,6 +61,12 @@ func (t setting) findResult(reply Frame) (found settingResult) {
 		return settingResult{}
 	}
 	return found
+}
+
+// isDisabledIn reports whether reply shows that the setting is false, or that the charger lacks it.
+func (t setting) isDisabledIn(reply Frame) bool {
+	result := t.findResult(reply)
+	return reply.Type == TypeResult && result.Status != "Rejected" && strings.EqualFold(string(cmp.Or(result.Value, result.AttributeValue, "false")), "false")
 }
 
 // newSettingRead passes handleValue an empty value if the reply has none.

@@ -54,6 +54,8 @@ type outlet struct {
 	// isVacant is set while the latest status shows no usable vehicle, and vacantAt is its time.
 	isVacant bool
 	vacantAt time.Time
+	// vacatedTransactionID is that of the latest transaction whose vehicle has left.
+	vacatedTransactionID string
 	// stopCount counts the stops since transactions were last admitted.
 	stopCount int
 	// isDisabled is set from the decision to make the outlet inoperative until it is operative
@@ -75,14 +77,6 @@ func (s *station) getOutlet(id int32) *outlet {
 		s.outlets = append(s.outlets, outlet{})
 	}
 	return &s.outlets[id]
-}
-
-// recordUnobserved follows a time in which vehicles may have come and gone unreported.
-func (s *station) recordUnobserved(now time.Time) {
-	s.observedSince = now
-	for id := range s.outlets {
-		s.outlets[id].transaction.mayBeReplaced = true
-	}
 }
 
 func (s *station) hasVehicle() bool {
@@ -260,6 +254,7 @@ func (o *outlet) recordVacancy(occurredAt time.Time, status lenientString) {
 	o.transaction.mayBeReplaced = true
 	o.transaction.isFinishing = false
 	if status != "Faulted" {
+		o.vacatedTransactionID = cmp.Or(o.transaction.id, o.vacatedTransactionID)
 		o.transaction, o.vacantAt = transaction{hasVehicleLeft: status == "Available"}, occurredAt
 	}
 }

@@ -17,8 +17,6 @@ const (
 	maxEndDelay = 5 * time.Second
 	// maxStopDelay is the same for the session's own stop.
 	maxStopDelay = 15 * time.Second
-	// minReplacementTime is the least in which one vehicle leaves and another plugs in.
-	minReplacementTime = 30 * time.Second
 	// An interrupted transaction has firstResumeDelay to restart by itself once it has current.
 	// The delay doubles after each of maxResumeCount remote starts.
 	firstResumeDelay = 2 * time.Second
@@ -41,10 +39,11 @@ const (
 
 // transaction is that of an outlet's present vehicle.
 type transaction struct {
-	// id and idToken are JSON, or empty if they are unknown.
-	id, idToken string
-	state       transactionState
-	startedAt   time.Time
+	// id is JSON, or empty if it is unknown.
+	id        string
+	driver    driver
+	state     transactionState
+	startedAt time.Time
 	// stopSentAt is when the session last refused it or asked for its end, or zero.
 	stopSentAt time.Time
 	// isStopUnanswered is set while a stalled link may still deliver that call, which can be after its timeout.
@@ -52,6 +51,8 @@ type transaction struct {
 	// stopDeliveredAt is when the charger was first able to report its effect.
 	stopDeliveredAt time.Time
 
+	// endedID is the transaction id in the report of its end.
+	endedID   string
 	endReason lenientString
 	endedAt   time.Time
 	// isVetoed is set once the CSMS has refused or ended it, and if it had ended before a pause began.
@@ -84,14 +85,6 @@ func copyValue(values ...jsontext.Value) string {
 	return ""
 }
 
-// getResumeToken returns the id token under which the transaction may be resumed, or "".
-func (t *transaction) getResumeToken(hasBacklog bool) string {
-	if t.isEndUnseen || t.mayBeReplaced && (!t.isFinishing || hasBacklog) {
-		return ""
-	}
-	return t.idToken
-}
-
 // followsOwnStop reports whether an end at endedAt is blamed on the session's own stop.
 func (t *transaction) followsOwnStop(endedAt time.Time) bool {
 	return t.isStopUnanswered || min(endedAt.Sub(t.stopSentAt), endedAt.Sub(t.stopDeliveredAt)) <= maxStopDelay
@@ -99,7 +92,8 @@ func (t *transaction) followsOwnStop(endedAt time.Time) bool {
 
 func (t *transaction) markRunning(now time.Time) {
 	if t.state != transactionRunning {
-		*t = transaction{idToken: t.idToken, earlierEnergyWh: t.earlierEnergyWh, state: transactionRunning, startedAt: now}
+		t.driver.isInterrupted = false
+		*t = transaction{driver: t.driver, earlierEnergyWh: t.earlierEnergyWh, state: transactionRunning, startedAt: now}
 	}
 }
 
@@ -129,7 +123,8 @@ func (s *Session) observeStart(now time.Time, start *report) {
 		if o.transaction.markRunning(now); start.isQueued {
 			o.transaction.stopDeliveredAt = stopDeliveredAt
 		}
-		o.transaction.idToken, s.station.startingOutletID = copyValue(start.IDTag), start.ConnectorID.parseID()
+		o.recordDriver(start, copyValue(start.IDTag), "")
+		s.station.startingOutletID = start.ConnectorID.parseID()
 	}
 }
 
@@ -148,14 +143,17 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 		o.recordStart(now, event)
 	}
 	t := &o.transaction
+	transactionID := copyValue(event.TransactionInfo.TransactionID)
+	o.recordDriver(event, copyValue(event.IDToken), transactionID)
 	switch state := event.TransactionInfo.ChargingState; {
 	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
 		// With TxStopPoint=EVConnected, a stopped transaction lasts until the vehicle leaves.
-		*t = transaction{idToken: t.idToken, state: transactionInterrupted}
+		*t = transaction{driver: t.driver, state: transactionInterrupted, mayBeReplaced: event.occurredAt.Before(s.station.observedSince)}
+		t.driver.recordStop(transactionID, event.TriggerReason)
 	case t.state != transactionInterrupted || event.EventType == "Started" || state == "Charging":
 		t.markRunning(now)
 	}
-	t.id, t.idToken = copyValue(event.TransactionInfo.TransactionID), cmp.Or(copyValue(event.IDToken), t.idToken)
+	t.id = transactionID
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
 		o.isCharging = state == "Charging"
@@ -186,14 +184,18 @@ func (s *Session) findOutletID(message *report) int32 {
 
 func (s *Session) observeEnd(_ time.Time, end *report) {
 	s.station.startingOutletID = -1
+	transactionID := copyValue(end.TransactionID, end.TransactionInfo.TransactionID)
 	switch o := s.station.getOutlet(s.findOutletID(end)); {
+	case o != nil && end.isQueued && transactionID != o.transaction.id && o.mayPrecedeVacancy(end):
 	case o != nil && !o.isOutdated(end):
-		o.transaction.isEndUnseen = false
+		o.transaction.isEndUnseen, o.transaction.endedID = false, transactionID
+		if o.transaction.driver.recordStop(transactionID, end.getStopReason()); o.isVacant {
+			o.transaction.driver = driver{}
+		}
 		s.endTransaction(o, end)
 	case o == nil && s.grants.encoding == nil && len(s.station.earlyEnds) < topology.MaxConnectorCount:
 		// The other fields of end may be large.
-		transactionID := jsontext.Value(copyValue(end.TransactionID, end.TransactionInfo.TransactionID))
-		s.station.earlyEnds = append(s.station.earlyEnds, &report{TransactionID: transactionID, Reason: end.getStopReason(), occurredAt: end.occurredAt, isQueued: true})
+		s.station.earlyEnds = append(s.station.earlyEnds, &report{TransactionID: jsontext.Value(transactionID), Reason: end.getStopReason(), occurredAt: end.occurredAt, isQueued: true})
 	}
 }
 
@@ -231,8 +233,7 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 	if t.endedAt.IsZero() || end.occurredAt.Before(t.endedAt) {
 		t.endedAt = end.occurredAt
 	}
-	t.idToken = cmp.Or(t.idToken, copyValue(end.IDTag, end.IDToken))
-	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || s.station.observedSince.Sub(t.endedAt) > minReplacementTime
+	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || t.endedAt.Before(s.station.observedSince)
 	s.judgeEnd(o)
 	if t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()

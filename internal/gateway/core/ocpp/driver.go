@@ -1,0 +1,56 @@
+package ocpp
+
+import "time"
+
+// A remote start bills the driver whose id token it has. This file decides when there is evidence
+// that the vehicle at an outlet is still that driver's. Any doubt counts against it.
+
+// driver is the id token that has authorized one transaction. Both values are JSON.
+type driver struct {
+	idToken string
+	// transactionID is empty in OCPP 1.6 until the reply to StartTransaction.
+	transactionID string
+	// isInterrupted is set once the charger has named transactionID on this connection, in a stop that was not the driver's.
+	isInterrupted bool
+}
+
+// recordDriver keeps the first id token of a transaction, unless its vehicle may have left.
+func (o *outlet) recordDriver(message *report, idToken, transactionID string) {
+	d := &o.transaction.driver
+	switch {
+	case transactionID != "" && transactionID == d.transactionID && d.idToken != "":
+	case transactionID != "" && transactionID == o.vacatedTransactionID, o.mayPrecedeVacancy(message):
+		*d = driver{}
+	default:
+		*d = driver{idToken: idToken, transactionID: transactionID}
+	}
+}
+
+// mayPrecedeVacancy allows for a charger that dates the last messages of a transaction just after the vacancy.
+func (o *outlet) mayPrecedeVacancy(message *report) bool {
+	// Round removes the monotonic readings, which would order two equal timestamps at random.
+	delay := message.occurredAt.Round(0).Sub(o.vacantAt.Round(0))
+	return delay < 0 || message.isQueued && delay <= maxClockOffset
+}
+
+// recordStop takes the charger's report that transactionID has stopped. Drivers cause the reasons
+// Local and EVDisconnected, so these are no evidence even directly after a limit of 0 A.
+func (d *driver) recordStop(transactionID string, reason lenientString) {
+	d.isInterrupted = transactionID != "" && transactionID == d.transactionID && reason != "Local" && reason != "EVDisconnected"
+}
+
+// getResumeToken returns the id token under which the transaction may be resumed, or "".
+func (t *transaction) getResumeToken(hasBacklog bool) string {
+	if !t.driver.isInterrupted || t.mayBeReplaced && (!t.isFinishing || hasBacklog) {
+		return ""
+	}
+	return t.driver.idToken
+}
+
+// recordUnobserved follows a time in which vehicles may have come and gone unreported.
+func (s *station) recordUnobserved(now time.Time) {
+	s.observedSince = now
+	for id := range s.outlets {
+		s.outlets[id].transaction.mayBeReplaced = true
+	}
+}

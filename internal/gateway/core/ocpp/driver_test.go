@@ -1,0 +1,147 @@
+package ocpp_test
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+)
+
+// newScriptedHarness returns a proxy whose simulated charger only answers calls. The test sends its reports.
+func newScriptedHarness(t *testing.T, version ocpp.Version) *harness {
+	h := newProxyHarness(t, version, ocppcharger.LacksTrigger)
+	h.charger.RequestHeartbeat(h.now.AddDate(1, 0, 0))
+	return h
+}
+
+// replyFromUpstream answers every call that has reached the CSMS with payload.
+func (h *harness) replyFromUpstream(payload string) {
+	for ; len(h.toUpstream) > 0; h.exchange() {
+		request := h.toUpstream[0]
+		h.toUpstream = h.toUpstream[1:]
+		h.session.HandleUpstreamMessage(h.now, ocpp.NewResult(request.ID, []byte(payload)).Encode())
+	}
+}
+
+func (h *harness) reportStatus(status16, status201 string) {
+	h.receive(`[2,"status","StatusNotification",{"evseId":1,"connectorId":1,"status":%q,"connectorStatus":%q,"timestamp":%q}]`, status16, status201, ocpp.FormatTime(h.now))
+	h.answerUpstream()
+}
+
+func formatIDToken(idTag string) string {
+	if idTag == "" {
+		return ""
+	}
+	return fmt.Sprintf(`,"idToken":{"idToken":%q}`, idTag)
+}
+
+func (h *harness) reportStart(transactionID int, idTag string) {
+	if h.config.Version == ocpp.Version16 {
+		h.receive(`[2,"start","StartTransaction",{"connectorId":1,"idTag":%q}]`, idTag)
+	} else {
+		h.receive(`[2,"start","TransactionEvent",{"eventType":"Started","evse":{"id":1},"transactionInfo":{"transactionId":"%d","chargingState":"Charging"}%s}]`, transactionID, formatIDToken(idTag))
+	}
+	h.replyFromUpstream(map[ocpp.Version]string{ocpp.Version16: fmt.Sprintf(`{"transactionId":%d}`, transactionID), ocpp.Version201: "{}"}[h.config.Version])
+	h.reportStatus("Charging", "Occupied")
+}
+
+func (h *harness) reportEnd(transactionID int, idTag, reason string, endedAt time.Time) {
+	if h.config.Version == ocpp.Version16 {
+		h.receive(`[2,"end","StopTransaction",{"transactionId":%d,"idTag":%q,"reason":%q,"timestamp":%q}]`, transactionID, idTag, reason, ocpp.FormatTime(endedAt))
+	} else {
+		h.receive(`[2,"end","TransactionEvent",{"eventType":"Ended","evse":{"id":1},"transactionInfo":{"transactionId":"%d","stoppedReason":%q},"timestamp":%q%s}]`,
+			transactionID, reason, ocpp.FormatTime(endedAt), formatIDToken(idTag))
+	}
+	h.answerUpstream()
+}
+
+func (h *harness) reconnectProxy(limitAmps int32) {
+	h.connect()
+	h.openUpstream()
+	h.isStalled = true // The simulated charger would deny the scripted transaction.
+	h.sendGrant(limitAmps, limitAmps)
+	for len(h.toCharger) > 0 {
+		call := h.appendFrames(nil, h.toCharger[:1])[0]
+		h.toCharger = h.toCharger[1:]
+		if call.Action == "GetTransactionStatus" {
+			h.receive(`[3,%q,{}]`, call.ID)
+			continue
+		}
+		require.NoError(h.t, h.charger.HandleMessage(h.now, call.Encode()))
+		h.exchange()
+	}
+	h.isStalled = false
+}
+
+func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {
+	pause := func(h *harness, transactionID int, reason string) {
+		h.sendGrant(0, 0)
+		h.reportEnd(transactionID, "", reason, h.now)
+		h.reportStatus("Finishing", "Occupied")
+	}
+	for _, test := range []struct {
+		name, expectedDriver string
+		run                  func(h *harness)
+	}{
+		{"pause", "DRIVER-A", func(h *harness) { pause(h, 1, "Other") }},
+		{"pause after a reconnect", "DRIVER-A", func(h *harness) { h.reconnectProxy(20); pause(h, 1, "Other") }},
+		{"unseen next transaction", "", func(h *harness) { h.reconnectProxy(20); pause(h, 2, "Other") }},
+		{"reconnect during the pause", "", func(h *harness) { pause(h, 1, "Other"); h.reconnectProxy(0); h.reportStatus("Preparing", "Occupied") }},
+		{"driver stops as the pause starts", "", func(h *harness) { pause(h, 1, "Local") }},
+		{"vehicle is unplugged as the pause starts", "", func(h *harness) { pause(h, 1, "EVDisconnected") }},
+		{"next transaction has no token", "", func(h *harness) {
+			h.reportStatus("Available", "Available")
+			h.reportEnd(1, "DRIVER-A", "EVDisconnected", h.now)
+			h.reportStart(2, "")
+			pause(h, 2, "Other")
+		}},
+		{"end arrives after the next vehicle", "", func(h *harness) {
+			endedAt := h.now
+			h.reportStatus("Available", "Available")
+			h.sendGrant(0, 0)
+			h.advance(15 * time.Second)
+			h.reportStatus("Preparing", "Occupied")
+			h.reportEnd(1, "DRIVER-A", "Other", endedAt)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+				h := newScriptedHarness(t, version)
+				h.reportStart(1, "DRIVER-A")
+				h.advance(8 * time.Second)
+				test.run(h)
+				h.sendGrant(20, 6)
+				h.advance(3 * time.Second)
+				require.NoError(t, h.failure)
+				require.Equal(t, test.expectedDriver, regexp.MustCompile(`DRIVER-\w`).FindString(joinPayloads(h.sent)))
+			})
+		})
+	}
+}
+
+func TestOutageAcceptsATagOnlyIfTheChargerCannotHaveItAsBlocked(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		for _, key := range []string{"LocalAuthListEnabled", "AuthorizationCacheEnabled"} {
+			for _, value := range []string{"true", "false"} {
+				h := newScriptedHarness(t, version)
+				h.charger.Config.ReportedSettings = map[string]string{key: value, "Enabled": value}
+				h.reconnectProxy(20)
+				h.session.HandleUpstreamState(false)
+				h.sent = nil
+				h.receive(`[2,"a","Authorize",{"idTag":"LOST-CARD"}]`)
+				h.advance(ocpp.HoldTimeout)
+				if value == "true" {
+					require.NotContains(t, joinPayloads(h.sent), "Accepted")
+					require.ErrorIs(t, h.failure, ocpp.ErrUpstreamUnavailable)
+				} else {
+					require.Contains(t, joinPayloads(h.sent), "Accepted")
+				}
+			}
+		}
+	})
+}
