@@ -736,9 +736,15 @@ type OcppHandover struct {
 	// Why the latest write of the guard has failed, which may have deleted it, or empty.
 	GuardFailure string `protobuf:"bytes,11,opt,name=guard_failure,json=guardFailure,proto3" json:"guard_failure,omitempty"`
 	// Those of vetoed_outlet_ids whose vehicle has left. The veto does not apply to the next one.
-	VacatedOutletIds []int32 `protobuf:"varint,12,rep,packed,name=vacated_outlet_ids,json=vacatedOutletIds,proto3" json:"vacated_outlet_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	VacatedOutletIds   []int32                 `protobuf:"varint,12,rep,packed,name=vacated_outlet_ids,json=vacatedOutletIds,proto3" json:"vacated_outlet_ids,omitempty"`
+	BillingStates      []*OcppBillingState     `protobuf:"bytes,13,rep,name=billing_states,json=billingStates,proto3" json:"billing_states,omitempty"`
+	TransactionAliases []*OcppTransactionAlias `protobuf:"bytes,14,rep,name=transaction_aliases,json=transactionAliases,proto3" json:"transaction_aliases,omitempty"`
+	// A call that may delete the guard has been sent, and no guard has been accepted since.
+	IsGuardUnconfirmed bool `protobuf:"varint,15,opt,name=is_guard_unconfirmed,json=isGuardUnconfirmed,proto3" json:"is_guard_unconfirmed,omitempty"`
+	// The record is new or from a backup, so disabled_outlet_ids may lack an outlet.
+	MayHaveDisabled bool `protobuf:"varint,16,opt,name=may_have_disabled,json=mayHaveDisabled,proto3" json:"may_have_disabled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -855,6 +861,169 @@ func (x *OcppHandover) GetVacatedOutletIds() []int32 {
 	return nil
 }
 
+func (x *OcppHandover) GetBillingStates() []*OcppBillingState {
+	if x != nil {
+		return x.BillingStates
+	}
+	return nil
+}
+
+func (x *OcppHandover) GetTransactionAliases() []*OcppTransactionAlias {
+	if x != nil {
+		return x.TransactionAliases
+	}
+	return nil
+}
+
+func (x *OcppHandover) GetIsGuardUnconfirmed() bool {
+	if x != nil {
+		return x.IsGuardUnconfirmed
+	}
+	return false
+}
+
+func (x *OcppHandover) GetMayHaveDisabled() bool {
+	if x != nil {
+		return x.MayHaveDisabled
+	}
+	return false
+}
+
+// OcppBillingState is what has become of one billing message.
+type OcppBillingState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of its action and payload.
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// When the CSMS first failed on it, in Unix seconds, or 0.
+	FirstErrorAt int64 `protobuf:"varint,2,opt,name=first_error_at,json=firstErrorAt,proto3" json:"first_error_at,omitempty"`
+	// The charger will not repeat it.
+	IsOnlyCopy bool `protobuf:"varint,3,opt,name=is_only_copy,json=isOnlyCopy,proto3" json:"is_only_copy,omitempty"`
+	// It no longer holds up later messages.
+	IsDeferred bool `protobuf:"varint,4,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// The payload of the CSMS's result, which the charger may not have received, or empty.
+	Result        []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OcppBillingState) Reset() {
+	*x = OcppBillingState{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppBillingState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppBillingState) ProtoMessage() {}
+
+func (x *OcppBillingState) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppBillingState.ProtoReflect.Descriptor instead.
+func (*OcppBillingState) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OcppBillingState) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *OcppBillingState) GetFirstErrorAt() int64 {
+	if x != nil {
+		return x.FirstErrorAt
+	}
+	return 0
+}
+
+func (x *OcppBillingState) GetIsOnlyCopy() bool {
+	if x != nil {
+		return x.IsOnlyCopy
+	}
+	return false
+}
+
+func (x *OcppBillingState) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
+func (x *OcppBillingState) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+// OcppTransactionAlias is a transaction of OCPP 1.6 whose id the gateway has assigned. Both ids are JSON.
+type OcppTransactionAlias struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LocalId       string                 `protobuf:"bytes,1,opt,name=local_id,json=localId,proto3" json:"local_id,omitempty"`
+	UpstreamId    string                 `protobuf:"bytes,2,opt,name=upstream_id,json=upstreamId,proto3" json:"upstream_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OcppTransactionAlias) Reset() {
+	*x = OcppTransactionAlias{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppTransactionAlias) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppTransactionAlias) ProtoMessage() {}
+
+func (x *OcppTransactionAlias) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppTransactionAlias.ProtoReflect.Descriptor instead.
+func (*OcppTransactionAlias) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OcppTransactionAlias) GetLocalId() string {
+	if x != nil {
+		return x.LocalId
+	}
+	return ""
+}
+
+func (x *OcppTransactionAlias) GetUpstreamId() string {
+	if x != nil {
+		return x.UpstreamId
+	}
+	return ""
+}
+
 type OcppTransaction struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
@@ -873,7 +1042,7 @@ type OcppTransaction struct {
 
 func (x *OcppTransaction) Reset() {
 	*x = OcppTransaction{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1054,7 @@ func (x *OcppTransaction) String() string {
 func (*OcppTransaction) ProtoMessage() {}
 
 func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1067,7 @@ func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransaction.ProtoReflect.Descriptor instead.
 func (*OcppTransaction) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OcppTransaction) GetOutletId() int32 {
@@ -961,13 +1130,15 @@ type OcppDeviceState struct {
 	HandoverConnectionId uint64 `protobuf:"varint,8,opt,name=handover_connection_id,json=handoverConnectionId,proto3" json:"handover_connection_id,omitempty"`
 	// The latest reading without a vehicle showed no more than the accepted limit.
 	ShowsLimitWhileVacant bool `protobuf:"varint,9,opt,name=shows_limit_while_vacant,json=showsLimitWhileVacant,proto3" json:"shows_limit_while_vacant,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A boot or a reading has left it open whether the charger holds the guard.
+	MayLackGuard  bool `protobuf:"varint,15,opt,name=may_lack_guard,json=mayLackGuard,proto3" json:"may_lack_guard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OcppDeviceState) Reset() {
 	*x = OcppDeviceState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1150,7 @@ func (x *OcppDeviceState) String() string {
 func (*OcppDeviceState) ProtoMessage() {}
 
 func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1163,7 @@ func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppDeviceState.ProtoReflect.Descriptor instead.
 func (*OcppDeviceState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OcppDeviceState) GetFirmwareVersion() string {
@@ -1058,6 +1229,13 @@ func (x *OcppDeviceState) GetShowsLimitWhileVacant() bool {
 	return false
 }
 
+func (x *OcppDeviceState) GetMayLackGuard() bool {
+	if x != nil {
+		return x.MayLackGuard
+	}
+	return false
+}
+
 type OcppRefusal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1072,7 +1250,7 @@ type OcppRefusal struct {
 
 func (x *OcppRefusal) Reset() {
 	*x = OcppRefusal{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1262,7 @@ func (x *OcppRefusal) String() string {
 func (*OcppRefusal) ProtoMessage() {}
 
 func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1275,7 @@ func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppRefusal.ProtoReflect.Descriptor instead.
 func (*OcppRefusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OcppRefusal) GetEpoch() uint64 {
@@ -1197,7 +1375,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicrosB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xa1\x04\n" +
+	"\x10_scheduled_watts\"\xa9\x06\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1213,7 +1391,23 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11vetoed_outlet_ids\x18\n" +
 	" \x03(\x05R\x0fvetoedOutletIds\x12#\n" +
 	"\rguard_failure\x18\v \x01(\tR\fguardFailure\x12,\n" +
-	"\x12vacated_outlet_ids\x18\f \x03(\x05R\x10vacatedOutletIds\"\xd6\x01\n" +
+	"\x12vacated_outlet_ids\x18\f \x03(\x05R\x10vacatedOutletIds\x12L\n" +
+	"\x0ebilling_states\x18\r \x03(\v2%.ampgrant.charger.v1.OcppBillingStateR\rbillingStates\x12Z\n" +
+	"\x13transaction_aliases\x18\x0e \x03(\v2).ampgrant.charger.v1.OcppTransactionAliasR\x12transactionAliases\x120\n" +
+	"\x14is_guard_unconfirmed\x18\x0f \x01(\bR\x12isGuardUnconfirmed\x12*\n" +
+	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\"\xab\x01\n" +
+	"\x10OcppBillingState\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12$\n" +
+	"\x0efirst_error_at\x18\x02 \x01(\x03R\ffirstErrorAt\x12 \n" +
+	"\fis_only_copy\x18\x03 \x01(\bR\n" +
+	"isOnlyCopy\x12\x1f\n" +
+	"\vis_deferred\x18\x04 \x01(\bR\n" +
+	"isDeferred\x12\x16\n" +
+	"\x06result\x18\x05 \x01(\fR\x06result\"R\n" +
+	"\x14OcppTransactionAlias\x12\x19\n" +
+	"\blocal_id\x18\x01 \x01(\tR\alocalId\x12\x1f\n" +
+	"\vupstream_id\x18\x02 \x01(\tR\n" +
+	"upstreamId\"\xd6\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
@@ -1221,7 +1415,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
 	"isStopping\x12&\n" +
 	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\xeb\x03\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\x91\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +
@@ -1231,7 +1425,8 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14refuses_transactions\x18\x06 \x01(\bR\x13refusesTransactions\x12.\n" +
 	"\x14may_have_been_set_up\x18\a \x01(\bR\x10mayHaveBeenSetUp\x124\n" +
 	"\x16handover_connection_id\x18\b \x01(\x04R\x14handoverConnectionId\x127\n" +
-	"\x18shows_limit_while_vacant\x18\t \x01(\bR\x15showsLimitWhileVacant\"\x88\x01\n" +
+	"\x18shows_limit_while_vacant\x18\t \x01(\bR\x15showsLimitWhileVacant\x12$\n" +
+	"\x0emay_lack_guard\x18\x0f \x01(\bR\fmayLackGuard\"\x88\x01\n" +
 	"\vOcppRefusal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
@@ -1261,34 +1456,38 @@ func file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
-	(OcppActivity)(0),          // 0: ampgrant.charger.v1.OcppActivity
-	(OcppDemand)(0),            // 1: ampgrant.charger.v1.OcppDemand
-	(*OcppGrant)(nil),          // 2: ampgrant.charger.v1.OcppGrant
-	(*OcppBootAcceptance)(nil), // 3: ampgrant.charger.v1.OcppBootAcceptance
-	(*OcppEncoding)(nil),       // 4: ampgrant.charger.v1.OcppEncoding
-	(*OcppStatus)(nil),         // 5: ampgrant.charger.v1.OcppStatus
-	(*OcppHandover)(nil),       // 6: ampgrant.charger.v1.OcppHandover
-	(*OcppTransaction)(nil),    // 7: ampgrant.charger.v1.OcppTransaction
-	(*OcppDeviceState)(nil),    // 8: ampgrant.charger.v1.OcppDeviceState
-	(*OcppRefusal)(nil),        // 9: ampgrant.charger.v1.OcppRefusal
+	(OcppActivity)(0),            // 0: ampgrant.charger.v1.OcppActivity
+	(OcppDemand)(0),              // 1: ampgrant.charger.v1.OcppDemand
+	(*OcppGrant)(nil),            // 2: ampgrant.charger.v1.OcppGrant
+	(*OcppBootAcceptance)(nil),   // 3: ampgrant.charger.v1.OcppBootAcceptance
+	(*OcppEncoding)(nil),         // 4: ampgrant.charger.v1.OcppEncoding
+	(*OcppStatus)(nil),           // 5: ampgrant.charger.v1.OcppStatus
+	(*OcppHandover)(nil),         // 6: ampgrant.charger.v1.OcppHandover
+	(*OcppBillingState)(nil),     // 7: ampgrant.charger.v1.OcppBillingState
+	(*OcppTransactionAlias)(nil), // 8: ampgrant.charger.v1.OcppTransactionAlias
+	(*OcppTransaction)(nil),      // 9: ampgrant.charger.v1.OcppTransaction
+	(*OcppDeviceState)(nil),      // 10: ampgrant.charger.v1.OcppDeviceState
+	(*OcppRefusal)(nil),          // 11: ampgrant.charger.v1.OcppRefusal
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
-	4, // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
-	6, // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	1, // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
-	9, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
-	0, // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
-	6, // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	7, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
-	7, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
-	6, // 8: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
+	6,  // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	1,  // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
+	11, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
+	0,  // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
+	6,  // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	9,  // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
+	9,  // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
+	7,  // 8: ampgrant.charger.v1.OcppHandover.billing_states:type_name -> ampgrant.charger.v1.OcppBillingState
+	8,  // 9: ampgrant.charger.v1.OcppHandover.transaction_aliases:type_name -> ampgrant.charger.v1.OcppTransactionAlias
+	6,  // 10: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_ocpp_proto_init() }
@@ -1303,7 +1502,7 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_ocpp_proto_rawDesc), len(file_ampgrant_charger_v1_ocpp_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
