@@ -944,7 +944,9 @@ type DepotWrite struct {
 	KeptReadingRevisions   []uint64   `protobuf:"varint,61,rep,packed,name=kept_reading_revisions,json=keptReadingRevisions,proto3" json:"kept_reading_revisions,omitempty"`
 	CapReport              *CapReport `protobuf:"bytes,15,opt,name=cap_report,json=capReport,proto3" json:"cap_report,omitempty"`
 	// Set if the depot has budgets.
-	BudgetReport  *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
+	BudgetReport *BudgetReport `protobuf:"bytes,30,opt,name=budget_report,json=budgetReport,proto3" json:"budget_report,omitempty"`
+	// The owner has failed an assertion, and asks for a new epoch. Only depot_id and epoch are set beside it.
+	EndsEpoch     bool `protobuf:"varint,40,opt,name=ends_epoch,json=endsEpoch,proto3" json:"ends_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1049,13 @@ func (x *DepotWrite) GetBudgetReport() *BudgetReport {
 		return x.BudgetReport
 	}
 	return nil
+}
+
+func (x *DepotWrite) GetEndsEpoch() bool {
+	if x != nil {
+		return x.EndsEpoch
+	}
+	return false
 }
 
 // Displacement is where else a draining charger may be wired, after edits that
@@ -1207,7 +1216,7 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\vStepCeiling\x12*\n" +
 	"\x11start_unix_micros\x18\x01 \x01(\x03R\x0fstartUnixMicros\x12\x12\n" +
 	"\x04amps\x18\x02 \x01(\x05R\x04amps\x12*\n" +
-	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xd3\x03\n" +
+	"\x11is_after_readings\x18\x03 \x01(\bR\x0fisAfterReadings\"\xf2\x03\n" +
 	"\n" +
 	"DepotWrite\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x14\n" +
@@ -1220,7 +1229,9 @@ const file_ampgrant_wire_v1_session_proto_rawDesc = "" +
 	"\x16kept_reading_revisions\x18= \x03(\x04R\x14keptReadingRevisions\x12:\n" +
 	"\n" +
 	"cap_report\x18\x0f \x01(\v2\x1b.ampgrant.wire.v1.CapReportR\tcapReport\x12C\n" +
-	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReportJ\x04\b\x06\x10\a\"k\n" +
+	"\rbudget_report\x18\x1e \x01(\v2\x1e.ampgrant.wire.v1.BudgetReportR\fbudgetReport\x12\x1d\n" +
+	"\n" +
+	"ends_epoch\x18( \x01(\bR\tendsEpochJ\x04\b\x06\x10\a\"k\n" +
 	"\fDisplacement\x12\x1f\n" +
 	"\vcircuit_ids\x18\x01 \x03(\tR\n" +
 	"circuitIds\x12\x1d\n" +

@@ -317,6 +317,7 @@ func (m *DepotWrite) CloneVT() *DepotWrite {
 	r.ExpiredReadingRevision = m.ExpiredReadingRevision
 	r.CapReport = m.CapReport.CloneVT()
 	r.BudgetReport = m.BudgetReport.CloneVT()
+	r.EndsEpoch = m.EndsEpoch
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*ChargerRecord, len(rhs))
 		for k, v := range rhs {
@@ -910,6 +911,9 @@ func (this *DepotWrite) EqualVT(that *DepotWrite) bool {
 		return false
 	}
 	if !this.BudgetReport.EqualVT(that.BudgetReport) {
+		return false
+	}
+	if this.EndsEpoch != that.EndsEpoch {
 		return false
 	}
 	if this.ExpiredReadingRevision != that.ExpiredReadingRevision {
@@ -1852,6 +1856,18 @@ func (m *DepotWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.EndsEpoch {
+		i--
+		if m.EndsEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.BudgetReport != nil {
 		size, err := m.BudgetReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2359,6 +2375,9 @@ func (m *DepotWrite) SizeVT() (n int) {
 	if m.BudgetReport != nil {
 		l = m.BudgetReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndsEpoch {
+		n += 3
 	}
 	if m.ExpiredReadingRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredReadingRevision))
@@ -4791,6 +4810,26 @@ func (m *DepotWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsEpoch = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredReadingRevision", wireType)

@@ -57,6 +57,7 @@ func (m *DepotDemand) CloneVT() *DepotDemand {
 	r.LowestEnergyStep = m.LowestEnergyStep
 	r.LowestBudgetAmps = m.LowestBudgetAmps
 	r.LaggingMinimumAmps = m.LaggingMinimumAmps
+	r.FloorAmps = m.FloorAmps
 	if rhs := m.FixedAmps; rhs != nil {
 		tmpVal := *rhs
 		r.FixedAmps = &tmpVal
@@ -302,6 +303,9 @@ func (this *DepotDemand) EqualVT(that *DepotDemand) bool {
 		return false
 	}
 	if this.LaggingMinimumAmps != that.LaggingMinimumAmps {
+		return false
+	}
+	if this.FloorAmps != that.FloorAmps {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -664,6 +668,11 @@ func (m *DepotDemand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FloorAmps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorAmps))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.LaggingMinimumAmps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaggingMinimumAmps))
@@ -1242,6 +1251,9 @@ func (m *DepotDemand) SizeVT() (n int) {
 	if m.LaggingMinimumAmps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaggingMinimumAmps))
 	}
+	if m.FloorAmps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorAmps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1770,6 +1782,25 @@ func (m *DepotDemand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LaggingMinimumAmps |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorAmps", wireType)
+			}
+			m.FloorAmps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorAmps |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

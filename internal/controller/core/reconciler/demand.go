@@ -139,6 +139,7 @@ func (m demandModel) computeDemand(scratch *allocator.Allocator, budgeted *polic
 		})
 	}
 	demand.FallbackAmps = min(demand.FallbackAmps, int32(max(capAmps-fixedAmps, 0)))
+	demand.FloorAmps = int32(m.sumFloors(limits.BaseLoad, minimums))
 	for index, vehicle := range m.demands {
 		if minimums[index] == 0 {
 			continue
@@ -170,6 +171,18 @@ func (m demandModel) listMinimums(scratch *allocator.Allocator, limits *policy.L
 		laterPhaseMask |= config.PhaseMask
 	}
 	return minimums
+}
+
+// sumFloors returns the part of sumPresentMinimums that is above the vehicles' own minimums.
+func (m demandModel) sumFloors(baseLoad layout.Counters, minimums []unit.Amps) unit.Amps {
+	ownMinimums := make([]unit.Amps, len(minimums))
+	for index, amps := range minimums {
+		ownMinimums[index] = min(amps, m.demands[index].GetLowerAmps(m.layout.Chargers[index].MinAmps))
+	}
+	if slices.Equal(ownMinimums, minimums) {
+		return 0
+	}
+	return m.sumPresentMinimums(baseLoad, minimums) - m.sumPresentMinimums(baseLoad, ownMinimums)
 }
 
 // sumPresentMinimums returns the root's highest current if the silent chargers keep theirs and the others draw minimums.

@@ -38,6 +38,8 @@ type Weight struct {
 type Claim struct {
 	// StageAmps is cumulative.
 	StageAmps [stageCount]int32
+	// FloorAmps is the part of StageMinimum that is served after every other claim's rest of that stage.
+	FloorAmps int32
 	// Less than LowestStartAmps starts no vehicle, and each HighestStartAmps starts another.
 	LowestStartAmps, HighestStartAmps int32
 	// Rank orders the claims for what cannot be divided in proportion. The lowest is first.
@@ -66,6 +68,10 @@ type Claim struct {
 // getNeededAmps returns the current that the claim is known to need if no vehicle is to be paused.
 func (c *Claim) getNeededAmps() int32 {
 	return max(c.StageAmps[StageFixed], c.StageAmps[StageMinimum]) - c.UnconfirmedAmps
+}
+
+func (c *Claim) getMinimumWithoutFloors() int32 {
+	return c.StageAmps[StageMinimum] - c.FloorAmps
 }
 
 // FitsMinimums reports whether each of the claim's limits has room for what all claims need.
@@ -119,6 +125,9 @@ func Divide(free Free, claims []*Claim) {
 	setAvailableAmps(slices.Clone(free), claims)
 	for stage := range stageCount {
 		divideStage(free, claims, stage, func(claim *Claim) int32 { return claim.getKeptAmps(stage) })
+		if stage == StageMinimum && slices.ContainsFunc(claims, func(claim *Claim) bool { return claim.FloorAmps > 0 }) {
+			divideStage(free, claims, stage, (*Claim).getMinimumWithoutFloors)
+		}
 		divideStage(free, claims, stage, func(claim *Claim) int32 { return claim.StageAmps[stage] })
 		for _, claim := range claims {
 			if stage == StageFixed && claim.AlwaysTakesFixed {

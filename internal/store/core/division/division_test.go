@@ -103,3 +103,10 @@ func TestFixedCurrentAboveOneTotalStillCountsInAnother(t *testing.T) {
 	division.Divide(division.Free{107, 33}, []*division.Claim{blocked, other})
 	require.Equal(t, []int32{33, 7}, []int32{blocked.ShareAmps, other.ShareAmps})
 }
+
+func TestFloorsComeAfterTheMinimumsOfOtherClaims(t *testing.T) {
+	floored, other := newClaim(0, 5, 0), newClaim(0, 5, 0)
+	floored.StageAmps[division.StageMinimum], floored.StageAmps[division.StageWorstCaseMinimum], floored.FloorAmps = 134, 134, 104
+	division.Divide(division.Free{100}, []*division.Claim{floored, other})
+	require.Equal(t, []int32{70, 30}, []int32{floored.ShareAmps, other.ShareAmps})
+}

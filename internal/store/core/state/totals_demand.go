@@ -187,6 +187,7 @@ func (d *depotEstimate) newClaim(budget *wire.Budget, followsDemand bool) *divis
 	}
 	claim.StageAmps[division.StageVehicles] = fixedAmps + demand.VehicleAmps
 	claim.StageAmps[division.StageStandby] = fixedAmps + demand.StandbyAmps
+	claim.FloorAmps = demand.FloorAmps
 	claim.LowestStartAmps, claim.HighestStartAmps, claim.Rank = demand.LowestStartAmps, demand.HighestStartAmps, demand.LowestEnergyStep
 	return claim
 }
