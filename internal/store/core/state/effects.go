@@ -6,6 +6,8 @@ import (
 
 // Effects is the output of one entry.
 type Effects struct {
+	// clockLeadMicros is how far the state's clock is ahead of the entry's time. That clock then stands still.
+	clockLeadMicros int64
 	// Results has one element for each of the entry's writes. It is nil for a
 	// write that its client had already abandoned, which was skipped.
 	Results []*wire.WriteResult

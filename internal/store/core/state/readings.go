@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -10,6 +11,9 @@ import (
 )
 
 const actionResetReading = "reset_reading"
+
+// maxReadingClockLead is above the usual difference between the clocks of two leaders.
+const maxReadingClockLead = time.Second
 
 func validateReading(reading *wire.Reading) error {
 	if reading.GetIsStale() && len(reading.Amps) == 0 {
@@ -66,6 +70,10 @@ func (s *State) saveReading(write *wire.Write, caller *wire.Token, reading *wire
 	}
 	if write.DryRun {
 		return &wire.WriteResult{Preview: s.newPreview(&wire.DepotPreview{DepotId: target.id, Reading: saved})}
+	}
+	// Beside readings that all have the same time, a successor could not tell that another meter has stopped (S17).
+	if s.effects.clockLeadMicros > maxReadingClockLead.Microseconds() && s.IsVersionAtLeast(Version4) {
+		saved.IsStale = true
 	}
 	s.revision++
 	target.readings = append(target.listReadingsExcept(isReplaced), saved)

@@ -88,6 +88,7 @@ func (s *State) Apply(entry *wire.Entry) (*Effects, error) {
 	s.effects = effects
 	s.raiseClusterVersion(entry.FormatVersion)
 	s.advanceClock(entry.UnixMicros, entry.ZoneOffsets)
+	effects.clockLeadMicros = s.clock.unixMicros - entry.UnixMicros
 	s.startCapHistory()
 	for index, write := range entry.Writes {
 		effects.Results[index] = s.applyClientWrite(write)
