@@ -19,7 +19,7 @@ import (
 type admission struct {
 	// maxAmps lowers the limit of an uncontrolled charger beside one that follows no limit.
 	maxAmps unit.Amps
-	// freeAmps is what other chargers without a guard have left to this one.
+	// freeAmps is what other chargers without trust have left to this one.
 	freeAmps unit.Amps
 	// refusesTransactions is set for a charger that follows no limit, unless its transaction fits.
 	refusesTransactions bool
@@ -68,9 +68,11 @@ func (o *ocpp) isLimitable() bool {
 	return (o.IsUncontrolled || o.hasLostProfiles()) && o.IsConnected && !o.isUnlimited()
 }
 
-// lacksOnlyGuard reports whether the charger would be trusted if its setup could be completed.
-func (o *ocpp) lacksOnlyGuard() bool {
-	return o.IsUncontrolled && o.distrust == "" && o.refusal == nil && !o.isUnlimited()
+// sharesCurrent reports whether other chargers without trust may rise into what this one has given up.
+// While it is disconnected, they may only if it lacks nothing but a completed setup.
+func (o *ocpp) sharesCurrent() bool {
+	lacksOnlyGuard := o.IsUncontrolled && o.distrust == "" && !o.isUnlimited()
+	return (lacksOnlyGuard || o.isLimitable()) && o.refusal == nil
 }
 
 // isUnreachableLoad reports whether a silent charger must be left room for. One that is only reconnecting
@@ -83,7 +85,7 @@ func (o *ocpp) isUnreachableLoad() bool {
 }
 
 func (o *ocpp) needsAdmissionControl() bool {
-	return o.isUnlimited() || o.lacksOnlyGuard() || o.admission.refusesTransactions
+	return o.isUnlimited() || o.sharesCurrent() || o.admission.refusesTransactions
 }
 
 // sendAdmission repeats the latest grant if the gateway has another refuses_transactions.
@@ -123,7 +125,7 @@ func (d *Depot) ControlAdmission(now unit.Instant, a *authority.Authority, limit
 		}
 	}
 	r.lowerLimitable()
-	r.shareAmongUnguarded()
+	r.shareAmongUntrusted()
 	r.admitTransactions()
 	for position, o := range r.stations {
 		if o.admission != previous[position] {
@@ -191,17 +193,17 @@ func (r *admissionPass) lowerLimitable() {
 	}
 }
 
-// shareAmongUnguarded lets a charger without a guard rise into what another such charger has given up.
-func (r *admissionPass) shareAmongUnguarded() {
+// shareAmongUntrusted lets a charger without trust rise into what another such charger has given up.
+func (r *admissionPass) shareAmongUntrusted() {
 	headroom := r.computeHeadroom(func(index int, o *ocpp) unit.Amps {
-		if o != nil && o.lacksOnlyGuard() {
+		if o != nil && o.sharesCurrent() {
 			return o.getDrawBound(r.now)
 		}
 		return r.authority.GetCharger(index).GetAccount().GetExposure()
 	})
 	for _, o := range r.stations {
 		o.admission.freeAmps = 0
-		if !o.lacksOnlyGuard() || !o.IsConnected || r.authority.IsUnconfirmed() {
+		if !o.sharesCurrent() || !o.IsConnected || r.authority.IsUnconfirmed() {
 			continue
 		}
 		drawAmps := o.getDrawBound(r.now)

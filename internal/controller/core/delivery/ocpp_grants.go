@@ -143,6 +143,9 @@ func (o *ocpp) awaitsFallbackCeiling(now unit.Instant) bool {
 
 func (o *ocpp) clampLimit(now unit.Instant, limitAmps unit.Amps) unit.Amps {
 	a, config := o.Authority, o.getConfig()
+	if !o.sharesCurrent() { // Its setup may have been completed since the last ControlAdmission.
+		o.admission.freeAmps = 0
+	}
 	limitAmps = max(limitAmps, min(o.admission.freeAmps, a.GetGoal().TargetAmps))
 	// A charger that accepts nothing must not hold current for ever.
 	if now.Sub(o.unacceptedSince) > getLeaseDuration(config) {
