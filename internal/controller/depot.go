@@ -170,7 +170,8 @@ func (c *Controller) stepDepotLocked(d *depot) {
 	now := c.readClock()
 	output := d.reconciler.Step(unit.Instant(now))
 	if failure := output.Failure; failure != nil {
-		c.config.Node.Logger.Error("assertion failed; the depot gets no grants until its next edit or takeover",
+		c.metrics.assertionFailures.Inc()
+		c.config.Node.Logger.Error("assertion failed; the depot starts again from the store in a new epoch",
 			"depot", d.id, "assertion", failure.Message, "stack", string(failure.Stack))
 	}
 	d.deadline.Store(int64(d.reconciler.GetDeadline()))

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/fair"
 	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/wait"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/policy"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
@@ -19,6 +21,15 @@ import (
 
 // reportWaitTimeout is below the time after which an api node takes the owner for dead.
 const reportWaitTimeout = 250 * time.Millisecond
+
+const (
+	// confirmationWaitTimeout is below that time too.
+	confirmationWaitTimeout = 400 * time.Millisecond
+	confirmationPollPeriod  = time.Millisecond
+)
+
+// errDepotFailed has the code of a change of owner, after which an api node repeats its query.
+var errDepotFailed = status.Error(codes.NotFound, reconciler.ErrFailed.Error())
 
 // queryLimiters keep half of the processors free for grants. Tokens take turns.
 type queryLimiters struct {
@@ -42,6 +53,14 @@ func admitQuery(ctx context.Context, limiter *fair.Limiter) (release func(), err
 	return release, nil
 }
 
+// recoverQuery turns a panic into *err. An api node repeats a query at the next owner, so it would end one controller after another.
+func (c *Controller) recoverQuery(err *error) {
+	if cause := recover(); cause != nil {
+		c.config.Node.Logger.Error("query panicked", "cause", cause, "stack", string(debug.Stack()))
+		*err = status.Errorf(codes.Internal, "controller %q failed to answer the query: %v", c.config.Node.Name, cause)
+	}
+}
+
 // ListDepots implements rpc.ControllerServer.
 func (c *Controller) ListDepots(ctx context.Context, _ *wire.ListDepotsRequest) (*wire.ListDepotsResponse, error) {
 	release, err := admitQuery(ctx, c.queries.checks)
@@ -61,7 +80,8 @@ func (c *Controller) summarizeDepots() []*wire.DepotSummary {
 }
 
 // GetDepot implements rpc.ControllerServer.
-func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest) (*wire.DepotReport, error) {
+func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest) (_ *wire.DepotReport, err error) {
+	defer c.recoverQuery(&err)
 	waitCtx, cancel := context.WithTimeout(ctx, reportWaitTimeout)
 	defer cancel()
 	release, err := admitQuery(waitCtx, c.queries.reports)
@@ -73,6 +93,9 @@ func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest
 	snapshot, err := c.takeSnapshot(request.DepotId, func(d *depot) { samples = slices.Clone(d.samples) })
 	if err != nil {
 		return nil, err
+	}
+	if snapshot.HasFailed() && request.ChargerId != "" {
+		return nil, errDepotFailed
 	}
 	report := snapshot.Report(request.ChargerId)
 	if request.ChargerId == "" {
@@ -86,14 +109,19 @@ func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest
 }
 
 // GetEnforcement implements rpc.ControllerServer.
-func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforcementRequest) (*wire.GetEnforcementResponse, error) {
+func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforcementRequest) (_ *wire.GetEnforcementResponse, err error) {
+	defer c.recoverQuery(&err)
+	if err := node.RequireRole(ctx, pki.RoleAPI); err != nil {
+		return nil, err
+	}
+	confirmedIDs := c.confirmDepots(ctx, request.DepotIds)
 	release, err := admitQuery(ctx, c.queries.checks)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	response := &wire.GetEnforcementResponse{}
-	for _, id := range request.DepotIds {
+	for _, id := range confirmedIDs {
 		if err := ctx.Err(); err != nil {
 			return nil, status.FromContextError(err).Err()
 		}
@@ -105,8 +133,31 @@ func (c *Controller) GetEnforcement(ctx context.Context, request *wire.GetEnforc
 	return response, nil
 }
 
+// confirmDepots returns those of depotIDs that have every change which the store had saved before this call (S6).
+// A reading or an edit can end a cap's enforcement without a new version of its rule.
+func (c *Controller) confirmDepots(ctx context.Context, depotIDs []string) (confirmedIDs []string) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationWaitTimeout)
+	defer cancel()
+	calledAt := c.readInstant()
+	c.session.requestConfirmation()
+	c.session.flush()
+	for _, id := range depotIDs {
+		for d := c.getDepot(id); d != nil; d = c.getDepot(id) {
+			isConfirmed := false
+			if d.useReconciler(func(r *reconciler.Reconciler) { isConfirmed = r.GetConfirmedAt() >= calledAt }); isConfirmed {
+				confirmedIDs = append(confirmedIDs, id)
+			}
+			if isConfirmed || wait.Sleep(ctx, confirmationPollPeriod) != nil {
+				break
+			}
+		}
+	}
+	return confirmedIDs
+}
+
 // Preview implements rpc.ControllerServer.
-func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) (*wire.PreviewResponse, error) {
+func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) (_ *wire.PreviewResponse, err error) {
+	defer c.recoverQuery(&err)
 	release, err := admitQuery(ctx, c.queries.reports)
 	if err != nil {
 		return nil, err
@@ -124,6 +175,9 @@ func (c *Controller) Preview(ctx context.Context, request *wire.PreviewRequest) 
 		snapshot, err := c.takeSnapshot(change.DepotId, nil)
 		if err != nil {
 			return nil, err
+		}
+		if snapshot.HasFailed() {
+			return nil, errDepotFailed
 		}
 		if request.ReturnsDemands {
 			response.Demands = append(response.Demands, snapshot.PreviewDemand(change, wide))

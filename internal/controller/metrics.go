@@ -19,6 +19,7 @@ type metrics struct {
 	writes               prometheus.Counter
 	epochs               prometheus.Counter
 	leaseExpiries        prometheus.Counter
+	assertionFailures    prometheus.Counter
 	refusals             prometheus.Counter
 }
 
@@ -33,6 +34,7 @@ func newMetrics(c *Controller) *metrics {
 		writes:               newCounter("depot_writes_total", "Writes of targets and ceilings sent to the store."),
 		epochs:               newCounter("epochs_total", "Epochs started, one for each depot that was created or taken over."),
 		leaseExpiries:        newCounter("lease_expiries_total", "Chargers whose exposure fell to their fallback because a lease ended."),
+		assertionFailures:    newCounter("assertion_failures_total", "Failed checks, after each of which a depot started a new epoch."),
 		refusals:             newCounter("refused_devices_total", "Connections refused because another device is bound to the charger id."),
 	}
 	deliveries := factory.NewCounterVec(

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"sync/atomic"
@@ -163,6 +164,9 @@ func (r *relay) attach(request *wire.Attachment) {
 	}
 	d.useReconciler(func(depot *reconciler.Reconciler) {
 		charger, err := depot.Attach(request.ChargerId, request.DeviceId)
+		if errors.Is(err, reconciler.ErrFailed) {
+			return
+		}
 		if err != nil {
 			r.controller.metrics.refusals.Inc()
 			r.controller.refusalLog.Do(func() {

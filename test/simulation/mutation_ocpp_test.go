@@ -75,7 +75,7 @@ var ocppMutations = []mutation{
 		{ocppTrustFile, " && o.Authority.IsDeviceStateStored()", ""},
 	}},
 	{"O9 a new guard restores trust after a loss of profiles", []edit{
-		{ocppTrustFile, "a.RecordOverdraw(now)\n\t\t\to.requireSetup", "o.requireSetup"},
+		{ocppTrustFile, "a.RecordOverdraw(now, 0)\n\t\t\to.requireSetup", "o.requireSetup"},
 	}},
 	{"O10 expiry frees current without a clock reading", []edit{
 		{ocppMachineFile, "o.clockMissingAt = now", ""},

@@ -70,7 +70,7 @@ func (c *Charger) inheritRecord(now unit.Instant, stored *wire.ChargerRecord, ha
 	c.setHighestCeiling(now, r.ceiling)
 	c.authority.ledger.Reserve(now, c.index, inherited, r.stepDelay)
 	if c.isOverdrawStored = r.isOverdrawing; r.isOverdrawing {
-		c.RecordOverdraw(now)
+		c.RecordOverdraw(now, r.ceiling.FallbackAmps)
 	}
 	c.inheritSetup(now)
 }

@@ -60,8 +60,8 @@ func (c *Charger) copyUnstoredEvidence(now unit.Instant, old *Charger) {
 	if !old.IsDeviceStateStored() {
 		c.SetDeviceState(old.deviceState)
 	}
-	if old.isOverdrawing && !old.isOverdrawStored {
-		c.RecordOverdraw(now)
+	if isReset := old.isOverdrawStored && !c.isOverdrawing; old.isOverdrawing && !isReset {
+		c.RecordOverdraw(now, old.account.GetFloor())
 	}
 }
 
@@ -78,6 +78,6 @@ func (c *Charger) copyKnowledge(now unit.Instant, old *Charger) {
 	c.copyUnstoredEvidence(now, old)
 	// A stored hold runs from its write, which was before now.
 	if c.usable.HeldUntil != unit.DistantFuture {
-		c.usable.HeldUntil = min(c.usable.HeldUntil, old.usable.HeldUntil)
+		c.usable.HeldUntil = min(c.usable.HeldUntil, old.usable.HeldUntil.Postpone(max(c.config.Settle-old.config.Settle, 0)))
 	}
 }

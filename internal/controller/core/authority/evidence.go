@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/ledger"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
 )
@@ -58,7 +61,8 @@ func (c *Charger) adoptReport(now unit.Instant, report Report, steps []ledger.St
 	} else if report.LimitAmps > max(fallbackAmps, report.FallbackAmps) {
 		adopted.HeldUntil = min(adopted.HeldUntil, c.account.GetHoldEnd(fallbackAmps))
 	}
-	c.authority.ledger.Replace(now, c.index, ledger.Reservation{Profile: adopted}, stepDelay)
+	// Only a later grant supersedes the report. Faulty firmware may still name an earlier one after a reboot.
+	c.authority.ledger.Replace(now, c.index, ledger.Reservation{Profile: adopted}, c.sequence, stepDelay)
 	return report
 }
 
@@ -79,15 +83,30 @@ func (c *Charger) RecordLimit(now unit.Instant, sequence unit.Sequence, limitAmp
 	c.authority.ledger.RecordLimit(now, c.index, sequence, limitAmps)
 }
 
-// RecordOverdraw counts a charger that ignores its limits at its hardware maximum. That
-// lasts until an admin resets it, because a charger without a vehicle looks obedient.
-func (c *Charger) RecordOverdraw(now unit.Instant) {
-	if c.isOverdrawing {
+// RecordOverdraw counts a charger that ignores its limits at its hardware maximum, or at the highest drawAmps if
+// that is more. This lasts until an admin resets it, because a charger without a vehicle looks obedient.
+func (c *Charger) RecordOverdraw(now unit.Instant, drawAmps unit.Amps) {
+	amps := max(c.config.MaxAmps, c.config.HardwareMaxAmps)
+	// Only an OCPP charger has an attested hardware maximum. max_amps may be a derating, which this charger ignores too.
+	if c.config.OCPP == nil {
+		amps = max(amps, drawAmps)
+	}
+	if c.isOverdrawing && amps <= c.account.GetFloor() {
 		return
 	}
 	c.isOverdrawing = true
-	c.authority.ledger.SetFloor(now, c.index, max(c.config.MaxAmps, c.config.HardwareMaxAmps))
+	c.authority.ledger.SetFloor(now, c.index, amps)
 	c.voidBounds()
+}
+
+// maxPilotAmps is the highest current that the pilot signal of an AC charger can offer (IEC 61851-1).
+const maxPilotAmps = 80
+
+// IsPlausibleDraw is false for a measurement that neither the charger nor its fuses could carry, as one in milliamperes.
+// Counting it would let one faulty meter stop the depot.
+func (c *Charger) IsPlausibleDraw(amps unit.Amps) bool {
+	isOverloaded := func(circuit int) bool { return amps > c.authority.layout.Circuits[circuit].RatingAmps }
+	return amps <= maxPilotAmps || amps <= topology.MaxChargerAmps && !slices.ContainsFunc(c.config.Path, isOverloaded)
 }
 
 // IsOverdrawing reports whether the charger has been measured above its exposure.

@@ -83,7 +83,11 @@ func (c *Charger) keepsOCPPSettings(old *Charger) bool {
 		return true
 	}
 	isSameModel := *config.OCPP == *oldConfig.OCPP && config.HardwareMaxAmps == oldConfig.HardwareMaxAmps && c.authority.layout.Voltage == old.authority.layout.Voltage
-	return isSameModel && (c.isConfigured || !old.isConfigured)
+	// The phases of a draining charger are all on which it counts, and not those by which its limit is encoded.
+	hasSamePhases := config.Draining || !oldConfig.Draining && config.PhaseMask == oldConfig.PhaseMask
+	// The store may have raised the ceilings for a new config that a draining charger's slot does not show.
+	mayBeRaised := config.Draining && (c.usable.LimitAmps > old.usable.LimitAmps || c.usable.FallbackAmps > old.usable.FallbackAmps)
+	return isSameModel && hasSamePhases && !mayBeRaised && config.Settle <= oldConfig.Settle && (c.isConfigured || !old.isConfigured)
 }
 
 // countUnlessTrusted holds an OCPP charger's hardware maximum until it accepts a later

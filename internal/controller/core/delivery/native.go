@@ -30,6 +30,7 @@ type native struct {
 	heardJumpSum time.Duration
 
 	acknowledgedSequence unit.Sequence
+	claim                limitClaim
 	// needsGrant is set if a grant is due even though the terms are unchanged.
 	needsGrant bool
 }
@@ -51,8 +52,12 @@ func (n *native) HandleStatus(now unit.Instant, route Route, status *chargerpb.S
 	if received.isBefore(n.anchors.newest) || !isWellFormed(status) {
 		return false
 	}
+	if n.claimsExcessiveLimit(status) && !a.IsOverdrawing() {
+		a.RecordOverdraw(now, 0)
+		needsService = true
+	}
 	if !a.AcceptEpoch(unit.Epoch(status.Epoch), unit.Sequence(status.Sequence)) {
-		return false
+		return needsService
 	}
 	defer n.updateDeadline()
 	if n.useRoute(route) {

@@ -202,7 +202,7 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	// No profile has begun by an unset clock, so nothing limits this vehicle (A3). Some models
 	// report Charging at 0 A, so it counts only if no reading shows the charger's state.
 	if reported.IsCharging && reported.LacksClock && o.hasUnsetClock() && !a.IsOverdrawing() {
-		a.RecordOverdraw(now)
+		a.RecordOverdraw(now, 0)
 	}
 }
 
@@ -234,6 +234,7 @@ func (o *ocpp) applyDeviceState(now unit.Instant) {
 		o.encoding, o.needsGrant = o.encoding.CloneVT(), true
 		o.encoding.Divisor = o.deviceState.ConnectorCount
 	}
+	o.LimitDivisor = o.encoding.Divisor
 }
 
 func (o *ocpp) requireSetup(now unit.Instant) {
@@ -297,7 +298,7 @@ func (o *ocpp) checkProfiles(now unit.Instant) {
 		mayHaveStarted := mismatch.wasIdle && o.Demand.MaxAmps > 0 && !o.deviceState.ShowsLimitWhileVacant
 		if !o.showsWrongLimit && wasRecent && !mayHaveStarted && shownAmps < mismatch.shownAmps && mismatch.wasConfigured {
 			// It may do so again while it is cut off, so a new guard does not restore its trust.
-			a.RecordOverdraw(now)
+			a.RecordOverdraw(now, 0)
 			o.requireSetup(now)
 			o.deviceState.HasLostProfiles = true
 			o.storeDeviceState()

@@ -53,6 +53,8 @@ type Progress struct {
 	// GrantedAmps is the latest limit that was sent or adopted.
 	GrantedAmps unit.Amps
 	LacksSteps  bool
+	// LimitDivisor, unless it is 0, is the number of connectors among which a limit is divided equally.
+	LimitDivisor int32
 	// IsUncontrolled makes the charger a fixed load, whatever its State.
 	IsUncontrolled bool
 	// IsRefusing is set if the charger has answered its latest grant with a refusal.

@@ -31,6 +31,15 @@ func (e *entry) isSuperseded() bool {
 	return e.settledAt != unit.DistantFuture
 }
 
+// postpone makes each decrease of the entry later by delay.
+func (e *entry) postpone(delay time.Duration) {
+	e.HeldUntil, e.settledAt = e.HeldUntil.Postpone(delay), e.settledAt.Postpone(delay)
+	e.Steps, e.jumpSum = slices.Clone(e.Steps), e.jumpSum-delay
+	for index := range e.Steps {
+		e.Steps[index].Latest = e.Steps[index].Latest.Postpone(delay)
+	}
+}
+
 // Account is what one charger may draw. Only its Ledger changes it.
 type Account struct {
 	exposureAmps, fallbackAmps unit.Amps
@@ -46,6 +55,8 @@ type Account struct {
 	floorAmps  unit.Amps
 	isEstimate bool
 	entries    []entry // In the order of their reservation.
+	// replacedSequence is that of the last grant before the latest Replace. No grant up to it supersedes anything.
+	replacedSequence unit.Sequence
 	// ceiling is the highest that a successor may find in the store.
 	ceiling Profile
 	// isShareStored is set if every such ceiling has a step at ReadingsEnd.
@@ -62,6 +73,11 @@ func (a *Account) GetExposure() unit.Amps {
 // GetFallbackExposure returns the exposure after all leases end.
 func (a *Account) GetFallbackExposure() unit.Amps {
 	return a.fallbackAmps
+}
+
+// GetFloor returns the argument of the latest Ledger.SetFloor.
+func (a *Account) GetFloor() unit.Amps {
+	return a.floorAmps
 }
 
 // GetSteppedExposure returns the exposure less the steps that have passed by the store's clock.

@@ -54,7 +54,13 @@ func New(depot *layout.Layout, clock *storeclock.Clock, baseLoad, worstBaseLoad 
 
 // CopyReservations gives a charger the reservations of its account in an earlier layout.
 func (l *Ledger) CopyReservations(now unit.Instant, charger int, source *Account) {
-	l.accounts[charger].entries = append(l.accounts[charger].entries[:0], source.entries...)
+	account := &l.accounts[charger]
+	account.entries, account.replacedSequence = append(account.entries[:0], source.entries...), source.replacedSequence
+	if addedSettle := account.settle - source.settle; addedSettle > 0 {
+		for index := range account.entries {
+			account.entries[index].postpone(addedSettle)
+		}
+	}
 	l.updateAccount(now, charger)
 }
 
@@ -83,9 +89,10 @@ func (l *Ledger) Reserve(now unit.Instant, charger int, added Reservation, stepD
 	l.updateAccount(now, charger)
 }
 
-// Replace is Reserve for a report that supersedes all of the charger's reservations.
-func (l *Ledger) Replace(now unit.Instant, charger int, added Reservation, stepDelay time.Duration) {
+// Replace is Reserve for a report that supersedes all of the charger's reservations, which have at most lastSequence.
+func (l *Ledger) Replace(now unit.Instant, charger int, added Reservation, lastSequence unit.Sequence, stepDelay time.Duration) {
 	account := &l.accounts[charger]
+	account.replacedSequence = lastSequence
 	for index := range account.entries {
 		account.entries[index].settledAt = min(account.entries[index].settledAt, l.getSettledAt(now, charger))
 	}
@@ -97,6 +104,9 @@ func (l *Ledger) Replace(now unit.Instant, charger int, added Reservation, stepD
 // sequence. Those are released once its vehicle has settled.
 func (l *Ledger) Supersede(now unit.Instant, charger int, sequence unit.Sequence) {
 	account := &l.accounts[charger]
+	if sequence <= account.replacedSequence {
+		return
+	}
 	for index := range account.entries {
 		if e := &account.entries[index]; e.Sequence < sequence {
 			e.settledAt = min(e.settledAt, l.getSettledAt(now, charger))

@@ -53,8 +53,8 @@ func (r *Reconciler) applyAssignment(now unit.Instant, update *wire.DepotUpdate,
 	r.planner, r.meters.horizon, r.history.unchecked.includesAll = newPlanner(depot, r.demands, r.isFast), nil, true
 	epoch := authority.Epoch{Update: update, Layout: depot, Policy: r.policy, Clock: r.clock, BaseLoad: r.readings.SumBaseLoad(meter.Outdated), GetHold: delivery.GetHold}
 	previousIndexes := slices.Repeat([]int{authority.NewCharger}, count)
-	if previous.authority == nil || r.failure != nil {
-		r.authority, r.failure, r.scanAt = authority.New(r.config.Authority, now, epoch), nil, min(r.scanAt, now.Add(scanPeriod))
+	if previous.authority == nil {
+		r.authority = authority.New(r.config.Authority, now, epoch)
 	} else {
 		r.authority, previousIndexes = previous.authority.Edit(now, epoch)
 	}

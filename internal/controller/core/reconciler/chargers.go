@@ -59,6 +59,9 @@ func (c *chargerState) getDeadline() unit.Instant {
 
 // Attach admits a device's connection. The first device is bound to the id (S12).
 func (r *Reconciler) Attach(chargerID string, deviceID []byte) (Handle, error) {
+	if r.failure != nil {
+		return 0, ErrFailed
+	}
 	index, exists := r.layout.FindCharger(chargerID)
 	if !exists {
 		return 0, ErrUnknownCharger
@@ -77,6 +80,10 @@ func (r *Reconciler) GetChargerID(handle Handle) string {
 
 // HandleDetach records the end of a connection.
 func (r *Reconciler) HandleDetach(handle Handle, route delivery.Route) {
+	if r.failure != nil {
+		return
+	}
+	defer r.recoverFailure()
 	if index := r.handles[handle]; index != authority.NewCharger {
 		r.chargers[index].progress.HandleDetach(route)
 		r.observeProgress(index)
@@ -86,6 +93,10 @@ func (r *Reconciler) HandleDetach(handle Handle, route delivery.Route) {
 // HandleGatewaySilence records whether the gateway of a charger has stopped answering. An OCPP charger
 // has no other path. Each would otherwise delay its neighbours by a timeout of its own (P7).
 func (r *Reconciler) HandleGatewaySilence(handle Handle, isSilent bool) {
+	if r.failure != nil {
+		return
+	}
+	defer r.recoverFailure()
 	if index := r.handles[handle]; index != authority.NewCharger && r.layout.Chargers[index].OCPP != nil {
 		r.chargers[index].progress.IsGatewaySilent = isSilent
 		r.observeProgress(index)

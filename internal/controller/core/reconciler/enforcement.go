@@ -10,9 +10,12 @@ import (
 )
 
 // GetEnforcement reports whether this version of the rule is applied and the chargers
-// are within its caps, or whether it is scheduled and secured. Both then stay so.
+// are within its caps, or whether it is scheduled and secured.
 func (s *Snapshot) GetEnforcement(rule *wire.Rule) *wire.Enforcement {
 	result := &wire.Enforcement{DepotId: s.summary.DepotId}
+	if s.HasFailed() {
+		return result
+	}
 	if rule.IsTotal() {
 		defer s.addBudgetBlockers(result, rule.Id)
 	}

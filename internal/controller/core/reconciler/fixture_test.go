@@ -72,6 +72,8 @@ type device struct {
 	linkDelay                  time.Duration
 	dropsDownlink, dropsUplink bool
 	lacksSteps                 bool
+	// changeStatus, unless it is nil, alters each Status before it is sent.
+	changeStatus func(*chargerpb.Status)
 	// limits lists each distinct limit that has been commanded.
 	limits []int32
 }
@@ -145,6 +147,9 @@ func (f *fixture) perform(d *device, actions charger.Actions) {
 	if actions.Status != nil && !d.dropsUplink {
 		status := actions.Status.CloneVT()
 		status.SupportsSteps = !d.lacksSteps
+		if d.changeStatus != nil {
+			d.changeStatus(status)
+		}
 		f.transmit(d, func() { f.owner.HandleStatus(f.now, d.handle, d.route, status) })
 	}
 }
@@ -268,4 +273,14 @@ func (f *fixture) clearLogs() {
 
 func (f *fixture) getReport(id string) *wire.ChargerReport {
 	return f.owner.Snapshot(f.now).Report(id).Chargers[0]
+}
+
+// getLatestGrant returns nil if none has been sent since clearLogs.
+func (f *fixture) getLatestGrant(id string) *chargerpb.Grant {
+	for _, sent := range slices.Backward(f.deliveries) {
+		if sent.ChargerID == id && sent.Frame.Grant != nil {
+			return sent.Frame.Grant
+		}
+	}
+	return nil
 }

@@ -53,9 +53,6 @@ type capHistory struct {
 // the same multiples of the store's clock, so they share log entries.
 func (r *Reconciler) observeConfirmation(storeTime unit.StoreTime) (needsStep bool) {
 	h := &r.history
-	if r.failure != nil {
-		return false
-	}
 	// This includes a backlog of confirmations without a Step, for which the ledger has no peaks.
 	if storeTime.Sub(h.unchecked.storeTime).Abs() > caphistory.MaxConfirmationInterval {
 		h.interrupt(wire.CapGap_CAUSE_NO_STORE)
@@ -93,7 +90,7 @@ func (r *Reconciler) observePeakBaseLoad(now unit.Instant) (raised []int32) {
 func (r *Reconciler) checkBeforeUpdate(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
 	h, m := &r.history, &r.meters
 	mayRemoveRules := wide != r.wide || len(update.PutRules)+len(update.DeletedRuleIds)+len(update.ScheduledRules) > 0
-	if isDue := update.Assignment != nil || m.hasUncheckedReading && mayRemoveRules; !isDue || r.failure != nil || h.observedUntil == 0 {
+	if isDue := update.Assignment != nil || m.hasUncheckedReading && mayRemoveRules; !isDue || h.observedUntil == 0 {
 		return
 	}
 	raised := r.observePeakBaseLoad(now)

@@ -26,6 +26,10 @@ type meters struct {
 
 // HandleReadings takes the readings of an update, after New or HandleUpdate has taken the rest of it.
 func (r *Reconciler) HandleReadings(now unit.Instant, readings []meter.Reading) {
+	if r.failure != nil {
+		return
+	}
+	defer r.recoverFailure()
 	for _, reading := range readings {
 		if r.meters.readings.Add(now, reading) {
 			r.meters.hasNewReading, r.meters.hasUncheckedReading = true, true

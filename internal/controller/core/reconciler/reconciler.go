@@ -8,10 +8,8 @@
 package reconciler
 
 import (
-	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -55,14 +53,6 @@ type Output struct {
 	Failure *Failure
 }
 
-// Failure is a failed assertion. The depot then gets no grants, so its chargers fall to
-// their fallbacks. Crashing instead would pass the same input to one controller after another.
-// The next edit or takeover starts again from the store.
-type Failure struct {
-	Message string
-	Stack   []byte
-}
-
 // Reconciler owns one depot for one epoch. It must never be rebuilt for the same
 // epoch (S10). It is not safe for concurrent use.
 type Reconciler struct {
@@ -81,6 +71,8 @@ type Reconciler struct {
 
 	failure           *Failure
 	isFailureReported bool
+	// epochRequestedAt is when the epoch began, or when stepFailed last asked for another.
+	epochRequestedAt unit.Instant
 	// scanAt is when the chargers' timers are next checked.
 	scanAt   unit.Instant
 	probedAt unit.Instant
@@ -128,8 +120,8 @@ type layoutState struct {
 
 // New starts an epoch from an update with an assignment. now must have been read
 // after the update was received.
-func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) *Reconciler {
-	r := &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, probedAt: unit.DistantPast}
+func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) (r *Reconciler) {
+	r = &Reconciler{config: config, depotID: update.DepotId, epoch: unit.Epoch(update.Epoch), startedAt: now, epochRequestedAt: now, probedAt: unit.DistantPast}
 	r.clock, r.nextJumpReviewAt, r.meters.staleHoldEnd = storeclock.New(), now, unit.DistantPast
 	r.history.interrupt(wire.CapGap_CAUSE_NO_OWNER)
 	r.shared = delivery.Depot{
@@ -137,6 +129,7 @@ func New(config Config, now unit.Instant, update *wire.DepotUpdate, wide *policy
 		Random: rand.NewPCG(update.Epoch, uint64(crc32.ChecksumIEEE([]byte(update.DepotId)))),
 	}
 	r.scanAt = now.Add(r.shared.GetJitter(scanPeriod))
+	defer r.recoverFailure()
 	r.applyAssignment(now, update, wide)
 	return r
 }
@@ -146,9 +139,17 @@ func (r *Reconciler) GetEpoch() unit.Epoch {
 	return r.epoch
 }
 
+// GetConfirmedAt returns an instant by which the reconciler lacks no change that the store had saved (S6).
+func (r *Reconciler) GetConfirmedAt() unit.Instant {
+	return r.clock.GetConfirmedAt()
+}
+
 // GetClaim returns what the gateways must know of the depot. After an edit that
 // adds, removes or replaces a charger it is another message, with a higher epoch.
 func (r *Reconciler) GetClaim() *wire.Claim {
+	if r.claim == nil { // New has failed.
+		r.claim = &wire.Claim{DepotId: r.depotID, Epoch: uint64(r.epoch)}
+	}
 	return r.claim
 }
 
@@ -156,14 +157,14 @@ func (r *Reconciler) GetClaim() *wire.Claim {
 // of that update. now must have been read after the update was received. An empty update
 // applies only the wide rules.
 func (r *Reconciler) HandleUpdate(now unit.Instant, update *wire.DepotUpdate, wide *policy.WideRules) {
+	if r.failure != nil {
+		return
+	}
 	defer r.recoverFailure()
 	r.checkBeforeUpdate(now, update, wide)
 	if update.Assignment != nil {
 		r.shared.Revision = max(r.shared.Revision, unit.Revision(update.Revision))
 		r.applyAssignment(now, update, wide)
-		return
-	}
-	if r.failure != nil {
 		return
 	}
 	if update.CommittedWriteNumber != 0 {
@@ -210,6 +211,10 @@ func (r *Reconciler) applyRules(now unit.Instant, update *wire.DepotUpdate, wide
 // with the store's clock. Every update that preceded it in the stream must have been
 // applied. Step need not follow unless needsStep is true.
 func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime unit.StoreTime) (needsStep bool) {
+	if r.failure != nil {
+		return false
+	}
+	defer r.recoverFailure()
 	isFirst, origin := !r.clock.IsKnown(), r.clock.GetOrigin()
 	r.clock.HandleConfirmation(now, startedAt, storeTime)
 	r.reviewStepDelays(now)
@@ -231,6 +236,10 @@ func (r *Reconciler) HandleConfirmation(now, startedAt unit.Instant, storeTime u
 
 // HandleStreamReset records that no write so far will be answered, and that rules may have come and gone unseen.
 func (r *Reconciler) HandleStreamReset() {
+	if r.failure != nil {
+		return
+	}
+	defer r.recoverFailure()
 	r.history.interrupt(wire.CapGap_CAUSE_NO_STORE)
 	r.authority.HandleStreamReset()
 }
@@ -246,10 +255,7 @@ func (r *Reconciler) Step(now unit.Instant) (output Output) {
 		output = r.step(now)
 	}
 	if r.failure != nil {
-		r.scanAt = unit.DistantFuture
-		if !r.isFailureReported {
-			output.Failure, r.isFailureReported = r.failure, true
-		}
+		return r.stepFailed(now)
 	}
 	return output
 }
@@ -300,10 +306,4 @@ func (r *Reconciler) step(now unit.Instant) (output Output) {
 		r.completeWrite(output.Write)
 	}
 	return output
-}
-
-func (r *Reconciler) recoverFailure() {
-	if cause := recover(); cause != nil {
-		r.failure, r.isFailureReported = &Failure{fmt.Sprint(cause), debug.Stack()}, false
-	}
 }

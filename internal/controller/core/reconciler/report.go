@@ -13,7 +13,7 @@ import (
 
 // GetRootLoad returns the root circuit's cap and exposure.
 func (r *Reconciler) GetRootLoad() (capAmps, exposureAmps unit.Amps) {
-	if r.layout.Root == layout.NoCircuit {
+	if r.failure != nil || r.layout.Root == layout.NoCircuit {
 		return 0, 0
 	}
 	return r.getTightestPhase(r.layout.Root)
@@ -33,10 +33,21 @@ func (v *depotView) getTightestPhase(circuit int) (capAmps, exposureAmps unit.Am
 }
 
 // Summarize counts the depot's chargers by condition, as of the latest Step.
-func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
+func (r *Reconciler) Summarize(now unit.Instant) (summary *wire.DepotSummary) {
+	if r.failure == nil {
+		summary = r.buildSummary(now)
+	}
+	if r.failure != nil {
+		return r.summarizeFailure()
+	}
+	return summary
+}
+
+func (r *Reconciler) buildSummary(now unit.Instant) *wire.DepotSummary {
+	defer r.recoverFailure()
 	a := r.authority
 	// A rule's status must not go by the base load from before a reading that was saved ahead of the rule.
-	if r.meters.hasNewReading && r.failure == nil {
+	if r.meters.hasNewReading {
 		r.applyBaseLoad(now)
 	}
 	capAmps, exposureAmps := r.GetRootLoad()
@@ -51,9 +62,6 @@ func (r *Reconciler) Summarize(now unit.Instant) *wire.DepotSummary {
 		ConfirmationAgeMs:  now.Sub(max(r.clock.GetConfirmedAt(), r.startedAt)).Milliseconds(),
 		OverCapMs:          a.GetLongestExcess(now).Milliseconds(),
 		UnsecuredRuleCount: r.countUnsecuredHorizons(),
-	}
-	if r.failure != nil {
-		summary.AssertionFailure = r.failure.Message
 	}
 	if r.layout.Root != layout.NoCircuit {
 		summary.RatingAmps = int32(r.layout.Circuits[r.layout.Root].RatingAmps)
@@ -111,6 +119,9 @@ func (r *Reconciler) countUnsecuredHorizons() (count int32) {
 // charger only, and leaves out the rules.
 func (s *Snapshot) Report(chargerID string) *wire.DepotReport {
 	result := &wire.DepotReport{Summary: s.summary}
+	if s.HasFailed() {
+		return result
+	}
 	for index, circuit := range s.layout.Circuits {
 		var ruleID, capScope string
 		for _, id := range s.policy.ListBindingRules(s.layout.GetFirstCounter(index), 1) {

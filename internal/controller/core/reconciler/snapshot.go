@@ -53,9 +53,25 @@ type chargerView struct {
 }
 
 // Snapshot returns the state after the latest Step.
-func (r *Reconciler) Snapshot(now unit.Instant) *Snapshot {
+func (r *Reconciler) Snapshot(now unit.Instant) (s *Snapshot) {
+	if summary := r.Summarize(now); r.failure == nil {
+		s = r.buildSnapshot(now, summary)
+	}
+	if r.failure != nil {
+		return &Snapshot{summary: r.summarizeFailure()}
+	}
+	return s
+}
+
+// HasFailed reports whether the snapshot follows a Failure. It then has only a summary, and allows no preview.
+func (s *Snapshot) HasFailed() bool {
+	return s.summary.AssertionFailure != ""
+}
+
+func (r *Reconciler) buildSnapshot(now unit.Instant, summary *wire.DepotSummary) *Snapshot {
+	defer r.recoverFailure()
 	s := &Snapshot{
-		summary:       r.Summarize(now),
+		summary:       summary,
 		depotView:     depotView{r.layout, r.policy.Clone(), r.ledger.Clone(), r.readings.Clone(), r.outlastingLoads, r.staleRises},
 		timeZone:      r.schedule.timeZone,
 		isUnconfirmed: r.authority.IsUnconfirmed(),

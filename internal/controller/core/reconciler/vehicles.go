@@ -3,6 +3,7 @@ package reconciler
 import (
 	"time"
 
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/authority"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/delivery"
 	"github.com/veltra-depots/ampgrant/internal/controller/core/unit"
@@ -104,9 +105,17 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 		sampledAt = min(sampledAt, c.sampledAt.Add(elapsed+elapsed.Abs()/40))
 	}
 	c.sampleClock, c.sampleBootID, c.sampledAt, c.measuredAmps = sampleClock, status.BootId, sampledAt, new(max(*amps, 0))
-	m := vehicle.Measurement{Amps: unit.Amps(*c.measuredAmps), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
-	if c.vehicle.IsOverdrawing(now, m) {
-		r.authority.GetCharger(index).RecordOverdraw(now)
+	m := vehicle.Measurement{Amps: unit.Amps(min(*c.measuredAmps, topology.MaxCircuitAmps+1)), SampledAt: sampledAt, LimitAmps: unit.Amps(status.LimitAmps)}
+	if a := r.authority.GetCharger(index); c.vehicle.IsOverdrawing(now, m) {
+		drawAmps := m.Amps
+		if !a.IsPlausibleDraw(drawAmps) {
+			drawAmps = 0
+		}
+		a.RecordOverdraw(now, drawAmps)
+	}
+	// One connector may draw all of the measured current, which is rounded, and gets only its part of the limit.
+	if divisor := unit.Amps(c.progress.LimitDivisor); divisor > 1 {
+		m.Amps = (m.Amps+1)*divisor - 1
 	}
 	if status.Ocpp.GetIsMeasurementLowerBound() {
 		m.Amps = max(m.Amps, m.LimitAmps) // The vehicle may use all of its limit.

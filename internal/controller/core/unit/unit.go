@@ -38,6 +38,11 @@ func (i Instant) Add(duration time.Duration) Instant {
 	return i + Instant(duration)
 }
 
+// Postpone is Add for a deadline, which may be DistantFuture and then stays so.
+func (i Instant) Postpone(delay time.Duration) Instant {
+	return min(i.Add(delay), DistantFuture)
+}
+
 // Sub returns the time from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration {
 	return time.Duration(i - earlier)

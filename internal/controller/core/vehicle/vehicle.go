@@ -66,6 +66,10 @@ func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand a
 	if v.IsRunning = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
 		v.UsageAmps, v.usage = 0, usageWindow{}
 	}
+	// A vehicle at 0 A could never show that it needs more, so this bound follows a minimum that has risen.
+	if v.UsageAmps > 0 {
+		v.UsageAmps = max(v.UsageAmps, demand.GetLowerAmps(config.MinAmps))
+	}
 	v.overdraw.recordExposure(now, exposureAmps)
 }
 

@@ -155,6 +155,11 @@ func (d *depot) acceptsWrite(write *wire.DepotWrite) bool {
 
 func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	target := s.depots[write.DepotId]
+	if write.EndsEpoch && target != nil && target.owner != nil && write.Epoch == target.epoch {
+		s.revision++
+		s.startEpoch(target, target.owner)
+		return
+	}
 	if target == nil || !target.acceptsWrite(write) {
 		return
 	}
