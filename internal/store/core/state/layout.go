@@ -20,6 +20,8 @@ type depotLayout struct {
 	slots []slot
 	// foreignAdditions become slots at the next rebuild.
 	foreignAdditions []foreignAddition
+	// raisedChargerIDs marks the slots whose chargers may draw more than the sum ceilings allow for, by the present edit.
+	raisedChargerIDs map[string]bool
 	// These two are as in depot.
 	departedChargerIDs []string
 	mayHaveChangedSite bool

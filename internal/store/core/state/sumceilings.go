@@ -32,7 +32,7 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 	for index, slot := range l.slots {
 		oldIndex, exists := oldIndexes[slot.charger.Id]
 		r := &records[index].record
-		if r.isDrained() || exists && *r == d.records[oldIndex] && slot.drawsAsBefore(&old.slots[oldIndex], r) {
+		if r.isDrained() || exists && !l.raisedChargerIDs[slot.charger.Id] && *r == d.records[oldIndex] && slot.drawsAsBefore(&old.slots[oldIndex], r) {
 			continue
 		}
 		for _, id := range slices.Concat(slot.circuitPath, slot.displacement.GetCircuitIds()) {

@@ -46,6 +46,9 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	if s.IsVersionAtLeast(Version3) {
 		s.removed = s.removed.appendRemovals(plan)
 	}
+	if s.IsVersionAtLeast(Version4) {
+		s.raiseEditedRecords(plan)
+	}
 	for _, edit := range plan.edits {
 		for _, charger := range edit.oldConfig.GetChargers() {
 			if edit.newChargers[charger.Id] == nil {

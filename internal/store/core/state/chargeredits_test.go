@@ -1,0 +1,66 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// newStationHarness has a DC station n1 in north, with ceilings of 16 A and 0 A.
+func newStationHarness(t *testing.T) (*harness, *wire.Depot) {
+	h, north := newHarness(t), newDepot("north", "n1", "n2")
+	north.Voltage, north.Chargers[0] = 400, wire.EncodeDepot(&topology.Depot{Chargers: []topology.Charger{{
+		ID: "n1", Circuit: "left", MaxAmps: 60, MinAmps: new(int32(12)), Protocol: topology.ProtocolOCPP,
+		OCPP: &topology.OCPPModel{Trust: topology.TrustLeased, Unit: topology.UnitWatts},
+	}}}).Chargers[0]
+	h.connectController("a", 1)
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north.CloneVT(), newDepot("south", "s1"))))
+	require.True(t, h.writeCeilings("north", "n1", 16, 0, ""))
+	return h, north
+}
+
+func (h *harness) getCeilings(depotID, chargerID string) [2]int32 {
+	record := h.getDepot(depotID).getRecord(chargerID)
+	return [2]int32{record.LimitCeilingAmps, record.FallbackCeilingAmps}
+}
+
+func TestEditRaisesCeilingsToWhatTheHeldProfileAllows(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit         func(depot *wire.Depot, station *wire.Charger)
+		expectedAmps [2]int32
+	}{
+		"connectors":     {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Connectors = 2 }, [2]int32{32, 0}},
+		"efficiency":     {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.EfficiencyPercent = 70 }, [2]int32{21, 0}},
+		"phases":         {func(_ *wire.Depot, c *wire.Charger) { c.PhaseMask = 1 }, [2]int32{48, 0}},
+		"unit":           {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Unit = "A" }, [2]int32{60, 0}},
+		"lower voltage":  {func(d *wire.Depot, _ *wire.Charger) { d.Voltage = 230 }, [2]int32{28, 0}},
+		"higher voltage": {func(d *wire.Depot, _ *wire.Charger) { d.Voltage = 410 }, [2]int32{16, 0}},
+		"removal":        {func(d *wire.Depot, _ *wire.Charger) { d.Voltage, d.Chargers = 230, d.Chargers[1:] }, [2]int32{28, 0}},
+		"trust":          {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Trust = "acknowledged" }, [2]int32{16, 16}},
+		"trust and move": {func(_ *wire.Depot, c *wire.Charger) { c.Ocpp.Trust, c.Circuit = "acknowledged", "right" }, [2]int32{16, 16}},
+		"settle time":    {func(_ *wire.Depot, c *wire.Charger) { c.SettleSeconds += 10 }, [2]int32{16, 16}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, north := newStationHarness(t)
+			test.edit(north, north.Chargers[0])
+			for _, label := range []string{"first", "second"} {
+				north.Labels["edit"] = label
+				h.requireSaved(allowLoosening(newTopologyWrite(nil, north.CloneVT())))
+				require.Equal(t, test.expectedAmps, h.getCeilings("north", "n1"), label)
+			}
+		})
+	}
+}
+
+func TestEditInAnotherDepotRaisesTheCeilingsOfADrainingCharger(t *testing.T) {
+	h, north := newStationHarness(t)
+	station, south := north.Chargers[0], newDepot("south", "s1")
+	north.Chargers, south.Chargers, south.Voltage = north.Chargers[1:], append(south.Chargers, station), north.Voltage
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, north, south.CloneVT())))
+	station.Ocpp.Connectors = 2
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, south)))
+	require.Equal(t, [2]int32{32, 0}, h.getCeilings("north", "n1"))
+}
