@@ -16,8 +16,15 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
+// controllerWatchInterval is that of a controller's reports, which say whether the statuses arrive.
+const controllerWatchInterval = 50 * time.Millisecond
+
 func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchMemberServer) error {
 	includeNodes := node.RequireRole(stream.Context(), pki.RoleAPI) == nil
+	interval := watchHeartbeatInterval
+	if node.RequireRole(stream.Context(), pki.RoleController) == nil {
+		interval = controllerWatchInterval
+	}
 	for {
 		term, termChanged := s.machine.getTerm()
 		memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers()}
@@ -35,7 +42,7 @@ func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchM
 		}
 		select {
 		case <-termChanged:
-		case <-time.After(watchHeartbeatInterval):
+		case <-time.After(interval):
 		case <-stream.Context().Done():
 			return nil
 		}

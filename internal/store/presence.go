@@ -20,6 +20,7 @@ type nodePresence struct {
 	report     *wire.NodeReport
 	reportedAt time.Time
 	isClosed   bool
+	contact    contactPeriod
 	// timeout matters for controllers only.
 	timeout detector.AdaptiveTimeout
 }
@@ -42,6 +43,7 @@ func (t *presenceTable) recordReport(stream *nodePresence, report *wire.NodeRepo
 	defer t.mutex.Unlock()
 	stream.timeout.ObserveSilence(now.Sub(stream.reportedAt), t.controllerTimeout, now.Sub(processStartTime))
 	stream.report, stream.reportedAt = report, now
+	t.updateContactLocked(stream, now)
 	if t.nodes == nil {
 		t.nodes = map[string]*nodePresence{}
 	}

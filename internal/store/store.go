@@ -99,6 +99,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	group.Go(func() error { return s.computeChecksums(groupCtx) })
 	s.goroutines.Go(func() { s.summarizeLog(groupCtx) })
+	s.goroutines.Go(func() { s.publishClientCounts(groupCtx) })
 	err = group.Wait()
 	s.goroutines.Wait()
 	return err

@@ -43,6 +43,8 @@ type (
 	Leadership = consensus.Leadership
 	// Status describes a node and the cluster as that node sees it.
 	Status = consensus.Status
+	// ClientCounts says how many clients of each role a node reaches.
+	ClientCounts = consensus.ClientCounts
 	// MemberStatus describes one member.
 	MemberStatus = consensus.MemberStatus
 )

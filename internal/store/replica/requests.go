@@ -72,6 +72,12 @@ func (r *Replica) RecordChecksum(proposalID uint64, checksum []byte) {
 	r.update(func() { r.core.RecordChecksum(&replicapb.StateChecksum{ProposalId: proposalID, Value: checksum}) })
 }
 
+// SetClientCounts takes ownership of counts. A leader hands over to a member that reaches
+// more than twice as many clients of some role.
+func (r *Replica) SetClientCounts(counts ClientCounts) {
+	r.update(func() { r.core.SetClientCounts(counts) })
+}
+
 // ReplayLog is Replay for a node that is running and still recovering.
 func (r *Replica) ReplayLog(stateMachine StateMachine) error {
 	r.mutex.Lock()

@@ -58,6 +58,8 @@ type memberWatch struct {
 	isSeed bool
 	// status is nil while the member is unreachable. Guarded by leaderTracker.mutex.
 	status *wire.MemberStatus
+	// statusTime has the same guard.
+	statusTime time.Time
 }
 
 // leaderTracker watches all members. The leader is the reachable member that
@@ -116,7 +118,7 @@ func (t *leaderTracker) addMemberLocked(address string) error {
 	})
 	t.goroutines.Go(func() {
 		for ctx.Err() == nil {
-			err := t.reportNode(ctx, member.store)
+			err := t.reportNode(ctx, member)
 			t.node.Logger.Debug("reports to store member ended", "address", address, "error", err)
 			_ = wait.Sleep(ctx, retryInterval)
 		}
@@ -147,7 +149,7 @@ func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch) er
 func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	member.status = status
+	member.status, member.statusTime = status, time.Now()
 	for _, listed := range status.GetMembers() {
 		if err := t.addMemberLocked(listed.Address); err != nil {
 			t.node.Logger.Warn("cannot dial store member", "address", listed.Address, "error", err)

@@ -22,16 +22,16 @@ const (
 )
 
 // reportNode sends this node's heartbeats over one stream until that fails.
-func (t *leaderTracker) reportNode(ctx context.Context, store rpc.StoreClient) error {
+func (t *leaderTracker) reportNode(ctx context.Context, member *memberWatch) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	interval := nodeReportInterval
 	if t.node.Credentials.Role == pki.RoleController {
 		interval = controllerReportInterval
 	}
-	stream, err := store.ReportNode(ctx, grpc.WaitForReady(true))
+	stream, err := member.store.ReportNode(ctx, grpc.WaitForReady(true))
 	for err == nil {
-		report := &wire.NodeReport{Version: wire.Version}
+		report := t.buildReport(member, interval)
 		if problem := t.node.CheckReadiness(); problem != nil {
 			report.UnavailableReason = problem.Error()
 		}
@@ -40,6 +40,13 @@ func (t *leaderTracker) reportNode(ctx context.Context, store rpc.StoreClient) e
 		}
 	}
 	return err
+}
+
+// buildReport relies on the member sending its statuses at the interval of the reports.
+func (t *leaderTracker) buildReport(member *memberWatch, interval time.Duration) *wire.NodeReport {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return &wire.NodeReport{Version: wire.Version, IsMemberSilent: member.status == nil || time.Since(member.statusTime) > 2*interval}
 }
 
 // ClusterView merges the last statuses of the members that a client reaches.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -74,7 +75,7 @@ func (n *Node) tickElection() {
 		n.tickLeader()
 		return
 	}
-	e.isTransferring, e.transfereeID = false, raft.None
+	e.isTransferring, e.transfereeID, n.clients.adequateTime = false, raft.None, n.now
 	if n.leaderID != raft.None && n.now-e.leaderContactTime >= e.leaderTimeout {
 		n.forgetLeader()
 	}
@@ -102,11 +103,18 @@ func (n *Node) tickLeader() {
 	latency := n.getWriteLatency()
 	isDiskStalled := latency >= n.config.ElectionTimeout/2
 	isDiskSlow := n.now-e.fastDiskTime >= slowDiskTimeouts*n.config.ElectionTimeout
-	if !e.isDraining && !isDiskStalled && !isDiskSlow {
-		return
+	var successor *replicapb.PeerStatus
+	if e.isDraining {
+		successor = n.findSuccessor()
+	} else if isDiskStalled || isDiskSlow {
+		successor = n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
+			return n.getClientDeficit(candidate.GetStableClientCounts()) <= n.getClientDeficit(n.clients.counts.Stable)
+		})
 	}
-	if successor := n.findSuccessor(); successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
+	if successor != nil && (e.isDraining || getWriteLatency(successor)*slowDiskRatio < latency) {
 		n.transferLeadership(successor)
+	} else {
+		n.transferIfCutOff()
 	}
 }
 
@@ -121,9 +129,14 @@ func (n *Node) getLeaderTickInterval() time.Duration {
 	return time.Duration(float64(n.config.HeartbeatInterval) * (float64(longest) / float64(n.config.ElectionTimeout)))
 }
 
-// findSuccessor returns the peer status of the live voter with the fastest disk, or nil. Writes wait
-// during a transfer, so a voter that lags, or that has just failed to take over, is the last choice.
 func (n *Node) findSuccessor() *replicapb.PeerStatus {
+	return n.findSuccessorAmong(func(*replicapb.PeerStatus) bool { return true })
+}
+
+// findSuccessorAmong returns the peer status of the eligible live voter with the lowest
+// client deficit and then the fastest disk, or nil. Writes wait
+// during a transfer, so a voter that lags, or that has just failed to take over, is the last choice.
+func (n *Node) findSuccessorAmong(isEligible func(*replicapb.PeerStatus) bool) *replicapb.PeerStatus {
 	estimateDelay := func(peerStatus *replicapb.PeerStatus) time.Duration {
 		if peerStatus.GetIsLagging() || peerStatus.GetRaftId() == n.election.transfereeID {
 			return getWriteLatency(peerStatus) + n.config.ElectionTimeout
@@ -133,10 +146,14 @@ func (n *Node) findSuccessor() *replicapb.PeerStatus {
 	var successor *replicapb.PeerStatus
 	for _, member := range n.applier.configuration.GetMembers() {
 		peerStatus := n.getRecentPeerStatus(member.GetName())
-		if !isLiveVoter(member, peerStatus) || peerStatus.GetIsDraining() || n.getProgress(member.GetVoterId()).State != tracker.StateReplicate {
+		if !isLiveVoter(member, peerStatus) || peerStatus.GetIsDraining() || !isEligible(peerStatus) ||
+			n.getProgress(member.GetVoterId()).State != tracker.StateReplicate {
 			continue
 		}
-		if successor == nil || estimateDelay(peerStatus) < estimateDelay(successor) {
+		if successor == nil || cmp.Or(
+			cmp.Compare(n.getClientDeficit(peerStatus.GetStableClientCounts()), n.getClientDeficit(successor.GetStableClientCounts())),
+			cmp.Compare(estimateDelay(peerStatus), estimateDelay(successor)),
+		) < 0 {
 			successor = peerStatus
 		}
 	}

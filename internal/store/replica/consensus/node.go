@@ -89,6 +89,7 @@ type Node struct {
 	proposals proposalState
 	reads     readState
 	checksums checksumState
+	clients   clientState
 }
 
 // New returns a node that starts from stored. mark is nil if there is none.

@@ -142,6 +142,7 @@ func (n *Node) buildPeerStatus() *replicapb.PeerStatus {
 		IsDraining:         n.election.isDraining,
 		Version:            n.config.Version,
 		StateChecksum:      n.checksums.latest,
+		StableClientCounts: n.clients.counts.Stable,
 	}
 }
 
