@@ -50,6 +50,8 @@ var catalog = []faultKind{
 	{name: "long-partition", summary: "the same, for longer than a lease", weight: 2, inject: (*injection).isolateServerPastLease, isSingleFailure: true},
 	{name: "one-way-partition", summary: "block what a server sends, or what it receives", weight: 8, inject: (*injection).blockOneDirection, isSingleFailure: true},
 	{name: "partial-partition", summary: "cut the link between two servers", weight: 6, inject: (*injection).cutOneLink, isSingleFailure: true},
+	{name: "leader-partition", summary: "cut the store leader off from whole roles, one way or both", weight: 4, inject: (*injection).cutLeaderFromRoles, isSingleFailure: true},
+	{name: "role-partition", summary: "cut any server off from one or all nodes of a role, one way or both", weight: 6, inject: (*injection).cutServerFromRole, isSingleFailure: true},
 	{name: "controller-partition", summary: "cut a controller off from the stores, but not from the gateways", weight: 5, inject: (*injection).cutControllerFromStores, isSingleFailure: true},
 	{name: "relay-partition", summary: "cut a controller off from the gateways for longer than a lease", weight: 1, inject: (*injection).cutControllerFromGateways, isSingleFailure: true},
 

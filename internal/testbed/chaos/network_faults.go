@@ -72,6 +72,59 @@ func (i *injection) cutOneLink(ctx context.Context) error {
 	return i.separateFor(ctx, i.drawPartitionDuration(), leader, peer)
 }
 
+// cutAnyDirection blocks what server sends to peers, what it receives from them, or both.
+func (i *injection) cutAnyDirection(ctx context.Context, server *node, peers []*node) error {
+	duration, senders, receivers := i.drawPartitionDuration(), []*node{server}, peers
+	switch i.random.IntN(3) {
+	case 0:
+		return i.separateFor(ctx, duration, server, peers...)
+	case 1:
+		senders, receivers = receivers, senders
+	}
+	i.logStep("block the data from %s to %s", joinNames(senders), joinNames(receivers))
+	return undoAfter(ctx, duration, i.blockLinks(localcluster.ListLinks(senders, receivers)))
+}
+
+// cutLeaderFromRoles leaves the leader its quorum.
+func (i *injection) cutLeaderFromRoles(ctx context.Context) error {
+	leader, _, err := i.findStoreRoles(ctx)
+	if err != nil {
+		return err
+	}
+	roles := []localcluster.Role{localcluster.RoleController, localcluster.RoleGateway, localcluster.RoleAPI}
+	if index := i.random.IntN(len(roles) + 1); index < len(roles) {
+		roles = roles[index : index+1]
+	}
+	return i.cutAnyDirection(ctx, leader, i.cluster.GetNodes(roles...))
+}
+
+// peerRoles lists the roles with which each role has connections.
+var peerRoles = map[localcluster.Role][]localcluster.Role{
+	localcluster.RoleStore:      serverRoles,
+	localcluster.RoleController: {localcluster.RoleStore, localcluster.RoleGateway, localcluster.RoleAPI},
+	localcluster.RoleGateway:    {localcluster.RoleStore, localcluster.RoleController},
+	localcluster.RoleAPI:        {localcluster.RoleStore, localcluster.RoleController},
+}
+
+func (i *injection) cutServerFromRole(ctx context.Context) error {
+	server, err := i.drawServer(ctx)
+	if err != nil {
+		return err
+	}
+	role := drawElement(peerRoles[server.Role], i.random)
+	peers := excludeNodes(i.cluster.GetNodes(role), server)
+	if i.drawBool() {
+		peers = []*node{drawElement(peers, i.random)}
+	}
+	// As in cutOneLink, a gateway has failed for the depots of a controller that it cannot reach.
+	if role == localcluster.RoleController {
+		i.recordGatewayFailures(server)
+	} else if server.Role == localcluster.RoleController && len(peers) == 1 {
+		i.recordGatewayFailures(peers...)
+	}
+	return i.cutAnyDirection(ctx, server, peers)
+}
+
 func (i *injection) cutControllerFromStores(ctx context.Context) error {
 	return i.separateFor(ctx, i.drawPartitionDuration(), i.drawNode(localcluster.RoleController), i.cluster.GetNodes(localcluster.RoleStore)...)
 }
