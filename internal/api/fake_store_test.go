@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
@@ -17,7 +18,9 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/storeclient"
 )
 
-const fakeBackup = "\x00backup\xff"
+const fakeBackupContent = "ampgrant-backup 3\n\x00backup\xff"
+
+var fakeBackup = fmt.Sprintf("%s%s", fakeBackupContent, sha256.Sum256([]byte(fakeBackupContent)))
 
 type storeFaults struct {
 	// noQuorum fails reads and writes and stops the directory.

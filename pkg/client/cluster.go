@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 )
@@ -106,23 +105,9 @@ func (c *Client) changeMembership(ctx context.Context, method, path string, body
 	if err != nil {
 		return err
 	}
-	return response.Body.Close()
-}
-
-// DownloadBackup writes a backup file to output. After an error it is incomplete.
-func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
-	return c.downloadFile(ctx, newGetRequest("/v1/cluster/backup", nil), output)
-}
-
-func (c *Client) downloadFile(ctx context.Context, r request, output io.Writer) error {
-	r.isStream = true
-	response, err := c.send(ctx, r)
-	if err != nil {
-		return err
-	}
 	defer response.Body.Close()
-	if _, err := io.Copy(output, response.Body); err != nil {
-		return fmt.Errorf("download %s: %w", r.path, err)
+	if response.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("%w: %s %s: the response has status %d, so it is not from an api node", ErrOutcomeUnknown, method, path, response.StatusCode)
 	}
 	return nil
 }

@@ -197,7 +197,7 @@ func (c *Client) GetCapHistory(ctx context.Context, filter HistoryFilter) (*CapH
 // DownloadCapHistoryCSV writes to output what CapHistory.WriteCSV would, without holding
 // the history in memory. After an error the output is incomplete.
 func (c *Client) DownloadCapHistoryCSV(ctx context.Context, filter HistoryFilter, output io.Writer) error {
-	return c.downloadFile(ctx, newHistoryRequest(filter, "/history.csv"), output)
+	return c.downloadFile(ctx, newHistoryRequest(filter, "/history.csv"), output, copyCSV)
 }
 
 func newHistoryRequest(filter HistoryFilter, pathSuffix string) request {

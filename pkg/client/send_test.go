@@ -212,9 +212,9 @@ func TestUnrepeatableWriteMovesOnOnlyIfNothingWasSaved(t *testing.T) {
 }
 
 func TestBackupMovesOnAfterAFailure(t *testing.T) {
-	c := newFailoverClient(t, newFailingHandler(500), respond(200, "file"))
+	c := newFailoverClient(t, newFailingHandler(500), respond(200, newBackupFile(4)))
 	c.HedgeDelay = time.Hour
 	var file bytes.Buffer
 	require.NoError(t, c.DownloadBackup(t.Context(), &file))
-	assert.Equal(t, "file", file.String())
+	assert.Equal(t, newBackupFile(4), file.String())
 }

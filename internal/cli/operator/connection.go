@@ -127,6 +127,9 @@ func validateAPIURL(apiURL string) error {
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return fmt.Errorf("API URL %q must have the form https://HOST:PORT", apiURL)
 	}
+	if strings.ContainsAny(apiURL, "?#") {
+		return fmt.Errorf("API URL %q must not have a query or a fragment; remove everything from the ? or #", apiURL)
+	}
 	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
 		return fmt.Errorf("API URL %q must use https, because a token is sent unencrypted only over loopback", apiURL)
 	}

@@ -57,3 +57,10 @@ func TestCAFileDecidesWhichServerIsTrusted(t *testing.T) {
 		assert.Equal(t, isTrusted, err == nil, "error: %v", err)
 	}
 }
+
+func TestAPIURLHasNoQueryOrFragment(t *testing.T) {
+	for _, suffix := range []string{"/#/", "#", "/?depot=north", "?"} {
+		assert.ErrorContains(t, validateAPIURL("https://api.invalid"+suffix), "query or a fragment")
+	}
+	assert.NoError(t, validateAPIURL("https://api.invalid/ampgrant/"))
+}
