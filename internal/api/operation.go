@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -230,11 +232,16 @@ func isWait(request *http.Request) bool {
 	return request.URL.RawQuery != "" && request.URL.Query().Has("wait")
 }
 
-// checkRequest refuses a body that is announced as too large, and the forms of
-// dry_run that huma would read as absent, which would turn a dry run into a write.
+// checkRequest refuses a body that is announced as too large, and each parameter that is empty or repeated.
+// huma would read it as absent or take its first value, which widens a filter or turns a dry run into a write.
 func checkRequest(request *http.Request, maxBodyBytes int64) *problem {
 	if request.ContentLength > maxBodyBytes {
 		return newFieldProblem(http.StatusRequestEntityTooLarge, "Content-Length", request.ContentLength, "the limit is %d bytes", maxBodyBytes)
+	}
+	for _, name := range [...]string{"Idempotency-Key", "Ampgrant-Call-Time"} {
+		if refusal := checkSingleValue(name, request.Header[name]); refusal != nil {
+			return refusal
+		}
 	}
 	if request.URL.RawQuery == "" {
 		return nil
@@ -243,8 +250,21 @@ func checkRequest(request *http.Request, maxBodyBytes int64) *problem {
 	if err != nil {
 		return newFieldProblem(http.StatusBadRequest, "query", request.URL.RawQuery, "%v", err)
 	}
-	if values := query["dry_run"]; len(values) > 1 || len(values) == 1 && values[0] == "" {
-		return newFieldProblem(http.StatusBadRequest, "dry_run", strings.Join(values, ","), "must be true or false")
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		if refusal := checkSingleValue(name, query[name]); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// checkSingleValue accepts an empty "after", which is the cursor of the first page.
+func checkSingleValue(name string, values []string) *problem {
+	switch {
+	case len(values) > 1:
+		return newFieldProblem(http.StatusBadRequest, name, strings.Join(values, ","), "is given %d times, but takes one value", len(values))
+	case len(values) == 1 && values[0] == "" && name != "after":
+		return newFieldProblem(http.StatusBadRequest, name, "", "is empty; give it a value, or omit it")
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/common/provision"
 )
@@ -53,6 +54,9 @@ store that has lost its disk starts with an empty directory and --peers.`,
 	flags.StringSliceVar(&controllers, "controllers", []string{"controller-1", "controller-2"}, "`names` of the controllers")
 	flags.StringSliceVar(&gateways, "gateways", []string{"gateway-1", "gateway-2"}, "`names` of the gateways")
 	flags.StringSliceVar(&apis, "apis", []string{"api-1"}, "`names` of the api nodes")
+	for _, name := range []string{"controllers", "gateways", "apis"} {
+		cobra.CheckErr(flags.SetAnnotation(name, operator.AllowsEmptyAnnotation, nil))
+	}
 	addValidityFlag(command, &options)
 	addGatewayHostsFlag(command, &options)
 	command.AddCommand(newInitNodeCommand(&directory), newInitChargerCommand(&directory), newInitChargersCommand(&directory),

@@ -15,6 +15,8 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 )
 
+const nodeGroupTitle = "Run a node:"
+
 // Execute runs the command that arguments name and returns its exit code.
 // SIGINT and SIGTERM cancel the command's context.
 func Execute(arguments []string) int {
@@ -63,18 +65,20 @@ outcome unknown, 5 saved but not enforced.`,
   ampgrant status
   ampgrant rule set demo --tier operator --depot north --max-percent 25 --wait
   ampgrant explain north-001`,
-		Version:       getVersion(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Version:           getVersion(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: checkArguments,
 	}
 	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand(), newChargerCommand())
 	addCommandGroup(root, "Operate:", operator.NewCommands()...)
-	addCommandGroup(root, "Run a node:", newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
+	addCommandGroup(root, nodeGroupTitle, newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
 	addCommandGroup(root, "Test:", newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
 		visitCommands(command, refuseUnknownSubcommands)
 	}
+	visitCommands(root, wrapFlagValues)
 	return root
 }
 

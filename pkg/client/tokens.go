@@ -12,9 +12,9 @@ type TokenSpec struct {
 	ID   string `json:"id"`
 	Role string `json:"role" enum:"admin,safety,utility,operator,meter,viewer"`
 	// If Depots or Labels is set, the token is limited to the listed depots and
-	// to those that have all the labels.
-	Depots []string          `json:"depots,omitempty"`
-	Labels map[string]string `json:"labels,omitempty"`
+	// to those that have all the labels. Each must be nil or have an element.
+	Depots []string          `json:"depots,omitzero"`
+	Labels map[string]string `json:"labels,omitzero"`
 	// ExpiresAt is nil for a token that does not expire.
 	ExpiresAt *time.Time `json:"expires_at,omitempty"`
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
@@ -36,6 +37,7 @@ func (o *connectionOptions) addFlags(flags *pflag.FlagSet) {
 		o.apiURLs = strings.TrimPrefix(o.apiURLs+","+text, ",")
 		return nil
 	})
+	cobra.CheckErr(flags.SetAnnotation("api-url", RepeatableAnnotation, nil))
 	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with the bearer token ($AMPGRANT_TOKEN_FILE, or the token in $AMPGRANT_TOKEN)")
 	flags.StringVar(&o.caFile, "ca-file", "", "PEM `file` of the api's CA, instead of the system's ($AMPGRANT_CA_FILE)")
 	flags.StringVar(&o.manifestFile, "cluster", "",

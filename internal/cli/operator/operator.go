@@ -12,6 +12,14 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+// The annotations that exempt a flag from a check of the root command.
+const (
+	// RepeatableAnnotation marks a function flag that accumulates its values.
+	RepeatableAnnotation = "ampgrant_repeatable"
+	// AllowsEmptyAnnotation marks a flag whose empty value selects nothing.
+	AllowsEmptyAnnotation = "ampgrant_allows_empty"
+)
+
 // NewCommands returns the top-level commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
@@ -40,6 +48,9 @@ type runFunc func(ctx context.Context, arguments []string) error
 func (s *session) bindCommand(command *cobra.Command, run runFunc) *cobra.Command {
 	s.connection.addFlags(command.Flags())
 	return s.bindOfflineCommand(command, func(ctx context.Context, arguments []string) (err error) {
+		if command.Flags().Changed("wait-timeout") && !s.shouldWait {
+			return newExitError(ExitUsage, "--wait-timeout needs --wait")
+		}
 		if s.api, err = s.connection.newClient(s.getWaitTimeout()); err != nil {
 			return &exitError{code: ExitUsage, cause: err}
 		}

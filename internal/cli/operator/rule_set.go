@@ -140,6 +140,7 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *client.Rule) {
 	flags.Func("end-time", "end at this RFC 3339 `time`, or after a duration such as +2h", newTimeSetter(&rule.EndTime))
 	addDailyFlags(flags, rule)
 	flags.StringVar(&rule.Reason, "reason", "", "`text` for the audit trail")
+	cobra.CheckErr(flags.SetAnnotation("reason", AllowsEmptyAnnotation, nil))
 	setFlagCompletion(command, "depot", s.completeIDs(listDepotIDs))
 	setFlagCompletion(command, "charger", s.completeIDs(listChargerIDs))
 }
@@ -188,6 +189,7 @@ func addDailyFlags(flags *pflag.FlagSet, rule *client.Rule) {
 		daily.Weekdays, rule.Daily = append(daily.Weekdays, strings.Split(text, ",")...), daily
 		return nil
 	})
+	cobra.CheckErr(flags.SetAnnotation("weekdays", RepeatableAnnotation, nil))
 }
 
 func newTimeSetter(target **time.Time) func(string) error {

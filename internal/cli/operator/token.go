@@ -34,9 +34,6 @@ func newTokenCreateCommand() *cobra.Command {
 	setFlagCompletion(command, "role", completeChoices(token.Roles...))
 	setFlagCompletion(command, "depots", s.completeIDs(listDepotIDs))
 	return s.bindCommand(command, func(ctx context.Context, arguments []string) error {
-		if command.Flags().Changed("depots") && len(spec.Depots) == 0 {
-			return newExitError(ExitUsage, "--depots is empty; omit it for a token that covers all depots")
-		}
 		if command.Flags().Changed("valid-for") {
 			if validity <= 0 {
 				return newExitError(ExitUsage, "--valid-for %v must be positive; omit it for a token that does not expire", validity)

@@ -133,9 +133,6 @@ func (d *decoder) decodeStruct(node *Node, target reflect.Value) error {
 }
 
 func (d *decoder) decodeField(node *Node, f *field, parent reflect.Value) error {
-	if f.nullable && node.Kind == kindNull {
-		return nil
-	}
 	if f.nonEmpty && node.isScalar() && node.Value == "" {
 		d.record(&d.errors, invalid.PrefixField(f.name, newError(node, "must not be empty")))
 		return nil

@@ -3,9 +3,9 @@
 // turn into a current of 0 A or into a wider scope.
 //
 // Keys are the names in `json` tags and are case-sensitive. Unknown and
-// duplicate keys are refused. A field without omitempty is required. A number
-// or a boolean is never null, and a string tagged `minLength:"1"` is never null
-// or empty. A string field takes any scalar as written, so the id 007 stays
+// duplicate keys are refused. A field without omitempty is required. No value
+// is null, and a string tagged `minLength:"1"` is never
+// empty. A string field takes any scalar as written, so the id 007 stays
 // "007". An integer may be written 16.0, and may have a fraction if its field has a
 // `round` tag. The error is an *invalid.Error that lists every fault with its path
 // and line.

@@ -19,8 +19,6 @@ type field struct {
 	index    []int
 	required bool
 	nonEmpty bool
-	// nullable means that null is the same as an absent key.
-	nullable bool
 	rounding Rounding
 }
 
@@ -45,7 +43,6 @@ func getFields(structType reflect.Type) []field {
 			nonEmpty: structField.Tag.Get("minLength") == "1",
 			rounding: Rounding(structField.Tag.Get("round")),
 		}
-		f.nullable = !f.required && !f.nonEmpty && !isNumberOrBoolean(structField.Type)
 		fields = append(fields, f)
 	}
 	if len(fields) > maxFieldCount {
@@ -53,14 +50,6 @@ func getFields(structType reflect.Type) []field {
 	}
 	fieldsByType.Store(structType, fields)
 	return fields
-}
-
-func isNumberOrBoolean(fieldType reflect.Type) bool {
-	if fieldType.Kind() == reflect.Pointer {
-		fieldType = fieldType.Elem()
-	}
-	zero := reflect.Zero(fieldType)
-	return zero.CanInt() || zero.CanUint() || zero.Kind() == reflect.Bool
 }
 
 func listNames(fields []field) string {

@@ -121,11 +121,25 @@ func parseMinuteOfDay(text string) int {
 	case "midnight":
 		return 0
 	}
-	groups := timeOfDayPattern.FindStringSubmatch(strings.Join(strings.Fields(text), ""))
+	groups := matchTimeOfDay(text)
 	if groups == nil || isAmbiguousNumber(text) {
 		return invalidMinute
 	}
 	return convertClockTime(groups[1], groups[2]+groups[3], groups[4])
+}
+
+func matchTimeOfDay(text string) (groups []string) {
+	return timeOfDayPattern.FindStringSubmatch(strings.Join(strings.Fields(strings.ToLower(text)), ""))
+}
+
+// lacksPeriod reports whether other has am or pm, and text has neither although its hour is
+// from 1 to 12. The start of "4-9pm" means 16:00, and that of "9-5pm" 09:00.
+func lacksPeriod(text, other string) bool {
+	if !strings.ContainsAny(other, "aApP") {
+		return false
+	}
+	groups := matchTimeOfDay(text)
+	return groups != nil && groups[4] == "" && convertClockTime(groups[1], "", "p") != invalidMinute && matchTimeOfDay(other) != nil
 }
 
 // isAmbiguousNumber reports whether text may be either HHMM or a count of minutes.

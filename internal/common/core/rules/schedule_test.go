@@ -105,10 +105,10 @@ func TestNormalizeReadsTimesOfDayAsPeopleWriteThem(t *testing.T) {
 		"6": "06:00", "6am": "06:00", "6:30 PM": "18:30", "6:30:00\u202fPM": "18:30", "10 p.m.": "22:00", "12am": "00:00", "12:15 pm": "12:15",
 		" 22:00 ": "22:00", "24:00": "24:00", "Noon": "12:00", "midnight": "00:00",
 	} {
-		assert.Equal(t, expected, (&rules.DailyWindow{Start: "3:03", End: text}).Normalize().End, text)
+		assert.Equal(t, expected, (&rules.DailyWindow{Start: "13:03", End: text}).Normalize().End, text)
 	}
 	for _, text := range []string{"", "24:01", "6:60", "6:3", "6.5", "13pm", "0am", "630", "1320", "06:30:15", "22:00Z", "22:00+01:00", "-1:00"} {
-		rule := rules.Rule{Tier: rules.TierUtility, Scope: rules.Scope{Fleet: true}, MaxAmps: new(int32(1)), Daily: &rules.DailyWindow{Start: "3:03", End: text}}
+		rule := rules.Rule{Tier: rules.TierUtility, Scope: rules.Scope{Fleet: true}, MaxAmps: new(int32(1)), Daily: &rules.DailyWindow{Start: "13:03", End: text}}
 		assert.ErrorContains(t, rule.Validate(), "daily.end", text)
 	}
 }

@@ -132,6 +132,12 @@ func (w *DailyWindow) validate() error {
 	} else if start == end && len(w.Weekdays) == 0 {
 		errs.Add(invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active"))
 	}
+	const ambiguity = "is ambiguous, because only the other time has am or pm; give both with am or pm, or both as \"HH:MM\""
+	if lacksPeriod(w.Start, w.End) {
+		errs.Add(invalid.Errorf("daily.start", w.Start, ambiguity))
+	} else if lacksPeriod(w.End, w.Start) && !strings.HasPrefix(strings.TrimSpace(w.End), "0") { // "10pm-06:00" has one meaning.
+		errs.Add(invalid.Errorf("daily.end", w.End, ambiguity))
+	}
 	if w.Weekdays != nil && len(w.Weekdays) == 0 {
 		errs.Add(invalid.Errorf("daily.weekdays", "", "must not be empty; omit it for every day"))
 	}

@@ -71,7 +71,7 @@ type OCPPModel struct {
 	Connectors        int32     `json:"connectors,omitempty"`
 	LimitMode         LimitMode `json:"limit_mode,omitempty"`
 	// FirmwareVersion is the version that earned Trust. A charger that reports another is uncontrolled.
-	FirmwareVersion string `json:"firmware_version,omitempty"`
+	FirmwareVersion string `json:"firmware_version,omitempty" minLength:"1"`
 }
 
 var defaultOCPPModel = OCPPModel{

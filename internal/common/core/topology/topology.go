@@ -47,7 +47,7 @@ type Fleet struct {
 type Depot struct {
 	ID string `json:"id"`
 	// TimeZone is an IANA name. Empty means UTC.
-	TimeZone string            `json:"time_zone,omitempty"`
+	TimeZone string            `json:"time_zone,omitempty" minLength:"1"`
 	Labels   map[string]string `json:"labels,omitempty"`
 	// ReserveStandby gives idle chargers their fallback before vehicles get
 	// more than their minimum.
@@ -83,9 +83,9 @@ type Charger struct {
 	// FallbackAmps is the highest limit that the charger keeps without a lease.
 	FallbackAmps int32 `json:"fallback_amps,omitempty" round:"down"`
 	// Phases lists the phases, 1 to 3, that the charger draws from. Nil means all.
-	Phases []int `json:"phases,omitempty"`
+	Phases []int `json:"phases,omitzero"`
 	// Protocol is empty for ProtocolNative.
-	Protocol Protocol `json:"protocol,omitempty"`
+	Protocol Protocol `json:"protocol,omitempty" minLength:"1"`
 	// SettleSeconds is the time from an accepted decrease until the vehicle has
 	// followed it. It is nil for the protocol's default.
 	SettleSeconds *int32 `json:"settle_seconds,omitempty" round:"up"`
