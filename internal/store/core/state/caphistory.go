@@ -100,9 +100,9 @@ func (s *State) startCapHistory() {
 }
 
 // recordRestoreGap says that rules may have come and gone after the backup.
-func (s *State) recordRestoreGap() {
+func (s *State) recordRestoreGap(startMicros int64) {
 	if s.capHistory.isStarted {
-		gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: s.recovery.RecoveredUnixMicros, End: s.clock.unixMicros}
+		gap := &wire.CapGap{Cause: wire.CapGap_CAUSE_RESTORED, Start: startMicros, End: s.clock.unixMicros}
 		s.appendCapRecord(&wire.CapRecord{Class: spanClass, Gap: gap})
 	}
 }

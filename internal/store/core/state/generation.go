@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -22,6 +23,7 @@ const (
 //   - The revision jumps to unixMicros, the wall clock. A cluster uses far less than
 //     one revision per microsecond, so that exceeds every lost one. It must not
 //     jump further, or the next restore would reuse this generation's epochs.
+//   - The audit number jumps likewise, so an export that resumes after a lost entry skips no later one.
 //   - All controllers are unregistered and all epochs end.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
 //     ceiling to its configured fallback.
@@ -34,10 +36,14 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
 	s.raiseClusterVersion(FormatVersion)
-	s.recovery = &wire.Recovery{TokenId: adminToken.Id, RecoveredRevision: s.revision, RecoveredUnixMicros: s.clock.unixMicros}
+	gapStartMicros := s.clock.unixMicros
+	// The writes that an unconfirmed restore has lost may still be missing.
+	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: gapStartMicros})
+	s.recovery = &wire.Recovery{TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros}
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)
 	s.revision = uint64(unixMicros)
+	s.audit.latestNumber = max(s.audit.latestNumber, s.revision)
 	clear(s.controllers)
 	for _, depot := range s.sortedDepots {
 		records, layout := depot.getWritableRecords(), depot.decodeLayout()
@@ -52,6 +58,6 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	s.totals.forgetReports()
 	s.updateTotals(unixMicros)
 	s.releaseRuleUpdates()
-	s.recordRestoreGap()
+	s.recordRestoreGap(gapStartMicros)
 	return nil
 }

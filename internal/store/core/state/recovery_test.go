@@ -102,3 +102,33 @@ func TestReappliedTopologyAssumesTheGrantsThatTheRestoreLost(t *testing.T) {
 	}
 	assert.True(t, h.getDepot("north").assignment.IsUnconfirmed)
 }
+
+func TestAuditExportResumesAfterAnEntryThatTheRestoreLost(t *testing.T) {
+	h := newFleetHarness(t)
+	backup := restoreCopy(t, h.state.TakeSnapshot())
+	h.requireSaved(newNumberedBatch("safety", "lost", 3, newRule("safety", northScope)))
+	position := readAudit(h.state, "viewer", nil).LatestAuditNumber
+
+	h.state = backup
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.requireSaved(newNumberedBatch("safety", "later", 3, newRule("safety", northScope)))
+
+	var actions []string
+	for _, entry := range readAudit(h.state, "viewer", &wire.AuditFilter{AfterNumber: &position}).AuditEntries {
+		actions = append(actions, entry.Action)
+	}
+	assert.Equal(t, []string{"restore", "put_rule", "put_rule", "put_rule"}, actions)
+}
+
+func TestRestoreOfAnUnconfirmedStateKeepsTheStartOfTheLoss(t *testing.T) {
+	h := newRestoredHarness(t)
+	first := h.state.BuildDirectory(true).Recovery
+	h.setTime("2027-01-07T13:00:00Z")
+
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("second", "admin")))
+
+	second := h.state.BuildDirectory(true).Recovery
+	assert.Equal(t, "second", second.TokenId)
+	assert.Equal(t, first.RecoveredRevision, second.RecoveredRevision)
+	assert.Equal(t, first.RecoveredUnixMicros, second.RecoveredUnixMicros)
+}
