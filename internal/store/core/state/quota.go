@@ -94,11 +94,15 @@ func (s *State) checkSharedRuleCounts(edits []ruleEdit) *wire.Refusal {
 	return checkRuleCount(s.rules.counts.getSum(), added.getSum(), putsOnlySafetyRules, "rules")
 }
 
-func checkRuleCount(current, added ruleCount, hasReserve bool, subject string) *wire.Refusal {
-	limit := ruleCount{MaxRuleCount, MaxWideRuleCount}
-	if hasReserve {
-		limit = ruleCount{MaxRuleCount + SafetyRuleReserve, MaxWideRuleCount + SafetyWideRuleReserve}
+func getRuleLimit(isSafety bool) ruleCount {
+	if isSafety {
+		return ruleCount{MaxRuleCount + SafetyRuleReserve, MaxWideRuleCount + SafetyWideRuleReserve}
 	}
+	return ruleCount{MaxRuleCount, MaxWideRuleCount}
+}
+
+func checkRuleCount(current, added ruleCount, hasReserve bool, subject string) *wire.Refusal {
+	limit := getRuleLimit(hasReserve)
 	const code = wire.Refusal_CODE_LIMIT_EXCEEDED
 	if count := current.all + added.all; added.all > 0 && count > limit.all {
 		return refuse(code, "rules", count, "exceeds the limit of %d %s", limit.all, subject)

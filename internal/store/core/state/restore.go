@@ -18,6 +18,7 @@ func Restore(snapshot *wire.Snapshot) (*State, error) {
 	s.revision, s.topologyRevision = snapshot.Revision, snapshot.TopologyRevision
 	s.revokedKeyIDs = snapshot.RevokedKeyIds
 	s.clock.unixMicros = snapshot.UnixMicros
+	s.clockJumps = clockJumps{snapshot.ClockJumpSumMicros, snapshot.ClockJumpUnixMicros}
 	s.clock.mergeOffsets(snapshot.ZoneOffsets, false)
 	for _, entry := range snapshot.Controllers {
 		s.controllers[entry.Name] = &controller{

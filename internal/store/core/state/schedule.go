@@ -17,13 +17,7 @@ const (
 	// boundary does not undo that boundary. Beyond it the state follows the leader,
 	// so one leader whose clock was far ahead cannot freeze all schedules.
 	MaxClockHold = time.Minute
-	// MaxEndedRuleCount is how many rules past their end_time each tier keeps. Those
-	// that ended first are deleted first.
-	MaxEndedRuleCount = 10_000
-	// maxExpiryCount bounds the ended rules that one entry deletes, to about 3 ms of work.
-	maxExpiryCount = 1_000
-
-	never = rules.Never
+	never        = rules.Never
 )
 
 // clock is the time by which schedules are judged.
@@ -179,6 +173,9 @@ func (s *State) advanceClock(unixMicros int64, offsets []*wire.ZoneOffset) {
 	if !isHeld {
 		s.clock.unixMicros = unixMicros
 	}
+	if s.IsVersionAtLeast(Version4) {
+		s.clockJumps.recordStep(previous.unixMicros, s.clock.unixMicros)
+	}
 	if s.clock.unixMicros < previous.unixMicros && s.IsVersionAtLeast(Version3) {
 		s.rewindCapHistory()
 	}
@@ -230,40 +227,6 @@ func (c *clock) mergeOffsets(offsets []*wire.ZoneOffset, isHeld bool) bool {
 	maps.Copy(merged, changed)
 	c.offsetSeconds = merged
 	return true
-}
-
-func (s *State) deleteEndedRules() {
-	if s.findExcessEndedRule() != nil {
-		s.revision++
-	}
-	for count := 0; count < maxExpiryCount || !s.IsVersionAtLeast(Version2); count++ {
-		oldest := s.findExcessEndedRule()
-		if oldest == nil {
-			return
-		}
-		edit := s.resolveOperation(&wire.RuleOperation{Id: oldest.Id})
-		s.recordRuleAudit("", actionExpireRule, &edit)
-		s.applyRuleEdit(&edit)
-	}
-}
-
-// findExcessEndedRule returns the next ended rule to delete, or nil. In Version1 all
-// tiers share one limit.
-func (s *State) findExcessEndedRule() *wire.Rule {
-	var oldest ruleTimer
-	for _, ended := range s.timers.ended {
-		count := ended.Len()
-		if !s.IsVersionAtLeast(Version2) {
-			count = s.timers.endedCounts.getSum().all
-		}
-		if count <= MaxEndedRuleCount {
-			continue
-		}
-		if first, exists := ended.Min(); exists && (oldest.rule == nil || isTimerLess(first, oldest)) {
-			oldest = first
-		}
-	}
-	return oldest.rule
 }
 
 // IsScheduleDue reports whether an entry with this time may start, end or expire a rule, or change a budget.

@@ -13,6 +13,7 @@ type State struct {
 	revision         uint64
 	topologyRevision uint64
 	clock            clock
+	clockJumps       clockJumps
 
 	depots map[string]*depot
 	// sortedDepots holds the values of depots in id order.
