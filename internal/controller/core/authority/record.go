@@ -17,7 +17,9 @@ import (
 type Goal struct {
 	TargetAmps   unit.Amps
 	IsResponsive bool
-	Demand       allocator.Demand
+	// IsStopped is as in a wire.ChargerRecord.
+	IsStopped bool
+	Demand    allocator.Demand
 	VehicleState
 }
 
@@ -115,7 +117,7 @@ func (c *Charger) getExpectedLimit() (amps unit.Amps) {
 func (c *Charger) Review(now unit.Instant) {
 	a, written := c.authority, &c.written
 	current, requiredAmps := c.buildRecord(now)
-	hasSameInputs := current.Demand.IsEquivalent(written.Demand) && current.IsResponsive == written.IsResponsive &&
+	hasSameInputs := current.Demand.IsEquivalent(written.Demand) && current.IsResponsive == written.IsResponsive && current.IsStopped == written.IsStopped &&
 		current.VehicleState == written.VehicleState && current.recordFlags == written.recordFlags && current.stepDelay <= written.stepDelay
 	isUnchanged := current.ceiling.IsEqual(&written.ceiling) && current.TargetAmps == written.TargetAmps &&
 		current.stepDelay == written.stepDelay && (current.isEstimate || !written.isEstimate)
@@ -146,7 +148,7 @@ func decodeRecord(now unit.Instant, stored *wire.ChargerRecord) record {
 		ceiling:   ledger.Profile{LimitAmps: unit.Amps(stored.LimitCeilingAmps), FallbackAmps: unit.Amps(stored.FallbackCeilingAmps), HeldUntil: unit.DistantFuture},
 		stepDelay: time.Duration(stored.StepDelayMs) * time.Millisecond,
 		Goal: Goal{
-			TargetAmps: unit.Amps(stored.TargetAmps), IsResponsive: stored.Responsive,
+			TargetAmps: unit.Amps(stored.TargetAmps), IsResponsive: stored.Responsive, IsStopped: stored.IsStopped,
 			Demand:       allocator.Demand{MinAmps: unit.Amps(stored.DemandMinAmps), MaxAmps: unit.Amps(stored.DemandMaxAmps), EnergyWh: stored.SessionEnergyWh},
 			VehicleState: VehicleState{unit.StoreTime(stored.PausedUntilUnixMicros), unit.StoreTime(stored.PacedUntilUnixMicros), unit.Amps(stored.UsageAmps)},
 		},
@@ -171,7 +173,7 @@ func (c *Charger) encodeRecord(now unit.Instant, encoded *wire.ChargerRecord) *w
 	encoded.Index, encoded.TargetAmps = uint32(c.config.RecordIndex), int32(r.TargetAmps)
 	encoded.LimitCeilingAmps, encoded.FallbackCeilingAmps = int32(r.ceiling.LimitAmps), int32(r.ceiling.FallbackAmps)
 	encoded.DemandMinAmps, encoded.DemandMaxAmps, encoded.SessionEnergyWh = int32(r.Demand.MinAmps), int32(r.Demand.MaxAmps), r.Demand.EnergyWh
-	encoded.Responsive, encoded.IsConfigured, encoded.IsEstimate = r.IsResponsive, r.isConfigured, r.isEstimate
+	encoded.Responsive, encoded.IsConfigured, encoded.IsEstimate, encoded.IsStopped = r.IsResponsive, r.isConfigured, r.isEstimate, r.IsStopped
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PacedUntilUnixMicros = r.isOverdrawing, int32(r.UsageAmps), int64(r.PacedUntil)
 	encoded.PausedUntilUnixMicros, encoded.StepDelayMs = int64(r.PausedUntil), uint32(min(r.stepDelay, maxStepDelay).Milliseconds())
 	if r.ceiling.HeldUntil != unit.DistantFuture {

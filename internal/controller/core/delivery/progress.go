@@ -68,6 +68,8 @@ type Progress struct {
 	route Route
 	// speaksOtherProtocol is set if the latest Status was ignored for that reason.
 	speaksOtherProtocol bool
+	// drawsNothing is set if an OCPP charger has accepted 0 A as its latest grant, or has no transaction.
+	drawsNothing bool
 	// unconditionalGrant is the latest grant that does not require an idle charger.
 	unconditionalGrant *chargerpb.Grant
 	// answerTime is how long the charger has lately taken to put a frame in force.
@@ -142,6 +144,11 @@ func (p *Progress) getConfig() *layout.Charger {
 func (p *Progress) IsFast() bool {
 	config := p.getConfig()
 	return config.OCPP == nil && config.Settle == 0 && p.usualAnswerTime <= p.depot.Config.AcknowledgementTimeout
+}
+
+// IsStoppedForDrain reports whether a draining charger whose exposure never falls has stopped as far as it can.
+func (p *Progress) IsStoppedForDrain() bool {
+	return p.drawsNothing && p.IsUncontrolled && p.IsConnected && p.getConfig().Draining
 }
 
 // IsSlow reports whether the charger is known to take long, whether its link or its firmware is the cause.
