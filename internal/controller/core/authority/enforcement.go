@@ -72,11 +72,42 @@ func (a *Authority) presumeSums(ceilings layout.Counters) {
 		}
 	}
 	for counter, amps := range ceilings {
-		if amps != unit.Unlimited {
+		switch {
+		case amps < a.policy.Caps[counter]:
+			// The cap from the time of the backup has ended, and the present one may be newer than the chargers' limits.
+			ratingAmps := a.layout.Circuits[a.layout.GetCircuit(int32(counter))].RatingAmps
+			sums[counter] = ratingAmps - a.policy.BaseLoad.Get(int32(counter))
+		case amps != unit.Unlimited:
 			sums[counter] = amps
 		}
 	}
 	a.caps.presumedSums = sums
+}
+
+// copyPresumedSums keeps what old has learned, because an edit brings the same stored sums again.
+func (a *Authority) copyPresumedSums(old *Authority) {
+	for counter := range int32(len(a.caps.presumedSums)) {
+		if previous, exists := old.layout.FindCounter(a.layout, counter); exists {
+			a.caps.raisePresumedSum(counter, old.caps.presumedSums.Get(previous))
+		}
+	}
+}
+
+// correctPresumedSums raises them to the limits that chargers have reported, which refute a backup.
+func (a *Authority) correctPresumedSums() {
+	sums, mayEndWithReadings := a.layout.NewCounters(), false
+	for index := range a.chargers {
+		if c := &a.chargers[index]; c.isFenced && !c.account.IsEstimate() {
+			sums.Add(c.config, c.account.GetSteppedExposure())
+			mayEndWithReadings = mayEndWithReadings || c.share == shareUnknown
+		}
+	}
+	for counter := range int32(len(sums)) {
+		// InheritReadings covers the limits that fit the cap without any base load.
+		if capAmps, _ := a.policy.GetCaps(counter); !mayEndWithReadings || sums[counter] > capAmps {
+			a.caps.raisePresumedSum(counter, sums[counter])
+		}
+	}
 }
 
 // InheritReadings follows once the policy has the readings of the assignment, which may be above the maximum.
@@ -160,6 +191,9 @@ func (a *Authority) updatePendingCaps(now unit.Instant) {
 	}
 	if s.presumedSums != nil && !slices.ContainsFunc(a.chargers, mayFall) {
 		s.presumedSums, a.writer.hasNewSums = nil, true
+	}
+	if s.presumedSums != nil {
+		a.correctPresumedSums()
 	}
 }
 

@@ -129,6 +129,12 @@ func (c *Charger) Issue(now unit.Instant, grant ledger.Profile, anchoredAt unit.
 	if isIncrease || c.config.OCPP != nil {
 		c.raiseBounds()
 	}
+	// Even a renewal relies on the present caps, so no lower one may be presumed to hold.
+	if a := c.authority; a.PresumesSums() {
+		for _, counter := range c.config.Counters {
+			a.caps.raisePresumedSum(counter, a.policy.Caps[counter])
+		}
+	}
 	c.countUnlessTrusted(now)
 	return c.epoch, c.sequence
 }
@@ -138,7 +144,6 @@ func (c *Charger) raiseBounds() {
 	a := c.authority
 	for _, counter := range c.config.Counters {
 		a.ledger.SetBound(counter, max(a.ledger.GetBound(counter), a.policy.Caps[counter]))
-		a.caps.raisePresumedSum(counter, a.policy.Caps[counter])
 	}
 	a.ledger.SetBound(a.layout.GetChargerCounter(c.index), unit.Unlimited)
 }

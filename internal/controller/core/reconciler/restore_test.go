@@ -1,0 +1,78 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/controller/core/reconciler"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+// restoreBesideOfflineCharger cuts off the charger d, and restores backup.
+func (f *fixture) restoreBesideOfflineCharger(backup *wire.Snapshot) {
+	f.requireLimits(32, 32, 32, 6)
+	f.devices["d"].dropsUplink, f.devices["d"].dropsDownlink = true, true
+	var err error
+	f.state, err = state.Restore(backup)
+	require.NoError(f.t, err)
+	f.restore()
+}
+
+func TestLowerCapAfterARestoreCutsAtOnceWhateverTheBackupHeld(t *testing.T) {
+	for name, lowerCap := range map[string]func(*fixture){
+		"safety cap":             func(f *fixture) { f.putCap("safety", 62) },
+		"safety cap at takeover": func(f *fixture) { f.putCap("safety", 62); f.takeOver() },
+		"rating":                 func(f *fixture) { f.depot.Circuits[0].RatingAmps = 62; f.putTopology() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, reconciler.DefaultConfig, 128, "a", "b", "c", "d")
+			f.setDemand("d", 0)
+			f.putRule(&wire.Rule{
+				Id: "tariff", Tier: "utility", Scope: &wire.Scope{Depot: "north"}, MaxAmps: new(int32(30)), EndUnixMicros: new(int64(f.readStoreClock().Add(5 * time.Second))),
+			})
+			f.run(4 * time.Second)
+			backup := f.takeSnapshot()
+			f.run(4 * time.Second)
+			f.restoreBesideOfflineCharger(backup)
+			f.run(4 * time.Second)
+			f.requireLimits(32, 32, 32, 6)
+
+			lowerCap(f)
+			f.run(time.Second)
+			f.requireLimits(10, 10, 10, 6)
+		})
+	}
+}
+
+func TestCapThatARestoreBringsBackCutsAtOnce(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 128, "a", "b", "c", "d")
+	f.setDemand("d", 0)
+	f.putCap("safety", 62)
+	f.run(3 * time.Second)
+	backup := f.takeSnapshot()
+	f.deleteRule("cap")
+	f.run(3 * time.Second)
+	f.restoreBesideOfflineCharger(backup)
+	f.run(time.Second)
+	require.LessOrEqual(t, f.loadAmps["main"], int32(62))
+}
+
+func TestMeterRiseAfterARestoreCutsAtOnce(t *testing.T) {
+	f := newFixture(t, reconciler.DefaultConfig, 150, "a", "b", "c", "d")
+	f.setDemand("d", 0)
+	f.depot.Circuits[0].MaxBaseLoadAmps = 88
+	f.putTopology()
+	f.saveReading("main", 10, 10, 10)
+	f.run(5 * time.Second)
+	f.restoreBesideOfflineCharger(f.takeSnapshot())
+	f.saveWrite(&wire.Write{Change: &wire.Write_ConfirmRecovery{ConfirmRecovery: true}})
+	f.run(5 * time.Second)
+	f.requireLimits(32, 32, 32, 6)
+
+	f.saveReading("main", 88, 88, 88)
+	f.run(time.Second)
+	f.requireLimits(10, 10, 10, 6)
+}
