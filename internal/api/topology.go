@@ -2,26 +2,13 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
-	"maps"
-	"net/http"
 	"reflect"
-	"slices"
-	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
-	"github.com/veltra-depots/ampgrant/internal/common/core/topologycsv"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/pkg/client"
-)
-
-const (
-	// replaceTopologyTimeout covers the read and the write together.
-	replaceTopologyTimeout = 4500 * time.Millisecond
-	// maxReplaceAttempts bounds the retries after concurrent topology changes.
-	maxReplaceAttempts = 5
 )
 
 func (s *server) registerTopologyOperations(r *router) {
@@ -81,95 +68,6 @@ type TopologyParameters struct {
 	WriteParameters
 	VersionParameters
 	AllowLoosening bool `query:"allow_loosening" doc:"Accepts that the change loosens physical assumptions, or safety or utility rules, instead of refusing it"`
-}
-
-type putTopologyInput struct {
-	TopologyParameters
-	ContentType  string `header:"Content-Type" doc:"text/csv for a spreadsheet; any other body is JSON or YAML"`
-	AllowRemoval bool   `query:"allow_removal" doc:"Removes the stored depots that the body lacks, instead of refusing the write"`
-	RawBody      []byte
-}
-
-func (s *server) putTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput) (*output[client.WriteResult], error) {
-	precondition, err := input.getPrecondition()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, replaceTopologyTimeout)
-	defer cancel()
-	var fleet *topology.Fleet
-	if !isCSV(input.ContentType) {
-		if fleet, err = topology.Parse(input.RawBody); err != nil {
-			return nil, err
-		}
-	}
-	for attempt := 1; ; attempt++ {
-		response, err := s.replaceTopology(ctx, caller, input, fleet, precondition)
-		if precondition.GetIfMatch().GetVersions() != nil || attempt == maxReplaceAttempts || !hasRefusalCode(err, wire.Refusal_CODE_VERSION_MISMATCH) {
-			return response, err
-		}
-	}
-}
-
-// replaceTopology writes the difference between the stored topology and fleet,
-// on condition that the stored one has not changed since it was read. fleet is nil
-// for a CSV body, which takes the values of absent columns from the stored topology.
-func (s *server) replaceTopology(ctx context.Context, caller *wire.Token, input *putTopologyInput, fleet *topology.Fleet, precondition *wire.Precondition) (*output[client.WriteResult], error) {
-	current, err := s.readDepots(ctx, caller)
-	if err != nil {
-		return nil, err
-	}
-	if fleet == nil {
-		if fleet, err = topologycsv.ParseUpdate(input.RawBody, convertAll(current.Depots, (*wire.Depot).Decode)); err != nil {
-			return nil, err
-		}
-	}
-	if precondition.FindFailedHeader(true, current.TopologyRevision) == "If-None-Match" {
-		return nil, newFieldProblem(http.StatusPreconditionFailed, "If-None-Match", input.IfNoneMatch,
-			"the topology exists, and has revision %d", current.TopologyRevision)
-	}
-	change, summary := diffTopology(current.Depots, fleet)
-	summary.Notices, summary.Warnings = fleet.Notices, fleet.ListWarnings()
-	if ids := change.DeletedDepotIds; len(ids) > 0 && !input.AllowRemoval {
-		return nil, newFieldProblem(http.StatusConflict, "depots", ids[0],
-			"is missing; the body lacks %d of the stored depots, and removing them needs allow_removal=true", len(ids))
-	}
-	// A request without a difference succeeds whatever its If-Match, as its retry must. It is sent to the
-	// store all the same, which records its key, or a delayed copy of it would undo the next change.
-	if len(change.PutDepots)+len(change.DeletedDepotIds) > 0 {
-		change.IfRevision, change.Precondition, change.AllowLoosening = &current.TopologyRevision, precondition, input.AllowLoosening
-	}
-	requestHash := sha256.Sum256(input.RawBody)
-	change.RequestSha256 = requestHash[:]
-	response, err := s.applyWrite(ctx, caller, input.WriteParameters, &wire.Write{Change: &wire.Write_Topology{Topology: change}})
-	if err != nil {
-		return nil, err
-	}
-	summary.Version, summary.DryRun = response.Body.Version, response.Body.DryRun
-	return &output[client.WriteResult]{summary}, nil
-}
-
-func diffTopology(current []*wire.Depot, fleet *topology.Fleet) (*wire.TopologyChange, client.WriteResult) {
-	var change wire.TopologyChange
-	var summary client.WriteResult
-	unmatched := indexByID(current)
-	for index := range fleet.Depots {
-		depot := wire.EncodeDepot(&fleet.Depots[index])
-		stored := unmatched[depot.Id]
-		delete(unmatched, depot.Id)
-		switch {
-		case stored == nil:
-			summary.AddedDepots = append(summary.AddedDepots, depot.Id)
-		case !stored.EqualVT(depot):
-			summary.ChangedDepots = append(summary.ChangedDepots, depot.Id)
-		default:
-			continue
-		}
-		change.PutDepots = append(change.PutDepots, depot)
-	}
-	change.DeletedDepotIds = slices.Sorted(maps.Keys(unmatched))
-	summary.RemovedDepots = change.DeletedDepotIds
-	return &change, summary
 }
 
 type patchTopologyInput struct {

@@ -36,8 +36,7 @@ type Snapshot struct {
 	Controllers      []*ControllerEntry     `protobuf:"bytes,9,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// Least recently used first.
 	Clients []*StoredClient `protobuf:"bytes,10,rep,name=clients,proto3" json:"clients,omitempty"`
-	// Oldest first, 48 bytes each: key hash, body hash, version, token fingerprint and call time,
-	// which is negated if the caller's clock was ahead. Before version 4 the last two are absent.
+	// Oldest first, 32 bytes each: key hash, body hash and version.
 	IdempotencyRecords []byte `protobuf:"bytes,11,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
 	// The entries from cluster version 1, oldest first.
 	RoutineAuditEntries  []*AuditEntry `protobuf:"bytes,12,rep,name=routine_audit_entries,json=routineAuditEntries,proto3" json:"routine_audit_entries,omitempty"`
@@ -49,6 +48,9 @@ type Snapshot struct {
 	UtilityIdempotencyRecords []byte `protobuf:"bytes,16,opt,name=utility_idempotency_records,json=utilityIdempotencyRecords,proto3" json:"utility_idempotency_records,omitempty"`
 	// The keys of readings, which are in none of the other three.
 	ReadingIdempotencyRecords []byte `protobuf:"bytes,19,opt,name=reading_idempotency_records,json=readingIdempotencyRecords,proto3" json:"reading_idempotency_records,omitempty"`
+	// From version 4, one for each of the four fields above. It has 16 bytes for each record: the
+	// token's fingerprint and the call time, which is negated if the caller's clock was ahead.
+	IdempotencyCallers [][]byte `protobuf:"bytes,22,rep,name=idempotency_callers,json=idempotencyCallers,proto3" json:"idempotency_callers,omitempty"`
 	// One for each token that has used a key, in fingerprint order.
 	DisplacedKeys []*DisplacedKeys `protobuf:"bytes,21,rep,name=displaced_keys,json=displacedKeys,proto3" json:"displaced_keys,omitempty"`
 	// The later entries: those of each tier in turn, oldest first.
@@ -225,6 +227,13 @@ func (x *Snapshot) GetUtilityIdempotencyRecords() []byte {
 func (x *Snapshot) GetReadingIdempotencyRecords() []byte {
 	if x != nil {
 		return x.ReadingIdempotencyRecords
+	}
+	return nil
+}
+
+func (x *Snapshot) GetIdempotencyCallers() [][]byte {
+	if x != nil {
+		return x.IdempotencyCallers
 	}
 	return nil
 }
@@ -539,8 +548,10 @@ type DisplacedKeys struct {
 	// The highest call time of the others, from callers whose clock was not ahead, and whose clock was.
 	MaxCallUnixMicros      int64 `protobuf:"varint,3,opt,name=max_call_unix_micros,json=maxCallUnixMicros,proto3" json:"max_call_unix_micros,omitempty"`
 	MaxAheadCallUnixMicros int64 `protobuf:"varint,4,opt,name=max_ahead_call_unix_micros,json=maxAheadCallUnixMicros,proto3" json:"max_ahead_call_unix_micros,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// For records, like one of Snapshot.idempotency_callers.
+	Callers       []byte `protobuf:"bytes,5,opt,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DisplacedKeys) Reset() {
@@ -599,6 +610,13 @@ func (x *DisplacedKeys) GetMaxAheadCallUnixMicros() int64 {
 		return x.MaxAheadCallUnixMicros
 	}
 	return 0
+}
+
+func (x *DisplacedKeys) GetCallers() []byte {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
 }
 
 type StoredClient struct {
@@ -718,7 +736,7 @@ var File_ampgrant_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xfd\x0e\n" +
+	"\x1fampgrant/wire/v1/snapshot.proto\x12\x10ampgrant.wire.v1\x1a\"ampgrant/wire/v1/cap_history.proto\x1a\x1campgrant/wire/v1/entry.proto\x1a\x1campgrant/wire/v1/meter.proto\x1a\x1campgrant/wire/v1/model.proto\x1a\x1eampgrant/wire/v1/session.proto\x1a\x1campgrant/wire/v1/store.proto\x1a\x1campgrant/wire/v1/total.proto\"\xae\x0f\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -738,7 +756,8 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\faudit_number\x18\x0e \x01(\x04R\vauditNumber\x12@\n" +
 	"\x1ccritical_idempotency_records\x18\x0f \x01(\fR\x1acriticalIdempotencyRecords\x12>\n" +
 	"\x1butility_idempotency_records\x18\x10 \x01(\fR\x19utilityIdempotencyRecords\x12>\n" +
-	"\x1breading_idempotency_records\x18\x13 \x01(\fR\x19readingIdempotencyRecords\x12F\n" +
+	"\x1breading_idempotency_records\x18\x13 \x01(\fR\x19readingIdempotencyRecords\x12/\n" +
+	"\x13idempotency_callers\x18\x16 \x03(\fR\x12idempotencyCallers\x12F\n" +
 	"\x0edisplaced_keys\x18\x15 \x03(\v2\x1f.ampgrant.wire.v1.DisplacedKeysR\rdisplacedKeys\x12A\n" +
 	"\raudit_entries\x18\x11 \x03(\v2\x1c.ampgrant.wire.v1.AuditEntryR\fauditEntries\x129\n" +
 	"\n" +
@@ -778,12 +797,13 @@ const file_ampgrant_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fsum_ceilings\x18\r \x03(\x05R\vsumCeilings\x129\n" +
 	"\x19are_sum_ceilings_outdated\x18\x0e \x01(\bR\x16areSumCeilingsOutdated\x125\n" +
 	"\breadings\x18< \x03(\v2\x19.ampgrant.wire.v1.ReadingR\breadings\x125\n" +
-	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xc3\x01\n" +
+	"\x06demand\x182 \x01(\v2\x1d.ampgrant.wire.v1.DepotDemandR\x06demandJ\x04\b\f\x10\rJ\x04\b\x13\x10\x14\"\xdd\x01\n" +
 	"\rDisplacedKeys\x12+\n" +
 	"\x11token_fingerprint\x18\x01 \x01(\x06R\x10tokenFingerprint\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12/\n" +
 	"\x14max_call_unix_micros\x18\x03 \x01(\x03R\x11maxCallUnixMicros\x12:\n" +
-	"\x1amax_ahead_call_unix_micros\x18\x04 \x01(\x03R\x16maxAheadCallUnixMicros\"\x90\x01\n" +
+	"\x1amax_ahead_call_unix_micros\x18\x04 \x01(\x03R\x16maxAheadCallUnixMicros\x12\x18\n" +
+	"\acallers\x18\x05 \x01(\fR\acallers\"\x90\x01\n" +
 	"\fStoredClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x128\n" +

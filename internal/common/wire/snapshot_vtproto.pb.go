@@ -112,6 +112,15 @@ func (m *Snapshot) CloneVT() *Snapshot {
 		copy(tmpBytes, rhs)
 		r.ReadingIdempotencyRecords = tmpBytes
 	}
+	if rhs := m.IdempotencyCallers; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.IdempotencyCallers = tmpContainer
+	}
 	if rhs := m.DisplacedKeys; rhs != nil {
 		tmpContainer := make([]*DisplacedKeys, len(rhs))
 		for k, v := range rhs {
@@ -275,6 +284,11 @@ func (m *DisplacedKeys) CloneVT() *DisplacedKeys {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Records = tmpBytes
+	}
+	if rhs := m.Callers; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Callers = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -557,6 +571,15 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.IdempotencyCallers) != len(that.IdempotencyCallers) {
+		return false
+	}
+	for i, vx := range this.IdempotencyCallers {
+		vy := that.IdempotencyCallers[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
@@ -843,6 +866,9 @@ func (this *DisplacedKeys) EqualVT(that *DisplacedKeys) bool {
 	if this.MaxAheadCallUnixMicros != that.MaxAheadCallUnixMicros {
 		return false
 	}
+	if string(this.Callers) != string(that.Callers) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1089,6 +1115,17 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.IdempotencyCallers) > 0 {
+		for iNdEx := len(m.IdempotencyCallers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IdempotencyCallers[iNdEx])
+			copy(dAtA[i:], m.IdempotencyCallers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyCallers[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.DisplacedKeys) > 0 {
 		for iNdEx := len(m.DisplacedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -1551,6 +1588,13 @@ func (m *DisplacedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Callers) > 0 {
+		i -= len(m.Callers)
+		copy(dAtA[i:], m.Callers)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Callers)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.MaxAheadCallUnixMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxAheadCallUnixMicros))
 		i--
@@ -1789,6 +1833,12 @@ func (m *Snapshot) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.IdempotencyCallers) > 0 {
+		for _, b := range m.IdempotencyCallers {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1961,6 +2011,10 @@ func (m *DisplacedKeys) SizeVT() (n int) {
 	}
 	if m.MaxAheadCallUnixMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxAheadCallUnixMicros))
+	}
+	l = len(m.Callers)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2670,6 +2724,38 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			if err := m.DisplacedKeys[len(m.DisplacedKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyCallers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdempotencyCallers = append(m.IdempotencyCallers, make([]byte, postIndex-iNdEx))
+			copy(m.IdempotencyCallers[len(m.IdempotencyCallers)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
@@ -3847,6 +3933,40 @@ func (m *DisplacedKeys) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Callers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Callers = append(m.Callers[:0], dAtA[iNdEx:postIndex]...)
+			if m.Callers == nil {
+				m.Callers = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

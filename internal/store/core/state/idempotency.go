@@ -1,6 +1,10 @@
 package state
 
-import "hash/maphash"
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"iter"
+)
 
 // Retention is by count and not by age, so that memory is bounded at any write
 // rate and no leader's clock can shorten it.
@@ -27,8 +31,46 @@ type idempotencyRecord struct {
 	key      keyHash
 	bodyHash uint64
 	version  uint64
+	// tokenFingerprint is 0 in a record from before Version4.
+	tokenFingerprint uint64
+	callTime         callTime
 	// previousNumber is the number of the next older record in the same bucket.
 	previousNumber uint64
+}
+
+// The sizes of a record's two parts in wire.Snapshot.
+const (
+	idempotencyRecordBytes = keyHashBytes + 8 + 8
+	idempotencyCallerBytes = 8 + 8
+)
+
+func (r *idempotencyRecord) appendRecord(data []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(data, r.key[:]...), r.bodyHash), r.version)
+}
+
+func (r *idempotencyRecord) appendCaller(data []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, r.tokenFingerprint), uint64(r.callTime))
+}
+
+// decodeIdempotencyRecords takes empty callers from a snapshot before Version4.
+func decodeIdempotencyRecords(records, callers []byte) iter.Seq[idempotencyRecord] {
+	return func(yield func(idempotencyRecord) bool) {
+		for index := range len(records) / idempotencyRecordBytes {
+			encoded := records[index*idempotencyRecordBytes:]
+			record := idempotencyRecord{
+				key:      keyHash(encoded),
+				bodyHash: binary.BigEndian.Uint64(encoded[keyHashBytes:]),
+				version:  binary.BigEndian.Uint64(encoded[keyHashBytes+8:]),
+			}
+			if len(callers) > 0 {
+				caller := callers[index*idempotencyCallerBytes:]
+				record.tokenFingerprint, record.callTime = binary.BigEndian.Uint64(caller), callTime(binary.BigEndian.Uint64(caller[8:]))
+			}
+			if !yield(record) {
+				return
+			}
+		}
+	}
 }
 
 // bucket is the start of a chain.
@@ -79,12 +121,18 @@ func (t *idempotencyTable) findRecord(key keyHash) (*idempotencyRecord, bool) {
 	return nil, false
 }
 
-func (t *idempotencyTable) addRecord(record idempotencyRecord) {
+// addRecord returns the records that it displaces.
+func (t *idempotencyTable) addRecord(record idempotencyRecord) (dropped []idempotencyRecord) {
 	chain := t.getBucket(record.key)
 	if chain.newestNumber <= t.droppedCount {
 		chain.filter = 0
 	}
 	record.previousNumber = chain.newestNumber
-	t.droppedCount += uint64(t.records.appendValue(record))
+	if len(t.records.chunks) > 0 {
+		dropped = t.records.chunks[0]
+	}
+	dropped = dropped[:t.records.appendValue(record)]
+	t.droppedCount += uint64(len(dropped))
 	*chain = bucket{t.droppedCount + uint64(t.records.getLength()), chain.filter | record.key.getFilterBit()}
+	return dropped
 }

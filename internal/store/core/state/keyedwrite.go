@@ -20,22 +20,26 @@ func (s *State) applyKeyedWrite(prepared *wire.ClientWrite) *wire.WriteResult {
 		return s.applyPreparedWrite(prepared, caller)
 	}
 	key, tables := keyHash(prepared.KeyHash), s.selectKeyTables(write, caller)
+	tables.displaced = s.displacedKeys[caller.GetFingerprint()]
 	if earlier, exists := tables.findRecord(key); exists {
 		if earlier.bodyHash != prepared.BodyHash {
 			return &wire.WriteResult{Refusal: refuse(wire.Refusal_CODE_CONFLICT, "Idempotency-Key", write.IdempotencyKey,
 				"was used for a different request, which has version %d", earlier.version)}
 		}
-		return &wire.WriteResult{Version: earlier.version}
+		return &wire.WriteResult{Version: earlier.version, IsRepeat: s.IsVersionAtLeast(Version4) && len(write.GetTopology().GetRequestSha256()) > 0}
 	}
 	refusalKey := key.deriveRefusalKey(write.CallUnixMicros)
 	if _, wasRefused := tables.findRecord(refusalKey); wasRefused {
 		return &wire.WriteResult{Refusal: s.repeatRefusal(prepared, caller)}
 	}
+	if refusal := s.checkForgottenCall(write, tables.displaced); refusal != nil {
+		return &wire.WriteResult{Refusal: refusal}
+	}
 	result := s.applyPreparedWrite(prepared, caller)
 	if result.Refusal == nil {
-		tables.addRecord(idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
+		s.recordKey(tables, write, caller, idempotencyRecord{key: key, bodyHash: prepared.BodyHash, version: result.Version})
 	} else if write.CallUnixMicros != 0 && endsCall(write, result.Refusal) {
-		tables.addRecord(idempotencyRecord{key: refusalKey})
+		s.recordKey(tables, write, caller, idempotencyRecord{key: refusalKey})
 	}
 	return result
 }
@@ -76,6 +80,7 @@ func (s *State) repeatRefusal(prepared *wire.ClientWrite, caller *wire.Token) *w
 // keyTables are the tables that keep a write's key. reserved may be nil.
 type keyTables struct {
 	shared, reserved *idempotencyTable
+	displaced        displacedKeys
 }
 
 func (s *State) selectKeyTables(write *wire.Write, caller *wire.Token) keyTables {
@@ -83,23 +88,32 @@ func (s *State) selectKeyTables(write *wire.Write, caller *wire.Token) keyTables
 	case write.GetReading() != nil:
 		return keyTables{shared: &s.readingIdempotency}
 	case caller.Role == token.RoleAdmin || caller.Role == token.RoleSafety:
-		return keyTables{&s.idempotency, &s.criticalIdempotency}
+		return keyTables{shared: &s.idempotency, reserved: &s.criticalIdempotency}
 	case caller.Role == token.RoleUtility && s.IsVersionAtLeast(Version2):
-		return keyTables{&s.idempotency, &s.utilityIdempotency}
+		return keyTables{shared: &s.idempotency, reserved: &s.utilityIdempotency}
 	}
 	return keyTables{shared: &s.idempotency}
 }
 
 func (t keyTables) findRecord(key keyHash) (*idempotencyRecord, bool) {
+	if record, exists := t.displaced.findRecord(key); exists {
+		return record, true
+	}
 	if record, exists := t.shared.findRecord(key); exists || t.reserved == nil {
 		return record, exists
 	}
 	return t.reserved.findRecord(key)
 }
 
-func (t keyTables) addRecord(record idempotencyRecord) {
-	t.shared.addRecord(record)
-	if t.reserved != nil {
-		t.reserved.addRecord(record)
+func (s *State) recordKey(tables keyTables, write *wire.Write, caller *wire.Token, record idempotencyRecord) {
+	if s.IsVersionAtLeast(Version4) {
+		record.tokenFingerprint, record.callTime = caller.GetFingerprint(), s.newCallTime(write)
+		if _, exists := s.displacedKeys[record.tokenFingerprint]; !exists && write.GetRevokeTokenId() != caller.Id {
+			s.displacedKeys[record.tokenFingerprint] = displacedKeys{}
+		}
+	}
+	s.retainDisplacedKeys(tables.shared.addRecord(record))
+	if tables.reserved != nil {
+		s.retainDisplacedKeys(tables.reserved.addRecord(record))
 	}
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -71,20 +70,22 @@ func (s *State) restoreLogs(snapshot *wire.Snapshot) {
 	for _, stored := range snapshot.Clients {
 		s.clients.touchClient(stored.Id, stored.OldestPendingSequence).results = stored.Results
 	}
-	s.idempotency.restoreRecords(snapshot.IdempotencyRecords)
-	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords)
-	s.utilityIdempotency.restoreRecords(snapshot.UtilityIdempotencyRecords)
-	s.readingIdempotency.restoreRecords(snapshot.ReadingIdempotencyRecords)
+	var callers [4][]byte
+	copy(callers[:], snapshot.IdempotencyCallers)
+	s.idempotency.restoreRecords(snapshot.IdempotencyRecords, callers[0])
+	s.criticalIdempotency.restoreRecords(snapshot.CriticalIdempotencyRecords, callers[1])
+	s.utilityIdempotency.restoreRecords(snapshot.UtilityIdempotencyRecords, callers[2])
+	s.readingIdempotency.restoreRecords(snapshot.ReadingIdempotencyRecords, callers[3])
+	for _, stored := range snapshot.DisplacedKeys {
+		records := slices.Collect(decodeIdempotencyRecords(stored.Records, stored.Callers))
+		s.displacedKeys[stored.TokenFingerprint] = displacedKeys{records, stored.MaxCallUnixMicros, stored.MaxAheadCallUnixMicros}
+	}
 	s.audit.restore(snapshot)
 	s.capHistory.restore(snapshot)
 }
 
-func (t *idempotencyTable) restoreRecords(records []byte) {
-	for encoded := range slices.Chunk(records, idempotencyRecordBytes) {
-		t.addRecord(idempotencyRecord{
-			key:      keyHash(encoded),
-			bodyHash: binary.BigEndian.Uint64(encoded[keyHashBytes:]),
-			version:  binary.BigEndian.Uint64(encoded[keyHashBytes+8:]),
-		})
+func (t *idempotencyTable) restoreRecords(records, callers []byte) {
+	for record := range decodeIdempotencyRecords(records, callers) {
+		t.addRecord(record)
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bufio"
-	"encoding/binary"
 	"io"
 	"maps"
 	"slices"
@@ -12,8 +11,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/packed"
 )
-
-const idempotencyRecordBytes = keyHashBytes + 8 + 8
 
 // The fields of wire.Snapshot, and one of wire.StoredDepot, that Encode writes
 // without the generated code.
@@ -27,6 +24,7 @@ const (
 	utilityIdempotencyField  = 16
 	auditField               = 17
 	readingIdempotencyField  = 19
+	idempotencyCallersField  = 22
 	depotRecordsField        = 10
 )
 
@@ -39,6 +37,7 @@ type Snapshot struct {
 	rules                                                packed.Map
 	idempotencyRecords, criticalIdempotencyRecords       boundedLog[idempotencyRecord]
 	utilityIdempotencyRecords, readingIdempotencyRecords boundedLog[idempotencyRecord]
+	displacedKeys                                        map[uint64]displacedKeys
 	audit                                                auditTrail
 	capHistory                                           capHistory
 }
@@ -69,6 +68,7 @@ func (s *State) TakeSnapshot() *Snapshot {
 		criticalIdempotencyRecords: s.criticalIdempotency.records.clone(),
 		utilityIdempotencyRecords:  s.utilityIdempotency.records.clone(),
 		readingIdempotencyRecords:  s.readingIdempotency.records.clone(),
+		displacedKeys:              maps.Clone(s.displacedKeys),
 		audit:                      s.audit,
 		capHistory:                 s.capHistory.clone(),
 	}
@@ -111,6 +111,10 @@ func (s *Snapshot) Encode(output io.Writer) error {
 	if s.readingIdempotencyRecords.getLength() > 0 {
 		encoder.writeIdempotencyRecords(readingIdempotencyField, &s.readingIdempotencyRecords)
 	}
+	if s.header.FormatVersion >= Version4 {
+		encoder.writeIdempotencyCallers(&s.idempotencyRecords, &s.criticalIdempotencyRecords, &s.utilityIdempotencyRecords, &s.readingIdempotencyRecords)
+		encoder.writeDisplacedKeys(s.displacedKeys)
+	}
 	encoder.writeAuditTrail(&s.audit)
 	encoder.writeCapHistory(&s.capHistory)
 	return encoder.output.Flush()
@@ -140,8 +144,29 @@ func (e *snapshotEncoder) writeField(field protowire.Number, content []byte) {
 func (e *snapshotEncoder) writeIdempotencyRecords(field protowire.Number, records *boundedLog[idempotencyRecord]) {
 	e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), field, records.getLength()*idempotencyRecordBytes))
 	for record := range records.all() {
-		data := binary.BigEndian.AppendUint64(append(e.output.AvailableBuffer(), record.key[:]...), record.bodyHash)
-		e.writeBytes(binary.BigEndian.AppendUint64(data, record.version))
+		e.writeBytes(record.appendRecord(e.output.AvailableBuffer()))
+	}
+}
+
+func (e *snapshotEncoder) writeIdempotencyCallers(tables ...*boundedLog[idempotencyRecord]) {
+	for _, records := range tables {
+		e.writeBytes(appendFieldHeader(e.output.AvailableBuffer(), idempotencyCallersField, records.getLength()*idempotencyCallerBytes))
+		for record := range records.all() {
+			e.writeBytes(record.appendCaller(e.output.AvailableBuffer()))
+		}
+	}
+}
+
+func (e *snapshotEncoder) writeDisplacedKeys(byFingerprint map[uint64]displacedKeys) {
+	for _, fingerprint := range slices.Sorted(maps.Keys(byFingerprint)) {
+		displaced := byFingerprint[fingerprint]
+		stored := &wire.DisplacedKeys{
+			TokenFingerprint: fingerprint, MaxCallUnixMicros: displaced.maxCallUnixMicros, MaxAheadCallUnixMicros: displaced.maxAheadCallUnixMicros,
+		}
+		for _, record := range displaced.records {
+			stored.Records, stored.Callers = record.appendRecord(stored.Records), record.appendCaller(stored.Callers)
+		}
+		e.writePart(&wire.Snapshot{DisplacedKeys: []*wire.DisplacedKeys{stored}})
 	}
 }
 

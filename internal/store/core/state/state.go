@@ -43,8 +43,10 @@ type State struct {
 	// utilityIdempotency repeats those of utility tokens.
 	utilityIdempotency idempotencyTable
 	readingIdempotency idempotencyTable
-	audit              auditTrail
-	capHistory         capHistory
+	// displacedKeys has, by fingerprint, the tokens that have used a key.
+	displacedKeys map[uint64]displacedKeys
+	audit         auditTrail
+	capHistory    capHistory
 
 	// effects collects the output of the entry that is being applied.
 	effects *Effects
@@ -70,6 +72,7 @@ func New(tokens []*wire.Token) *State {
 		criticalIdempotency: newIdempotencyTable(RetainedCriticalKeyCount),
 		utilityIdempotency:  newIdempotencyTable(RetainedCriticalKeyCount),
 		readingIdempotency:  newIdempotencyTable(RetainedReadingKeyCount),
+		displacedKeys:       map[uint64]displacedKeys{},
 		audit:               newAuditTrail(),
 		capHistory:          newCapHistory(),
 	}

@@ -126,6 +126,7 @@ func (s *State) revokeToken(write *wire.Write, id string) *wire.WriteResult {
 		return &wire.WriteResult{Refusal: refusal}
 	}
 	s.revision++
+	delete(s.displacedKeys, s.tokens[id].GetFingerprint())
 	delete(s.tokens, id)
 	s.effects.DirectoryChanged = true
 	s.recordAudit(write.TokenId, actionRevokeToken, id)

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"bytes"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/token"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// displacingWriteCount exceeds the capacity of a keyFixture's tables and RetainedDisplacedKeyCount.
+const displacingWriteCount = 5 * logChunkLength
+
+// keyFixture is a state with small tables of keys, whose clock advances by 1 s with each write.
+type keyFixture struct {
+	t     *testing.T
+	state *State
+	tier  string
+	now   time.Time
+}
+
+func runKeyTest(t *testing.T, test func(*testing.T, *keyFixture)) {
+	for _, tier := range []string{token.RoleOperator, token.RoleSafety} {
+		t.Run(tier, func(t *testing.T) {
+			_, dispatcher := token.Generate("dispatcher", tier)
+			_, scheduler := token.Generate("scheduler", tier)
+			s := New([]*wire.Token{dispatcher, scheduler})
+			s.idempotency, s.criticalIdempotency = newIdempotencyTable(2*logChunkLength), newIdempotencyTable(logChunkLength)
+			test(t, &keyFixture{t, s, tier, time.Unix(1_800_000_000, 0)})
+		})
+	}
+}
+
+// writeRule puts or deletes the rule "cap".
+func (f *keyFixture) writeRule(tokenID, key string, callTime time.Time, isDeletion bool) *wire.WriteResult {
+	operation := &wire.RuleOperation{Id: "cap"}
+	if !isDeletion {
+		operation.Rule = &wire.Rule{Tier: f.tier, Scope: &wire.Scope{Fleet: true}, MaxAmps: new(int32(10))}
+	}
+	prepared, refusal := PrepareWrite(&wire.Write{
+		TokenId: tokenID, IdempotencyKey: key, CallUnixMicros: callTime.UnixMicro(),
+		Change: &wire.Write_Rules{Rules: &wire.RuleBatch{Operations: []*wire.RuleOperation{operation}}},
+	})
+	require.Nil(f.t, refusal)
+	f.now = f.now.Add(time.Second)
+	effects, err := f.state.Apply(&wire.Entry{FormatVersion: FormatVersion, UnixMicros: f.now.UnixMicro(), Writes: []*wire.ClientWrite{prepared}})
+	require.NoError(f.t, err)
+	return effects.Results[0]
+}
+
+// displaceKeys makes the writes from a host whose clock is ahead by clockOffset, and then restores a snapshot.
+func (f *keyFixture) displaceKeys(tokenID string, clockOffset time.Duration) {
+	for index := range displacingWriteCount {
+		require.Nil(f.t, f.writeRule(tokenID, strconv.Itoa(index), f.now.Add(clockOffset), false).Refusal)
+	}
+	var encoded bytes.Buffer
+	require.NoError(f.t, f.state.TakeSnapshot().Encode(&encoded))
+	snapshot := new(wire.Snapshot)
+	require.NoError(f.t, snapshot.UnmarshalVT(encoded.Bytes()))
+	var err error
+	f.state, err = Restore(snapshot)
+	require.NoError(f.t, err)
+}
+
+func TestOtherTokensDoNotDisplaceATokensLatestKeys(t *testing.T) {
+	runKeyTest(t, func(t *testing.T, f *keyFixture) {
+		callTime := f.now
+		require.NotNil(t, f.writeRule("dispatcher", "refused", callTime, true).Refusal)
+		version := f.writeRule("dispatcher", "saved", time.UnixMicro(0), false).Version
+		f.displaceKeys("scheduler", 0)
+		assert.Equal(t, version, f.writeRule("dispatcher", "saved", time.UnixMicro(0), false).Version)
+		assert.Equal(t, "Ampgrant-Call-Time", f.writeRule("dispatcher", "refused", callTime, true).Refusal.GetField())
+	})
+}
+
+func TestRepeatOfAForgottenCallIsRefused(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, 5 * time.Second, -24 * time.Hour, 24 * time.Hour} {
+		runKeyTest(t, func(t *testing.T, f *keyFixture) {
+			callTime := f.now.Add(clockOffset)
+			require.NotNil(t, f.writeRule("dispatcher", "refused", callTime, true).Refusal)
+			require.Nil(t, f.writeRule("dispatcher", "saved", callTime, false).Refusal)
+			f.displaceKeys("dispatcher", clockOffset)
+			for key, isDeletion := range map[string]bool{"refused": true, "saved": false} {
+				assert.Contains(t, f.writeRule("dispatcher", key, callTime, isDeletion).Refusal.GetMessage(), "cannot tell", clockOffset)
+			}
+			assert.Nil(t, f.writeRule("dispatcher", "new", f.now, false).Refusal, "a host with a correct clock is not refused")
+			assert.Nil(t, f.writeRule("scheduler", "new", callTime, false).Refusal, "another token is not refused")
+		})
+	}
+}
