@@ -10,7 +10,7 @@ import (
 // ReplayToBackup returns the state in a stopped member's data directory as a backup file.
 func ReplayToBackup(dataDirectory string) ([]byte, error) {
 	replayed := newMachine()
-	if _, err := replica.Replay(dataDirectory, replayed); err != nil {
+	if _, err := replica.Replay(dataDirectory, replayed, nil); err != nil {
 		return nil, err
 	}
 	return encodeBackup(replayed.takeSnapshot())

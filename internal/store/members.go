@@ -27,7 +27,7 @@ func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchM
 	}
 	for {
 		term, termChanged := s.machine.getTerm()
-		memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers()}
+		memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers(), Generation: s.getGeneration()}
 		if includeNodes {
 			memberStatus.Nodes, memberStatus.ClusterVersion = s.listNodes(), readState(s.machine, (*state.State).GetClusterVersion)
 		}

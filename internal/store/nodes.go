@@ -31,6 +31,7 @@ func (s *server) ReportNode(stream rpc.Store_ReportNodeServer) error {
 		if err != nil {
 			return err
 		}
+		s.checkGeneration(peer, report.Generation)
 		s.presence.recordReport(presence, report, time.Now())
 	}
 }

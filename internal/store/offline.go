@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -59,10 +58,10 @@ func RestoreBackup(backup io.Reader, members []RecoveredMember) (Recovery, error
 	if err != nil {
 		return Recovery{}, err
 	}
-	return createGeneration(recovered, members)
+	return createGeneration(recovered, recovered.GetUnixMicros(), members)
 }
 
-func createGeneration(recovered *state.State, members []RecoveredMember) (Recovery, error) {
+func createGeneration(recovered *state.State, completeUnixMicros int64, members []RecoveredMember) (Recovery, error) {
 	addresses, err := indexAddresses(members)
 	if err != nil {
 		return Recovery{}, err
@@ -76,20 +75,12 @@ func createGeneration(recovered *state.State, members []RecoveredMember) (Recove
 		return Recovery{}, err
 	}
 	recovery.Revision, recovery.Token = recovered.GetRevision(), bearer
-	snapshot := recovered.TakeSnapshot()
+	dataDirectories := map[string]string{}
 	for _, member := range members {
-		if files, _ := os.ReadDir(member.DataDirectory); len(files) > 0 {
-			archive, err := replica.Archive(member.DataDirectory)
-			if err != nil {
-				return recovery, fmt.Errorf("archive %s: %w", member.DataDirectory, err)
-			}
-			recovery.ArchiveDirectories = append(recovery.ArchiveDirectories, archive)
-		}
-		if err := replica.Bootstrap(member.DataDirectory, member.Name, recovery.ClusterID, addresses, snapshot.Encode); err != nil {
-			return recovery, fmt.Errorf("create %s: %w", member.DataDirectory, err)
-		}
+		dataDirectories[member.Name] = member.DataDirectory
 	}
-	return recovery, nil
+	recovery.ArchiveDirectories, err = replica.ReplaceCluster(dataDirectories, recovery.ClusterID, addresses, recovered.TakeSnapshot().Encode)
+	return recovery, err
 }
 
 func indexAddresses(members []RecoveredMember) (map[string]string, error) {

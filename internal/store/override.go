@@ -25,15 +25,17 @@ type MemberLog struct {
 type OverridePlan struct {
 	// Source is the best of the given logs.
 	Source MemberLog `json:"source"`
-	// SourceRevision and SourceTime belong to its last entry.
+	// SourceRevision belongs to its last entry, and SourceTime to the last one that it knows to be
+	// committed. A deposed leader may have appended the others after the lost writes.
 	SourceRevision uint64    `json:"source_revision"`
 	SourceTime     time.Time `json:"source_time"`
 	// Logs has each voter of Source's configuration, in name order.
 	Logs []MemberLog `json:"logs"`
 	// BetterMember names a member that reported a better log than Source.
 	BetterMember string `json:"better_member,omitempty"`
-	// IsComplete means that Source is the best of so many logs that each acknowledged
-	// write is in one of them, unless that disk was rolled back.
+	// IsComplete means that Source is the best of so many given logs that each acknowledged
+	// write is in one of them, unless that disk was rolled back. A report does not count: its
+	// sender may have gone on without the member that recorded it.
 	IsComplete bool `json:"is_complete"`
 	// SkippedDirectories maps each directory without a usable log to the reason.
 	SkippedDirectories map[string]string `json:"skipped_directories,omitempty"`
@@ -51,7 +53,8 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 	var best replica.StoppedNode
 	for _, directory := range dataDirectories {
 		replayed := newMachine()
-		stopped, err := replica.Replay(directory, replayed)
+		var committedTime time.Time
+		stopped, err := replica.Replay(directory, replayed, func() { committedTime = time.UnixMicro(replayed.state.GetUnixMicros()).UTC() })
 		switch {
 		case errors.Is(err, replica.ErrNoLog):
 			plan.SkippedDirectories[directory] = err.Error()
@@ -62,26 +65,26 @@ func PlanOverride(dataDirectories []string) (*OverridePlan, error) {
 			return nil, fmt.Errorf("%s is of cluster %s, but %s is of cluster %s", directory, stopped.ClusterID, plan.Source.DataDirectory, best.ClusterID)
 		}
 		for name, end := range stopped.ReportedEnds {
-			if logs[name].DataDirectory == "" && end.Index > 0 {
+			if known := logs[name]; known.DataDirectory == "" && end.Compare(*cmp.Or(known.End, &replica.LogEnd{})) > 0 {
 				logs[name] = MemberLog{Name: name, End: &end}
 			}
 		}
 		logs[stopped.Name] = MemberLog{Name: stopped.Name, End: &stopped.End, DataDirectory: directory}
 		if stopped.End.Compare(best.End) > 0 {
-			best, plan.Source, plan.recovered = stopped, logs[stopped.Name], replayed.state
+			best, plan.Source, plan.SourceTime, plan.recovered = stopped, logs[stopped.Name], committedTime, replayed.state
 		}
 	}
 	if plan.recovered == nil {
 		return nil, fmt.Errorf("no directory holds a usable log; restore a backup: %v", slices.Sorted(maps.Values(plan.SkippedDirectories)))
 	}
-	plan.SourceRevision, plan.SourceTime = plan.recovered.GetRevision(), time.UnixMicro(plan.recovered.GetUnixMicros()).UTC()
-	plan.compareLogs(best.Members, logs)
+	plan.SourceRevision = plan.recovered.GetRevision()
+	plan.compareLogs(best, logs)
 	return plan, nil
 }
 
-func (p *OverridePlan) compareLogs(members []replica.MemberStatus, logs map[string]MemberLog) {
-	bestEnd, unknownCount := *p.Source.End, 0
-	for _, member := range members {
+func (p *OverridePlan) compareLogs(source replica.StoppedNode, logs map[string]MemberLog) {
+	bestEnd, unreadCount := *p.Source.End, 0
+	for _, member := range source.Members {
 		log := logs[member.Name]
 		log.Name = member.Name
 		if log.DataDirectory != "" {
@@ -91,13 +94,14 @@ func (p *OverridePlan) compareLogs(members []replica.MemberStatus, logs map[stri
 			continue
 		}
 		p.Logs = append(p.Logs, log)
-		if log.End == nil {
-			unknownCount++
-		} else if log.End.Compare(bestEnd) > 0 {
+		if log.DataDirectory == "" {
+			unreadCount++
+		}
+		if log.End != nil && log.End.Compare(bestEnd) > 0 {
 			bestEnd, p.BetterMember = *log.End, member.Name
 		}
 	}
-	p.IsComplete = p.BetterMember == "" && unknownCount <= len(p.Logs)/2
+	p.IsComplete = p.BetterMember == "" && !source.HasPendingMembers && unreadCount <= len(p.Logs)/2
 }
 
 // Execute is RestoreBackup from the plan's source. It keeps all that this log has,
@@ -111,5 +115,5 @@ func (p *OverridePlan) Execute(members []RecoveredMember) (Recovery, error) {
 			return Recovery{}, err
 		}
 	}
-	return createGeneration(p.recovered, members)
+	return createGeneration(p.recovered, p.SourceTime.UnixMicro(), members)
 }

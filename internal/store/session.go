@@ -82,6 +82,9 @@ func (t *leaderTerm) openSession(transport rpc.Store_SessionServer, open *wire.S
 		return nil, err
 	case id.Name != peer.Name:
 		return nil, status.Errorf(codes.PermissionDenied, "open.name %q differs from the certificate's name %q", id.Name, peer.Name)
+	case open.GetRevision() > readState(t.machine, (*state.State).GetRevision):
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"open.revision %d exceeds the store's; if the store was created anew or rolled back on purpose, restart the controller", open.GetRevision())
 	case t.liveness.hasOtherLiveIncarnation(id, time.Now()):
 		return nil, status.Errorf(codes.AlreadyExists, "another process is running as controller %q", id.Name)
 	}

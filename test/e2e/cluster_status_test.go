@@ -111,7 +111,7 @@ func TestStatusAndOverrideAfterAPowerLossWithOneStoreGone(t *testing.T) {
 	if isRoot {
 		require.NoError(t, os.Chown(best.DataDirectory, storeUserID, storeUserID))
 	}
-	assert.Contains(t, c.runCLI("cluster override --confirm-stopped", best.DataDirectory), "It holds every acknowledged write")
+	assert.Contains(t, c.runCLI("cluster override --confirm-stopped", best.DataDirectory), "may be lost")
 	require.NoError(t, filepath.Walk(best.DataDirectory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && isRoot {
 			assert.EqualValues(t, storeUserID, info.Sys().(*syscall.Stat_t).Uid, path)

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -48,13 +50,16 @@ type StoppedNode struct {
 	// Status is the node's view of the cluster.
 	Status
 	End LogEnd
+	// HasPendingMembers means that a change of Members may have been committed.
+	HasPendingMembers bool
 	// ReportedEnds has, by name, what the members reported since there was last a leader.
 	ReportedEnds map[string]LogEnd
 }
 
 // Replay loads the newest state in a stopped node's data directory into
-// stateMachine, uncommitted entries included. It changes nothing.
-func Replay(dataDirectory string, stateMachine StateMachine) (stopped StoppedNode, err error) {
+// stateMachine, uncommitted entries included. It calls onCommitted, unless that is nil, before
+// those. It changes nothing.
+func Replay(dataDirectory string, stateMachine StateMachine, onCommitted func()) (stopped StoppedNode, err error) {
 	if _, err := os.Stat(dataDirectory); err != nil {
 		return stopped, err
 	}
@@ -69,9 +74,19 @@ func Replay(dataDirectory string, stateMachine StateMachine) (stopped StoppedNod
 			return fmt.Errorf("%w: data directory %s holds no store", ErrNoLog, dataDirectory)
 		}
 		last := stored.Snapshot.GetLast()
-		if err := replayLog(directory, last.GetIndex(), stored.Entries, stateMachine); err != nil {
+		committedCount := max(stored.HardState.GetCommit(), last.GetIndex()) - last.GetIndex()
+		if err := replayLog(directory, last.GetIndex(), stored.Entries[:committedCount], stateMachine); err != nil {
 			return err
 		}
+		if onCommitted != nil {
+			onCommitted()
+		}
+		if err := applyEntries(stateMachine, stored.Entries[committedCount:]); err != nil {
+			return err
+		}
+		stopped.HasPendingMembers = slices.ContainsFunc(stored.Entries[committedCount:], func(entry *raftpb.Entry) bool {
+			return entry.GetType() == raftpb.EntryConfChange
+		})
 		stopped.End = LogEnd{last.GetTerm(), last.GetIndex()}
 		if count := len(stored.Entries); count > 0 {
 			stopped.End = LogEnd{stored.Entries[count-1].GetTerm(), stored.Entries[count-1].GetIndex()}
@@ -89,14 +104,47 @@ func Replay(dataDirectory string, stateMachine StateMachine) (stopped StoppedNod
 	return stopped, err
 }
 
-// Archive moves a stopped node's log into a subdirectory of dataDirectory, so
-// that Bootstrap can create a new cluster there, and returns that subdirectory.
-func Archive(dataDirectory string) (path string, err error) {
-	err = withDirectory(dataDirectory, func(directory *disk.Directory) error {
-		path, err = directory.Archive()
-		return err
+// ReplaceCluster is Bootstrap for several data directories (by member name), which may hold
+// stopped nodes. It returns the subdirectories that then hold those nodes' logs. It builds
+// all new states first, so after a failure or a kill each directory has its old one.
+func ReplaceCluster(dataDirectories map[string]string, clusterID string, members map[string]string, serializeState func(io.Writer) error) (archivePaths []string, err error) {
+	names := slices.Sorted(maps.Keys(dataDirectories))
+	var paths []string
+	for _, name := range names {
+		paths = append(paths, dataDirectories[name])
+	}
+	err = withDirectories(paths, nil, func(directories []*disk.Directory) error {
+		for index, directory := range directories {
+			err := Bootstrap(directory.GetStagingPath(), names[index], clusterID, members, serializeState)
+			if err == nil {
+				err = directory.StartReplacement()
+			}
+			if err != nil {
+				return fmt.Errorf("create the new state in %s: %w; every directory keeps its previous state", paths[index], err)
+			}
+		}
+		for index, directory := range directories {
+			archivePath, err := directory.CommitReplacement()
+			if err != nil {
+				return fmt.Errorf("archive the previous state in %s: %w", paths[index], err)
+			}
+			if archivePath != "" {
+				archivePaths = append(archivePaths, archivePath)
+			}
+		}
+		return nil
 	})
-	return path, err
+	return archivePaths, err
+}
+
+// withDirectories appends the directories at paths to locked, and aborts the replacements that use leaves open.
+func withDirectories(paths []string, locked []*disk.Directory, use func([]*disk.Directory) error) error {
+	if len(paths) == 0 {
+		return use(locked)
+	}
+	return withDirectory(paths[0], func(directory *disk.Directory) error {
+		return errors.Join(withDirectories(paths[1:], append(locked, directory), use), directory.AbortReplacement())
+	})
 }
 
 func withDirectory(dataDirectory string, use func(*disk.Directory) error) error {

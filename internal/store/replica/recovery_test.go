@@ -116,17 +116,16 @@ func TestOverrideBuildsANewClusterFromOneDisk(t *testing.T) {
 	c.cutPower(c.members...)
 
 	machine := &listMachine{}
-	status, err := Replay(c.members[0].dataDirectory, machine)
+	status, err := Replay(c.members[0].dataDirectory, machine, nil)
 	require.NoError(t, err)
 	assert.Equal(t, "cluster-1", status.ClusterID)
 	assert.Len(t, status.Members, 3)
 	var snapshot bytes.Buffer
 	require.NoError(t, machine.Snapshot()(&snapshot))
 	for _, member := range c.members {
-		archive, err := Archive(member.dataDirectory)
+		archives, err := ReplaceCluster(map[string]string{member.name: member.dataDirectory}, "cluster-2", c.getAddresses(), newSerializer(snapshot.Bytes()))
 		require.NoError(t, err)
-		assert.FileExists(t, filepath.Join(archive, "identity.json"))
-		require.NoError(t, Bootstrap(member.dataDirectory, member.name, "cluster-2", c.getAddresses(), newSerializer(snapshot.Bytes())))
+		assert.FileExists(t, filepath.Join(archives[0], "identity.json"))
 	}
 	c.start(c.members...)
 	c.write(1)

@@ -36,6 +36,8 @@ var (
 	ErrInvalidChange = consensus.ErrInvalidChange
 	// ErrDiverged reports that this node's state machine is not that of the majority.
 	ErrDiverged = consensus.ErrDiverged
+	// ErrSuperseded reports that a restore or override has replaced this node's cluster.
+	ErrSuperseded = disk.ErrSuperseded
 )
 
 type (

@@ -78,6 +78,11 @@ func (r *Replica) SetClientCounts(counts ClientCounts) {
 	r.update(func() { r.core.SetClientCounts(counts) })
 }
 
+// MarkSuperseded makes Run, and every later Open of the data, fail with ErrSuperseded.
+func (r *Replica) MarkSuperseded(evidence string) {
+	r.update(func() { r.stop(r.directory.MarkSuperseded(evidence)) })
+}
+
 // ReplayLog is Replay for a node that is running and still recovering.
 func (r *Replica) ReplayLog(stateMachine StateMachine) error {
 	r.mutex.Lock()

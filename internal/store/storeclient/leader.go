@@ -63,7 +63,7 @@ type memberWatch struct {
 }
 
 // leaderTracker watches all members. The leader is the reachable member that
-// claims the highest term.
+// claims the highest term in the latest generation.
 type leaderTracker struct {
 	ctx        context.Context
 	node       *node.Node
@@ -72,6 +72,8 @@ type leaderTracker struct {
 	mutex   sync.Mutex
 	members map[string]*memberWatch // by address
 	leader  *leadership
+	// generation is the latest one seen. Members of earlier ones count as unreachable.
+	generation *wire.Generation
 	// changed is closed and replaced when leader changes.
 	changed chan struct{}
 }
@@ -150,7 +152,8 @@ func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	member.status, member.statusTime = status, time.Now()
-	for _, listed := range status.GetMembers() {
+	t.updateGenerationLocked(status.GetGeneration())
+	for _, listed := range member.status.GetMembers() {
 		if err := t.addMemberLocked(listed.Address); err != nil {
 			t.node.Logger.Warn("cannot dial store member", "address", listed.Address, "error", err)
 		}
@@ -158,6 +161,17 @@ func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus
 	t.selectLeaderLocked()
 	if t.leader != nil && t.leader.member == member {
 		t.dropRemovedMembersLocked(status.Members)
+	}
+}
+
+func (t *leaderTracker) updateGenerationLocked(seen *wire.Generation) {
+	if seen.GetRevision() > t.generation.GetRevision() {
+		t.generation = seen
+	}
+	for _, member := range t.members {
+		if t.generation.Supersedes(member.status.GetGeneration()) {
+			member.status = nil
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (t *leaderTracker) reportNode(ctx context.Context, member *memberWatch) err
 func (t *leaderTracker) buildReport(member *memberWatch, interval time.Duration) *wire.NodeReport {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &wire.NodeReport{Version: wire.Version, IsMemberSilent: member.status == nil || time.Since(member.statusTime) > 2*interval}
+	return &wire.NodeReport{Version: wire.Version, Generation: t.generation, IsMemberSilent: member.status == nil || time.Since(member.statusTime) > 2*interval}
 }
 
 // ClusterView merges the last statuses of the members that a client reaches.

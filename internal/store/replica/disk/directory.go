@@ -2,6 +2,7 @@
 //
 //	DATA/lock                    held while a process uses the directory
 //	DATA/raft/identity.json      format version, cluster ID, name and Raft ID
+//	DATA/raft/superseded         present once a later cluster is known
 //	DATA/raft/INDEX/snapshot     the state up to INDEX
 //	DATA/raft/INDEX/wal/         the hard state and the entries after INDEX
 //
@@ -19,7 +20,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/raft/v3"
@@ -78,7 +78,7 @@ func Lock(path string) (*Directory, error) {
 		return nil, err
 	}
 	d.lock = lock
-	if err := errors.Join(syncDirectory(path), syncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(d.AbortReplacement(), syncDirectory(path), syncDirectory(filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
@@ -97,12 +97,6 @@ func (d *Directory) Close() error {
 func (d *Directory) IsEmpty() (bool, error) {
 	entries, err := os.ReadDir(d.getPath())
 	return len(entries) == 0, err
-}
-
-// Archive moves the Raft state into a new subdirectory and returns its path.
-func (d *Directory) Archive() (string, error) {
-	target := filepath.Join(d.path, "archive-"+time.Now().UTC().Format("20060102T150405.000"))
-	return target, d.moveRaftState(target)
 }
 
 // Quarantine moves corrupt Raft state aside, in place of any earlier such state,
