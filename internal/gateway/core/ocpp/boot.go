@@ -97,6 +97,12 @@ func stampTime(now time.Time, isBoot bool, payload jsontext.Value) jsontext.Valu
 	if !isBoot {
 		return formatPayload(`{"currentTime":%q}`, FormatTime(now))
 	}
+	status, intervalSeconds := parseBootResult(payload)
+	return formatPayload(`{"currentTime":%q,"interval":%d,"status":%q}`, FormatTime(now), intervalSeconds, status)
+}
+
+// parseBootResult takes any status that it cannot read for Pending.
+func parseBootResult(payload jsontext.Value) (status string, intervalSeconds int32) {
 	var boot struct {
 		Status   string `json:"status"`
 		Interval int32  `json:"interval"`
@@ -104,5 +110,5 @@ func stampTime(now time.Time, isBoot bool, payload jsontext.Value) jsontext.Valu
 	if json.Unmarshal(payload, &boot) != nil || (boot.Status != "Accepted" && boot.Status != "Rejected") {
 		boot.Status = "Pending"
 	}
-	return formatPayload(`{"currentTime":%q,"interval":%d,"status":%q}`, FormatTime(now), boot.Interval, boot.Status)
+	return boot.Status, boot.Interval
 }

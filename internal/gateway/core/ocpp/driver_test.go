@@ -61,21 +61,11 @@ func (h *harness) reportEnd(transactionID int, idTag, reason string, endedAt tim
 }
 
 func (h *harness) reconnectProxy(limitAmps int32) {
+	// The simulated charger would deny the scripted transaction.
+	h.interceptCall = func(call ocpp.Frame) string { return map[string]string{"GetTransactionStatus": "{}"}[call.Action] }
 	h.connect()
 	h.openUpstream()
-	h.isStalled = true // The simulated charger would deny the scripted transaction.
 	h.sendGrant(limitAmps, limitAmps)
-	for len(h.toCharger) > 0 {
-		call := h.appendFrames(nil, h.toCharger[:1])[0]
-		h.toCharger = h.toCharger[1:]
-		if call.Action == "GetTransactionStatus" {
-			h.receive(`[3,%q,{}]`, call.ID)
-			continue
-		}
-		require.NoError(h.t, h.charger.HandleMessage(h.now, call.Encode()))
-		h.exchange()
-	}
-	h.isStalled = false
 }
 
 func TestTransactionIsResumedOnlyForItsOwnDriver(t *testing.T) {

@@ -80,6 +80,11 @@ func decodeStrictly(payload jsontext.Value, target any) error {
 
 // filterUpstreamCall relays a call of the CSMS, or answers it if it could lift a limit (O8).
 func (s *Session) filterUpstreamCall(request Frame) {
+	request = s.proxy.translateForCharger(request)
+	if strings.HasSuffix(request.Action, "TriggerMessage") && s.proxy.triggerUnacceptedBoot(request) {
+		s.sendToUpstream(NewResult(request.ID, jsontext.Value(`{"status":"Accepted"}`)))
+		return
+	}
 	if request.Action == clearProfileAction {
 		s.filterClear(request)
 		return

@@ -8,9 +8,6 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
-// maxHandoverBytes bounds the unrelayed calls of a handover, which the store keeps.
-const maxHandoverBytes = 16 << 10
-
 // buildHandover returns what the charger's next connection must know, or nil before the first grant.
 func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 	if s.grants.encoding == nil {
@@ -49,15 +46,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 			handover.Interrupted = append(handover.Interrupted, known)
 		}
 	}
-	byteCount := 0
-	for _, pending := range s.proxy.requests {
-		// A billing message is included because some models do not repeat it after an error.
-		isNeeded := pending.isAnswered && (pending.isBilling || pending.frame.Action == bootAction) || pending.isBilling && pending == s.outage.failedRequest
-		if isNeeded && byteCount+len(pending.frame.Payload) <= maxHandoverBytes {
-			byteCount += len(pending.frame.Payload)
-			handover.UnrelayedCalls = append(handover.UnrelayedCalls, pending.frame.Encode())
-		}
-	}
+	s.fillUnrelayedCalls(handover)
 	return handover
 }
 
@@ -165,28 +154,4 @@ func (s *Session) confirmTransaction(outletID int32, transactionID string) {
 			s.isStatusDue = true
 		}
 	}})
-}
-
-func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover) {
-	o := &s.outage
-	if !o.hasRestarted {
-		o.observedRisk = handover.GetBillingRisk()
-	}
-	if handover.GetHasBacklog() && !o.hasReceivedCall {
-		// libocpp sends nothing on a new connection until the call from the last one has timed out.
-		o.failedRequest, o.isBlocked = &request{}, true
-	}
-	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
-		frame, err := ParseFrame(message)
-		inherited := newRequest(now, frame)
-		inherited.isAnswered, inherited.isBilling = true, frame.Action != bootAction
-		isReplaced := inherited.digest == o.firstBillingDigest || !inherited.isBilling && s.boot.firmwareVersion != ""
-		if err != nil || isReplaced {
-			continue
-		}
-		s.proxy.requests = slices.Insert(s.proxy.requests, 0, inherited)
-		if inherited.isBilling && o.firstBillingDigest == 0 {
-			o.failedRequest, o.firstBillingDigest = inherited, inherited.digest
-		}
-	}
 }

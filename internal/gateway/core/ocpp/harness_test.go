@@ -37,6 +37,8 @@ type harness struct {
 	sent            []ocpp.Frame
 	toUpstream      []ocpp.Frame
 	upstreamFailure error
+	// interceptCall, if not nil, may return the payload of a result. The charger then does not get the call.
+	interceptCall func(call ocpp.Frame) string
 }
 
 func forEachVersion(t *testing.T, test func(t *testing.T, version ocpp.Version)) {
@@ -87,20 +89,33 @@ func (h *harness) exchange() {
 		}
 		h.toCharger = append(h.toCharger, output.ToCharger...)
 		h.sent, h.toUpstream = h.appendFrames(h.sent, output.ToCharger), h.appendFrames(h.toUpstream, output.ToUpstream)
+		var results [][]byte
 		if !h.isStalled {
-			for _, message := range h.toCharger {
-				require.NoError(h.t, h.charger.HandleMessage(h.now, message))
-			}
+			results = h.deliverMessages()
 			h.toCharger = nil
 		}
 		messages, _ := h.charger.Step(h.now)
-		if len(messages) == 0 && !acceptsBoot {
+		if messages = append(results, messages...); len(messages) == 0 && !acceptsBoot {
 			return
 		}
 		for _, message := range messages {
 			h.session.HandleMessage(h.now, message)
 		}
 	}
+}
+
+// deliverMessages passes toCharger on, and returns the results of interceptCall.
+func (h *harness) deliverMessages() (results [][]byte) {
+	for index, frame := range h.appendFrames(nil, h.toCharger) {
+		if h.interceptCall != nil && frame.Type == ocpp.TypeCall {
+			if payload := h.interceptCall(frame); payload != "" {
+				results = append(results, ocpp.NewResult(frame.ID, []byte(payload)).Encode())
+				continue
+			}
+		}
+		require.NoError(h.t, h.charger.HandleMessage(h.now, h.toCharger[index]))
+	}
+	return results
 }
 
 func (h *harness) appendFrames(frames []ocpp.Frame, messages [][]byte) []ocpp.Frame {

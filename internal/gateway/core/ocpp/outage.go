@@ -23,9 +23,6 @@ const (
 	maxRetrySeconds = 120
 	// backlogGap is the silence after which a charger's queue counts as empty.
 	backlogGap = 3 * time.Second
-	// rejectionDuration is how long a message is repeated that the CSMS calls invalid. It
-	// exceeds the time that the usual numbers of attempts take.
-	rejectionDuration = 15 * time.Minute
 )
 
 // attemptCounts are tried in this order. The first lasts outageDuration by errorDelay alone, and fits 16 bits.
@@ -62,13 +59,6 @@ type outageState struct {
 func (o *outageState) getWarning() string {
 	if risk := cmp.Or(o.observedRisk, o.settingsRisk); risk != "" {
 		return "may drop billing messages in an outage of the CSMS, because " + risk
-	}
-	return ""
-}
-
-func (o *outageState) getFault() string {
-	if failed := o.failedRequest; failed != nil && !failed.firstErrorAt.IsZero() {
-		return fmt.Sprintf("repeats a %s that the CSMS answers with an error, so its later billing messages wait", failed.frame.Action)
 	}
 	return ""
 }
@@ -158,7 +148,8 @@ func getRetrySeconds(attemptCount int) int {
 func (s *Session) setRetryInterval(seconds int) {
 	s.queueCall(s.newSettingRead(retryIntervalSetting, func(_ time.Time, value string, _ Frame) {
 		currentSeconds, _ := strconv.Atoi(value) // An unknown interval counts as 0.
-		if currentSeconds == seconds {
+		// Attempts that are not in force yet would be used up sooner.
+		if currentSeconds == seconds || currentSeconds > seconds && s.outage.observedRisk != "" {
 			s.finishPreparation("")
 			return
 		}
@@ -198,19 +189,24 @@ func (s *Session) finishPreparation(risk string) {
 func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	p, o, frame := &s.proxy, &s.outage, pending.frame
 	hasWaited := func(delay time.Duration) bool { return s.isDue(now, pending.receivedAt.Add(delay)) }
-	isFailing := p.state != upstreamOpen || p.isUnresponsive
+	isRegistered := p.findUnacceptedBoot() == nil
+	// A billing message also waits behind an earlier one on which the CSMS fails.
+	hasFailed := pending.isBilling && slices.ContainsFunc(p.requests, func(r *request) bool { return r.isBilling && !r.isDeferred && !r.failedAt.IsZero() && r != p.inFlight })
+	isFailing := p.state != upstreamOpen || p.isUnresponsive || !isRegistered || hasFailed
 	switch {
 	case pending.canAnswerLocally():
-		if p.state == upstreamDown || p.isUnresponsive || hasWaited(upstreamReplyTimeout) {
+		if p.state == upstreamDown || p.isUnresponsive || !isRegistered || hasWaited(upstreamReplyTimeout) {
 			s.answerRequest(now, pending, getStandaloneReply(s.config.Version, frame))
 		}
+	case pending.isDeferred, pending.isBilling && isFailing && s.needsTransactionID() && p.fitsHandover():
+		s.acknowledgeBilling(now, pending)
 	case !hasWaited(errorDelay):
-	case frame.Action == "Authorize" && isFailing && o.allowsOfflineStart:
+	case frame.Action == "Authorize" && isFailing && isRegistered && o.allowsOfflineStart:
 		// The charger would decide the same if it knew that it is offline.
 		s.answerRequest(now, pending, NewResult("", formatPayload(`{%s}`, s.encodeAuthorization("Accepted", now.Add(authorizationLifetime)))))
-	case frame.Action != "Authorize" && isFailing && o.keepsFailedCalls():
+	case frame.Action != "Authorize" && isFailing && (o.keepsFailedCalls() || pending.isCalledInvalid()):
 		s.recordFailure(now, pending)
-		s.answerRequest(now, pending, NewError("", "InternalError", "the CSMS is unavailable"))
+		s.answerRequest(now, pending, NewError("", cmp.Or(pending.errorCode, "InternalError"), "the CSMS has not accepted the message"))
 	case hasWaited(HoldTimeout):
 		s.output.Failure = fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, frame.Action, HoldTimeout)
 	default:
@@ -245,9 +241,10 @@ func (s *Session) observeNextCall(added *request) {
 		return
 	}
 	if o.failedRequest.isBilling && slices.Contains(s.proxy.requests, o.failedRequest) {
-		o.failedRequest.isAnswered = true
+		o.failedRequest.isAnswered, o.failedRequest.isOnlyCopy = true, true
 		s.isStatusDue = true
 		o.observedRisk = fmt.Sprintf("it has not repeated a failed %s", o.failedRequest.frame.Action)
+		s.deferIfRejected(o.failedRequest)
 	}
 	o.failedRequest = nil
 }
@@ -255,28 +252,10 @@ func (s *Session) observeNextCall(added *request) {
 // relayReply passes the CSMS's reply to a call that the charger still waits for.
 func (s *Session) relayReply(now time.Time, answered *request, reply Frame) {
 	o := &s.outage
-	if answered.isBilling && reply.Type == TypeError && o.isPrepared {
-		if !answered.countError(now, reply.ErrorCode) {
-			s.recordFailure(now, answered)
-			s.answerRequest(now, answered, reply)
-			return
-		}
-		// With its own number of attempts the charger would drop this message now, and send the next.
-		s.proxy.lossWarning = fmt.Sprintf("has given up a %s that the CSMS kept answering with %q", answered.frame.Action, reply.ErrorCode)
-		reply = getStandaloneReply(s.config.Version, answered.frame)
-	}
 	if answered.repeats(o.failedRequest) {
 		o.failedRequest, o.backlogEndsAt = nil, now.Add(backlogGap)
 	}
 	s.answerRequest(now, answered, reply)
-}
-
-// countError reports whether a message that the CSMS has answered with errorCode is given up. Only the
-// codes that end in Violation blame the message. Any other may be an outage of the CSMS.
-func (r *request) countError(now time.Time, errorCode string) (isFinal bool) {
-	r.firstErrorAt = cmp.Or(r.firstErrorAt, now)
-	duration := now.Sub(r.firstErrorAt)
-	return duration >= outageDuration || duration >= rejectionDuration && strings.HasSuffix(errorCode, "Violation")
 }
 
 // stepBacklog returns to the reported demand once the charger has emptied its queue.

@@ -10,10 +10,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
 )
 
 const (
+	statusAction = "StatusNotification"
 	// upstreamCallTimeout is how long the reply to a call of the CSMS is still relayed.
 	upstreamCallTimeout = 2 * time.Minute
 	// upstreamReplyTimeout is how long a call that the gateway can answer waits for the CSMS.
@@ -50,14 +53,20 @@ type proxyState struct {
 	sentAt   time.Time
 	// isUnresponsive is set from a timeout until the next reply.
 	isUnresponsive bool
-	// cachedRequest is the latest billing message whose reply may have missed the charger. Its
-	// repetition gets cachedReply, so that the CSMS does not record it twice.
-	cachedRequest *request
-	cachedReply   Frame
-	// lossWarning names the latest billing message that was given up, or is empty.
+	repliedAt      time.Time
+	// cachedDigest is of the latest billing message whose reply may have missed the charger. Its
+	// repetition gets cachedResult, unless that is nil, so that the CSMS does not record it twice.
+	cachedDigest uint64
+	cachedResult jsontext.Value
+	aliases      []*chargerpb.OcppTransactionAlias
+	// earlyStatusSubjects are those of the statuses that have preceded the handover.
+	earlyStatusSubjects []subject
+	// triggeredAction is the latest that the CSMS has requested before its acceptance of a boot.
+	triggeredAction string
+	// lossWarning names the latest message that was given up, or is empty.
 	lossWarning string
-	// fault says why the CSMS cannot be used although it is up, or is empty.
-	fault string
+	// refusal says why no connection to the CSMS can be opened although it is up, or is empty.
+	refusal string
 	// calls holds the CSMS's calls that have not been sent.
 	calls []*call
 }
@@ -72,8 +81,11 @@ type request struct {
 	isBilling bool
 	// isAnswered is set if the gateway has answered. The CSMS is still to learn of it.
 	isAnswered bool
-	// firstErrorAt is when the CSMS first answered it with an error.
-	firstErrorAt time.Time
+	// isOnlyCopy is set for a billing message that the charger will not repeat.
+	isOnlyCopy bool
+	// isDeferred is set for one that no longer holds up the later ones.
+	isDeferred bool
+	upstreamFailures
 	// digest is the same for each repetition.
 	digest uint64
 }
@@ -104,18 +116,23 @@ func (r *request) repeats(earlier *request) bool {
 // canAnswerLocally is true for the calls without which a charger stops working, and
 // of which only the latest matters to the CSMS.
 func (r *request) canAnswerLocally() bool {
-	return slices.Contains([]string{bootAction, "Heartbeat", "StatusNotification"}, r.frame.Action)
+	return slices.Contains([]string{bootAction, "Heartbeat", statusAction}, r.frame.Action)
+}
+
+// subject is the connector of a status. It is zero for a boot and a heartbeat.
+type subject struct {
+	ConnectorID lenientString `json:"connectorId"`
+	EVSEID      lenientString `json:"evseId"`
+}
+
+func (r *request) parseSubject() (parsed subject) {
+	_ = decodeLeniently(r.frame.Payload, &parsed) // What cannot be read names no connector.
+	return parsed
 }
 
 // supersedes reports whether the CSMS needs no older once it has r.
 func (r *request) supersedes(older *request) bool {
-	type subject struct {
-		ConnectorID int32 `json:"connectorId"`
-		EVSEID      int32 `json:"evseId"`
-	}
-	var own, other subject
-	return older.isAnswered && older.canAnswerLocally() && older.frame.Action == r.frame.Action &&
-		json.Unmarshal(r.frame.Payload, &own) == nil && json.Unmarshal(older.frame.Payload, &other) == nil && own == other
+	return older.isAnswered && older.canAnswerLocally() && older.frame.Action == r.frame.Action && r.parseSubject() == older.parseSubject()
 }
 
 // HandleUpstreamState records that the connection to the CSMS has been opened, or
@@ -124,7 +141,11 @@ func (s *Session) HandleUpstreamState(isOpen bool) {
 	p := &s.proxy
 	p.state = upstreamDown
 	if isOpen {
-		p.state, p.fault = upstreamOpen, ""
+		s.isStatusDue = s.isStatusDue || p.refusal != ""
+		p.state, p.refusal = upstreamOpen, ""
+	}
+	if p.inFlight != nil {
+		s.recordMissingReply()
 	}
 	p.generation++
 	p.calls, p.inFlight = nil, nil
@@ -132,7 +153,13 @@ func (s *Session) HandleUpstreamState(isOpen bool) {
 
 // HandleVersionMismatch records that the CSMS has refused the session's version.
 func (s *Session) HandleVersionMismatch() {
-	s.proxy.fault = fmt.Sprintf("speaks %s, which the CSMS refuses, so nothing is relayed", s.config.Version)
+	s.proxy.refusal = fmt.Sprintf("speaks %s, which the CSMS refuses, so nothing is relayed", s.config.Version)
+	s.isStatusDue = true
+}
+
+// HandleUpstreamRefusal records that the CSMS is up, and that cause has failed the handshake with it.
+func (s *Session) HandleUpstreamRefusal(cause string) {
+	s.proxy.refusal = fmt.Sprintf("has no connection to the CSMS (%.200s), so nothing is relayed", removeControlCharacters(cause))
 	s.isStatusDue = true
 }
 
@@ -161,14 +188,24 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		p.isUnresponsive = true
 		return
 	}
-	p.removeRequest(answered)
-	p.inFlight, p.isUnresponsive = nil, false
-	if answered.isBilling && reply.Type == TypeResult && answered == s.outage.failedRequest {
-		p.cachedRequest, p.cachedReply = answered, reply
+	p.inFlight, p.isUnresponsive, p.repliedAt = nil, false, now
+	switch {
+	case answered.isBilling && reply.Type == TypeError:
+		s.recordBillingError(now, answered, reply.ErrorCode)
+		return
+	case answered.isBilling:
+		if s.updateAliases(answered, reply); answered == s.outage.failedRequest {
+			p.cachedDigest, p.cachedResult = answered.digest, reply.Payload
+		}
+	case answered.frame.Action == bootAction && answered.isAnswered && reply.Type == TypeResult && !reply.IsAccepted() && !p.isSuperseded(answered):
+		answered.recordUnacceptedBoot(now, reply)
+		s.isStatusDue = true
+		return
 	}
-	if answered.isAnswered {
-		s.isStatusDue = true // The handover no longer lists this call.
-	} else {
+	p.removeRequest(answered)
+	// The handover and the faults no longer list this call.
+	s.isStatusDue = s.isStatusDue || answered.isAnswered || answered == s.outage.failedRequest || !answered.firstErrorAt.IsZero()
+	if !answered.isAnswered {
 		s.relayReply(now, answered, reply)
 	}
 }
@@ -189,12 +226,13 @@ func (s *Session) failUpstream(cause error) {
 
 func (s *Session) queueForUpstream(now time.Time, added *request) {
 	p := &s.proxy
-	if added.repeats(p.cachedRequest) {
-		s.relayReply(now, added, p.cachedReply)
-		return
+	if added.frame.Action == statusAction && s.grants.encoding == nil && len(p.earlyStatusSubjects) < maxQueuedCalls {
+		if reported := added.parseSubject(); !slices.Contains(p.earlyStatusSubjects, reported) {
+			p.earlyStatusSubjects = append(p.earlyStatusSubjects, reported)
+		}
 	}
-	if added.isBilling {
-		p.cachedRequest, p.cachedReply = nil, Frame{}
+	if added.isBilling && added.digest != p.cachedDigest {
+		p.cachedDigest, p.cachedResult = 0, nil
 		s.outage.firstBillingDigest = cmp.Or(s.outage.firstBillingDigest, added.digest)
 	}
 	if failed := s.outage.failedRequest; added.repeats(failed) {
@@ -205,17 +243,24 @@ func (s *Session) queueForUpstream(now time.Time, added *request) {
 	} else {
 		s.observeNextCall(added)
 	}
+	if p.cachedResult != nil && added.digest == p.cachedDigest {
+		s.relayReply(now, added, NewResult("", p.cachedResult))
+		return
+	}
 	p.requests = slices.DeleteFunc(p.requests, func(older *request) bool { return older != p.inFlight && added.supersedes(older) })
 	if !slices.Contains(p.requests, added) {
 		p.requests = append(p.requests, added)
 	}
-	byteCount := 0
+	if byteCount := p.countQueuedBytes(); len(p.requests) > maxQueuedCalls || byteCount > maxQueuedBytes {
+		s.output.Failure = fmt.Errorf("%w: %d calls of %d bytes await the CSMS", ErrRateLimit, len(p.requests), byteCount)
+	}
+}
+
+func (p *proxyState) countQueuedBytes() (byteCount int) {
 	for _, pending := range p.requests {
 		byteCount += len(pending.frame.Payload)
 	}
-	if len(p.requests) > maxQueuedCalls || byteCount > maxQueuedBytes {
-		s.output.Failure = fmt.Errorf("%w: %d calls of %d bytes await the CSMS", ErrRateLimit, len(p.requests), byteCount)
-	}
+	return byteCount
 }
 
 func (s *Session) stepProxy(now time.Time) {
@@ -223,22 +268,21 @@ func (s *Session) stepProxy(now time.Time) {
 	if expired := p.inFlight; expired != nil && s.isDue(now, p.sentAt.Add(HoldTimeout)) {
 		s.failUpstream(fmt.Errorf("%w to %s within %v", ErrUpstreamUnavailable, expired.frame.Action, HoldTimeout))
 		p.isUnresponsive = true
-		if expired.frame.Action != bootAction {
-			// One message that the CSMS never answers must not block the others.
-			p.removeRequest(expired)
-			p.requests = append(p.requests, expired)
-		}
 	}
-	p.requests = slices.DeleteFunc(p.requests, func(pending *request) bool {
+	for _, pending := range p.requests {
 		if !pending.isAnswered {
 			s.answerWithoutUpstream(now, pending)
 		}
-		// Any other call is a question, whose answer the charger no longer waits for.
-		return pending.isAnswered && !pending.isBilling && !pending.canAnswerLocally()
-	})
-	if p.state == upstreamOpen && p.inFlight == nil && len(p.requests) > 0 {
-		p.inFlight, p.sentAt = p.requests[0], now
-		s.sendToUpstream(p.inFlight.frame)
+	}
+	// Any other call is a question, whose answer the charger no longer waits for.
+	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool { return r.isAnswered && !r.isBilling && !r.canAnswerLocally() })
+	p.limitDeferredRequests()
+	if p.state != upstreamOpen || p.inFlight != nil || len(p.requests) == 0 {
+		return
+	}
+	if p.inFlight = s.selectRequest(now); p.inFlight != nil {
+		p.sentAt = now
+		s.sendToUpstream(p.translateForUpstream(p.inFlight.frame))
 		s.scheduleStep(now.Add(HoldTimeout))
 	}
 }

@@ -256,7 +256,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 			RefusesTransactions:  s.admission.refusesTransactions,
 			Activity:             s.getActivity(now),
 			Handover:             s.buildHandover(now),
-			Faults:               slices.DeleteFunc([]string{s.proxy.fault, s.outage.getFault(), s.station.findResumeFault()}, isEmpty),
+			Faults:               slices.DeleteFunc([]string{s.proxy.getFault(), s.station.findResumeFault()}, isEmpty),
 			Warnings:             s.listWarnings(),
 		},
 	}
@@ -271,7 +271,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 func (s *Session) listWarnings() []string {
 	return slices.DeleteFunc([]string{
 		s.outage.getWarning(), s.outage.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
-		s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning,
+		s.proxy.getDeferralWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning,
 	}, isEmpty)
 }
 

@@ -3,6 +3,7 @@ package ocpp
 import (
 	"hash/crc32"
 	"math"
+	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -60,12 +61,15 @@ var standaloneResults = map[Version]map[string]string{
 
 func getStandaloneReply(version Version, request Frame) Frame {
 	if version == Version16 && request.Action == "StartTransaction" {
-		// The gateway stores nothing, and a repeated request must get the same id.
-		transactionID := crc32.ChecksumIEEE(request.Payload)%math.MaxInt32 + 1
-		return NewResult(request.ID, formatPayload(`{"idTagInfo":{"status":"Accepted"},"transactionId":%d}`, transactionID))
+		return NewResult(request.ID, formatPayload(`{"idTagInfo":{"status":"Accepted"},"transactionId":%s}`, computeTransactionID(request)))
 	}
 	if result, exists := standaloneResults[version][request.Action]; exists {
 		return NewResult(request.ID, jsontext.Value(result))
 	}
 	return NewError(request.ID, "NotImplemented", "the action is unknown")
+}
+
+// computeTransactionID returns the same id for each repetition of a StartTransaction, because the gateway stores nothing.
+func computeTransactionID(start Frame) string {
+	return strconv.Itoa(int(crc32.ChecksumIEEE(start.Payload)%math.MaxInt32 + 1))
 }

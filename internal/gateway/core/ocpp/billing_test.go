@@ -1,0 +1,235 @@
+package ocpp_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+)
+
+// The reactions of a scripted CSMS, besides a payload and an error code.
+const (
+	acceptsCall      = `{"status":"Accepted","interval":300,"transactionId":77}`
+	closesConnection = "close"
+	ignoresCall      = "ignore"
+)
+
+// runCSMS reacts to each call for duration, and returns the calls.
+func (h *harness) runCSMS(duration time.Duration, getReaction func(ocpp.Frame) string) (received []ocpp.Frame) {
+	for end := h.now.Add(duration); h.now.Before(end) && h.failure == nil; {
+		if h.advance(100 * time.Millisecond); len(h.toUpstream) == 0 {
+			continue
+		}
+		request := h.toUpstream[0]
+		h.toUpstream, received = h.toUpstream[1:], append(received, request)
+		switch reaction := getReaction(request); {
+		case reaction == ignoresCall:
+			h.advance(ocpp.HoldTimeout)
+			h.session.HandleUpstreamState(true)
+		case reaction == closesConnection:
+			h.session.HandleUpstreamState(false)
+			h.advance(time.Second)
+			h.session.HandleUpstreamState(true)
+		case strings.HasPrefix(reaction, "{"):
+			h.session.HandleUpstreamMessage(h.now, ocpp.NewResult(request.ID, []byte(reaction)).Encode())
+		default:
+			h.session.HandleUpstreamMessage(h.now, ocpp.NewError(request.ID, reaction, "").Encode())
+		}
+	}
+	h.exchange()
+	return received
+}
+
+func acceptEveryCall(ocpp.Frame) string {
+	return acceptsCall
+}
+
+// failOnText reacts with reaction to each message that contains text, and accepts the others.
+func failOnText(text, reaction string) func(ocpp.Frame) string {
+	return func(request ocpp.Frame) string {
+		if strings.Contains(string(request.Encode()), text) {
+			return reaction
+		}
+		return acceptsCall
+	}
+}
+
+func selectCalls(frames []ocpp.Frame, action string) []ocpp.Frame {
+	return slices.DeleteFunc(slices.Clone(frames), func(frame ocpp.Frame) bool { return frame.Action != action })
+}
+
+func (h *harness) countSentErrors() int {
+	return len(slices.DeleteFunc(slices.Clone(h.sent), func(frame ocpp.Frame) bool { return frame.Type != ocpp.TypeError }))
+}
+
+// reconnectInOutage returns once the next connection has its handover.
+func (h *harness) reconnectInOutage() {
+	h.toUpstream = nil
+	h.connect()
+	h.session.HandleUpstreamState(false)
+	h.advance(time.Second)
+	h.sendGrant(20, 6)
+}
+
+func TestErrorsOfTheCSMSArePaced(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	for end, attemptCount := h.now.Add(time.Minute), 0; h.now.Before(end); {
+		if attemptCount == h.countSentErrors() {
+			attemptCount++
+			h.receive(`[2,"%d","StopTransaction",{"transactionId":1}]`, attemptCount+1000)
+		}
+		h.runCSMS(100*time.Millisecond, failOnText("StopTransaction", "InternalError"))
+	}
+	require.InDelta(t, 20, h.countSentErrors(), 1)
+}
+
+func TestMessageThatAChargerDropsAfterAnErrorOfTheCSMSIsKept(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","StopTransaction",{"transactionId":1}]`)
+	h.runCSMS(10*time.Second, failOnText("StopTransaction", "InternalError"))
+	require.Len(t, selectCalls(h.runCSMS(2*time.Minute, acceptEveryCall), "StopTransaction"), 1)
+	require.Empty(t, h.status.Ocpp.Faults)
+}
+
+func TestModelWithFixedAttemptsGetsNoErrorOfAFailingCSMS(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16, ocppcharger.FixedAttempts)
+	h.plug()
+	h.runCSMS(10*time.Second, failOnText("StartTransaction", "InternalError"))
+	require.Len(t, selectCalls(h.runCSMS(5*time.Second, acceptEveryCall), "StartTransaction"), 1)
+	require.Zero(t, h.countSentErrors())
+}
+
+func TestRetryIntervalStaysWhileTheAttemptsNeedAReboot(t *testing.T) {
+	h := newHarness(t, ocpp.Version16, func(h *harness, config *ocppcharger.Config) {
+		h.config.Proxy, config.ReportedSettings = &ocpp.ProxyPolicy{}, map[string]string{}
+	})
+	h.openUpstream()
+	h.interceptCall = func(call ocpp.Frame) string {
+		if call.Action != "ChangeConfiguration" {
+			return ""
+		}
+		require.NotContains(t, string(call.Payload), "RetryInterval")
+		h.charger.Config.ReportedSettings["TransactionMessageAttempts"] = "30000"
+		return `{"status":"RebootRequired"}`
+	}
+	h.sendGrant(20, 6)
+	require.Regexp(t, "needs a Reset", h.status.Ocpp.Warnings)
+}
+
+func TestBootThatTheCSMSLeavesPendingIsRepeated(t *testing.T) {
+	for _, isTriggered := range []bool{false, true} {
+		h := newProxyHarness(t, ocpp.Version201)
+		h.charger.Reboot()
+		h.reconnectInOutage()
+		h.plug()
+		h.session.HandleUpstreamState(true)
+		require.Len(t, h.runCSMS(30*time.Second, failOnText("Boot", `{"status":"Pending","interval":100}`)), 1)
+		require.Regexp(t, "BootNotification that the CSMS answers with Pending", h.status.Ocpp.Faults)
+		duration := 100 * time.Second
+		if isTriggered {
+			duration = 20 * time.Second
+			h.session.HandleUpstreamMessage(h.now, []byte(`[2,"csms","TriggerMessage",{"requestedMessage":"BootNotification"}]`))
+		}
+		received := h.runCSMS(duration, acceptEveryCall)
+		require.Len(t, selectCalls(received, "BootNotification"), 1)
+		require.NotEmpty(t, selectCalls(received, "TransactionEvent"))
+		require.Empty(t, h.status.Ocpp.Faults)
+	}
+}
+
+func TestStatusAtWhichTheCSMSClosesBlocksNothing(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":0,"errorCode":"DoorOpen","status":"Available"}]`)
+	h.plug()
+	require.Len(t, selectCalls(h.runCSMS(10*time.Second, failOnText("DoorOpen", closesConnection)), "StartTransaction"), 1)
+	h.runCSMS(5*time.Minute, failOnText("DoorOpen", closesConnection))
+	require.Regexp(t, "has given up a StatusNotification", h.status.Ocpp.Warnings)
+}
+
+func TestStatusOutlastsACSMSThatAnswersNothing(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	h.receive(`[2,"a","StatusNotification",{"connectorId":1,"status":"Preparing"}]`)
+	h.advance(6 * time.Second)
+	h.receive(`[2,"b","StatusNotification",{"connectorId":1,"status":"Faulted"}]`)
+	h.runCSMS(10*time.Minute, failOnText("", ignoresCall))
+	require.JSONEq(t, `{"connectorId":1,"status":"Faulted"}`, joinPayloads(h.runCSMS(time.Second, acceptEveryCall)))
+}
+
+func TestBillingMessageWithoutAReplyIsNamed(t *testing.T) {
+	for _, reaction := range []string{closesConnection, ignoresCall} {
+		h := newProxyHarness(t, ocpp.Version16)
+		h.plug()
+		h.runCSMS(time.Minute, failOnText("MeterValues", reaction))
+		require.NoError(t, h.failure)
+		require.Regexp(t, "MeterValues that the CSMS does not answer", h.status.Ocpp.Faults)
+	}
+}
+
+func TestLatestAnsweredStatusReachesTheCSMSFromALaterConnection(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.session.HandleUpstreamState(false)
+	for _, connectorID := range []int{2, 3} {
+		h.receive(`[2,"a","StatusNotification",{"evseId":1,"connectorId":%d,"connectorStatus":"Faulted"}]`, connectorID)
+	}
+	h.connect()
+	h.receive(`[2,"b","StatusNotification",{"evseId":1,"connectorId":3,"connectorStatus":"Available"}]`)
+	h.openUpstream()
+	h.sendGrant(20, 6)
+	require.JSONEq(t, `{"evseId":1,"connectorId":2,"connectorStatus":"Faulted"}`, joinPayloads(h.runCSMS(time.Second, acceptEveryCall)))
+}
+
+func TestRejectedMessageArrivesOnceTheCSMSTakesIt(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16, ocppcharger.LacksTrigger)
+	h.plug()
+	h.charger.SetVehicle(0, ocppcharger.Vehicle{})
+	var received []ocpp.Frame
+	for range 3 {
+		received = append(received, h.runCSMS(9*time.Minute, failOnText("MeterValues", "FormationViolation"))...)
+		h.reconnectInOutage()
+		h.session.HandleUpstreamState(true)
+	}
+	require.Len(t, selectCalls(received, "StopTransaction"), 1)
+	require.Regexp(t, "MeterValues on which the CSMS keeps failing", h.status.Ocpp.Warnings)
+	require.Len(t, selectCalls(h.runCSMS(16*time.Minute, acceptEveryCall), "MeterValues"), 1)
+	require.Empty(t, h.status.Ocpp.Warnings)
+}
+
+func TestDeliveredCopyIsNotSentAgainAfterAReconnect(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version16)
+	const start = `[2,"a","StartTransaction",{"connectorId":1,"idTag":"A"}]`
+	h.session.HandleUpstreamState(false)
+	h.receive(start)
+	h.advance(4 * time.Second)
+	h.session.HandleUpstreamState(true)
+	require.Len(t, h.runCSMS(time.Second, acceptEveryCall), 1)
+	h.reconnectInOutage()
+	h.connect()
+	h.openUpstream()
+	h.receive(start)
+	h.sendGrant(20, 6)
+	require.Empty(t, h.runCSMS(5*time.Second, acceptEveryCall))
+	require.Contains(t, joinPayloads(h.sent), `"transactionId":77`)
+}
+
+func TestTransactionThatNeedsAnIDIsStoppedInAnOutageAndBilled(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.session.HandleUpstreamState(false)
+	h.plug()
+	h.refusesTransactions = true
+	h.sendGrant(20, 20)
+	h.advance(15 * time.Second)
+	h.requireDraw(0)
+	h.reconnectInOutage()
+	h.session.HandleUpstreamState(true)
+	require.Len(t, selectCalls(h.runCSMS(20*time.Second, failOnText("StopTransaction", "InternalError")), "StartTransaction"), 1)
+	h.reconnectInOutage()
+	h.session.HandleUpstreamState(true)
+	require.Contains(t, joinPayloads(selectCalls(h.runCSMS(time.Minute, acceptEveryCall), "StopTransaction")), `"transactionId":77,`)
+	require.Empty(t, h.handover.TransactionAliases)
+	require.Empty(t, h.handover.BillingRisk)
+}

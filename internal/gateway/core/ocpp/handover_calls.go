@@ -1,0 +1,114 @@
+package ocpp
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// This file passes the calls that the CSMS has not received to the charger's next connection.
+
+const (
+	// maxHandoverBytes and maxHandoverCalls bound them, because the store keeps the handover.
+	maxHandoverBytes = 16 << 10
+	maxHandoverCalls = maxQueuedCalls * 3 / 4
+)
+
+// listUnrelayedRequests returns those that the charger may not repeat. Statuses get the room that the others leave.
+func (s *Session) listUnrelayedRequests() (listed []*request) {
+	byteCount := 0
+	for _, selectsStatuses := range []bool{false, true} {
+		for _, r := range s.proxy.requests {
+			isNeeded := r.isAnswered && r.frame.Action != "Heartbeat" || r.isBilling && r == s.outage.failedRequest
+			fits := len(listed) < maxHandoverCalls && byteCount+len(r.frame.Payload) <= maxHandoverBytes
+			if isNeeded && fits && selectsStatuses == (r.frame.Action == statusAction) {
+				listed, byteCount = append(listed, r), byteCount+len(r.frame.Payload)
+			}
+		}
+	}
+	return listed
+}
+
+// fitsHandover reports whether the handover has room for every request.
+func (p *proxyState) fitsHandover() bool {
+	return len(p.requests) <= maxHandoverCalls && p.countQueuedBytes() <= maxHandoverBytes
+}
+
+func (s *Session) fillUnrelayedCalls(handover *chargerpb.OcppHandover) {
+	p := &s.proxy
+	handover.TransactionAliases = slices.Clone(p.aliases)
+	for _, r := range s.listUnrelayedRequests() {
+		handover.UnrelayedCalls = append(handover.UnrelayedCalls, r.frame.Encode())
+		if r.isBilling {
+			handover.BillingStates = append(handover.BillingStates, &chargerpb.OcppBillingState{
+				Digest: r.digest, FirstErrorAt: max(r.firstErrorAt.Unix(), 0), IsOnlyCopy: r.isOnlyCopy, IsDeferred: r.isDeferred,
+			})
+		}
+	}
+	if p.cachedResult != nil && len(p.cachedResult) <= maxHandoverBytes {
+		handover.BillingStates = append(handover.BillingStates, &chargerpb.OcppBillingState{Digest: p.cachedDigest, Result: p.cachedResult})
+	}
+}
+
+func (s *Session) inheritOutage(now time.Time, handover *chargerpb.OcppHandover) {
+	p, o := &s.proxy, &s.outage
+	if !o.hasRestarted {
+		o.observedRisk = handover.GetBillingRisk()
+	}
+	if handover.GetHasBacklog() && !o.hasReceivedCall {
+		// libocpp sends nothing on a new connection until the call from the last one has timed out.
+		o.failedRequest, o.isBlocked = &request{}, true
+	}
+	p.aliases = slices.Concat(handover.GetTransactionAliases(), p.aliases)
+	for _, message := range slices.Backward(handover.GetUnrelayedCalls()) {
+		if frame, err := ParseFrame(message); err == nil {
+			s.inheritRequest(newRequest(now, frame), handover.BillingStates)
+		}
+	}
+	for _, state := range handover.GetBillingStates() {
+		s.inheritBillingState(now, state)
+	}
+	p.earlyStatusSubjects = nil
+}
+
+// inheritRequest queues a call of an earlier connection, unless the charger has sent it, or a newer one, on this one.
+func (s *Session) inheritRequest(inherited *request, states []*chargerpb.OcppBillingState) {
+	p, o := &s.proxy, &s.outage
+	inherited.isAnswered, inherited.isBilling = true, !inherited.canAnswerLocally()
+	switch action := inherited.frame.Action; {
+	case inherited.digest == o.firstBillingDigest, action == bootAction && s.boot.firmwareVersion != "",
+		action == statusAction && slices.Contains(p.earlyStatusSubjects, inherited.parseSubject()):
+		return
+	case !inherited.isBilling:
+	case o.firstBillingDigest != 0,
+		slices.ContainsFunc(states, func(state *chargerpb.OcppBillingState) bool {
+			return state.Digest == inherited.digest && state.IsOnlyCopy
+		}):
+		inherited.isOnlyCopy = true
+	default:
+		o.failedRequest, o.firstBillingDigest = inherited, inherited.digest
+	}
+	p.requests = slices.Insert(p.requests, 0, inherited)
+}
+
+func (s *Session) inheritBillingState(now time.Time, state *chargerpb.OcppBillingState) {
+	p := &s.proxy
+	index := slices.IndexFunc(p.requests, func(r *request) bool { return r.digest == state.Digest })
+	if len(state.Result) > 0 && cmp.Or(s.outage.firstBillingDigest, state.Digest) == state.Digest {
+		p.cachedDigest, p.cachedResult = state.Digest, state.Result
+	}
+	if index < 0 {
+		return
+	}
+	switch r := p.requests[index]; {
+	case len(state.Result) > 0 && r != p.inFlight:
+		if p.removeRequest(r); !r.isAnswered {
+			s.relayReply(now, r, NewResult("", state.Result))
+		}
+	case state.FirstErrorAt != 0:
+		r.firstErrorAt, r.isDeferred = time.Unix(state.FirstErrorAt, 0), state.IsDeferred
+		r.failedAt = cmp.Or(r.failedAt, r.firstErrorAt)
+	}
+}

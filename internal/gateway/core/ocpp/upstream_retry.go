@@ -1,0 +1,195 @@
+package ocpp
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// This file decides which of the charger's calls goes to the CSMS next, and what becomes of one on which the CSMS fails.
+
+const (
+	// copyRetryDelay is the interval at which the gateway repeats a failed call that the charger does not wait for.
+	copyRetryDelay = time.Minute
+	// rejectionDuration is how long a billing message that the CSMS calls invalid holds up the later
+	// ones. It exceeds the time that the usual numbers of attempts take.
+	rejectionDuration  = 15 * time.Minute
+	deferredRetryDelay = 15 * time.Minute
+	// The deferred messages leave half of the handover to the others.
+	maxDeferredCount = 16
+	maxDeferredBytes = maxHandoverBytes / 2
+	// maxBlameCount is that at which a status or a heartbeat is discarded.
+	maxBlameCount = 3
+	// handoverTimeout is how long billing messages wait for the handover, which may show that the CSMS has them already.
+	handoverTimeout = 2 * time.Second
+)
+
+// upstreamFailures is what the CSMS has done with a request instead of accepting it.
+type upstreamFailures struct {
+	// failedAt is the time of the latest failure. firstErrorAt is that of the first error, or of the second missing reply.
+	failedAt, firstErrorAt time.Time
+	// errorCode is that of the latest failure, or empty if that had no reply.
+	errorCode string
+	// blameCount counts the missing replies between which the CSMS has answered other calls.
+	blameCount int
+	// bootStatus is Pending or Rejected for a boot that the CSMS expects again after bootInterval.
+	bootStatus   string
+	bootInterval time.Duration
+}
+
+// isCalledInvalid is false for the errors that an outage of the CSMS may cause.
+func (f *upstreamFailures) isCalledInvalid() bool {
+	return strings.HasSuffix(f.errorCode, "Violation")
+}
+
+func (r *request) getRetryDelay() time.Duration {
+	switch {
+	case r.bootStatus != "":
+		return r.bootInterval
+	case r.isDeferred:
+		return deferredRetryDelay
+	case r.errorCode == "" && r.blameCount == 0:
+		return 0
+	case r.isAnswered:
+		return copyRetryDelay
+	}
+	return errorDelay
+}
+
+// selectRequest returns the call to send next, or nil. A boot goes first, and billing messages keep their order.
+// Otherwise a call that has failed goes last, so that it cannot block the others.
+func (s *Session) selectRequest(now time.Time) (selected *request) {
+	p := &s.proxy
+	isRegistered := p.findUnacceptedBoot() == nil
+	isBillingBlocked := s.grants.encoding == nil && !s.isDue(now, s.openedAt.Add(handoverTimeout))
+	for _, r := range p.requests {
+		isBlocked := r.isBilling && isBillingBlocked || !isRegistered && !p.mayPrecedeRegistration(r)
+		isBillingBlocked = isBillingBlocked || r.isBilling && !r.isDeferred
+		switch {
+		case isBlocked || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
+		case r.frame.Action == bootAction:
+			return r
+		case selected == nil || r.failedAt.Before(selected.failedAt):
+			selected = r
+		}
+	}
+	return selected
+}
+
+// findUnacceptedBoot returns the boot that the gateway has accepted and the CSMS has not, or nil.
+func (p *proxyState) findUnacceptedBoot() *request {
+	if index := slices.IndexFunc(p.requests, func(r *request) bool { return r.bootStatus != "" }); index >= 0 {
+		return p.requests[index]
+	}
+	return nil
+}
+
+// mayPrecedeRegistration is true for a boot, and for the reports that a CSMS requests before it accepts one.
+func (p *proxyState) mayPrecedeRegistration(r *request) bool {
+	action := r.frame.Action
+	return action == bootAction || !r.isBilling && (action == p.triggeredAction || action != "Authorize" && !r.canAnswerLocally())
+}
+
+// recordUnacceptedBoot repeats the boot in place of the charger, which has been told Accepted.
+func (r *request) recordUnacceptedBoot(now time.Time, reply Frame) {
+	status, intervalSeconds := parseBootResult(reply.Payload)
+	r.upstreamFailures = upstreamFailures{failedAt: now, bootStatus: status, bootInterval: copyRetryDelay}
+	if intervalSeconds > 0 {
+		r.bootInterval = time.Duration(intervalSeconds) * time.Second
+	}
+}
+
+// triggerUnacceptedBoot takes a TriggerMessage of the CSMS, and reports whether the gateway carries it out itself.
+func (p *proxyState) triggerUnacceptedBoot(trigger Frame) bool {
+	var fields struct {
+		RequestedMessage string `json:"requestedMessage"`
+	}
+	boot := p.findUnacceptedBoot()
+	if boot == nil || decodeStrictly(trigger.Payload, &fields) != nil {
+		return false
+	}
+	if p.triggeredAction = fields.RequestedMessage; p.triggeredAction == bootAction {
+		boot.bootInterval = min(boot.bootInterval, time.Second)
+	}
+	return p.triggeredAction == bootAction
+}
+
+// recordMissingReply follows the end of the connection on which the request in flight was sent.
+func (s *Session) recordMissingReply() {
+	p, r := &s.proxy, s.proxy.inFlight
+	if !r.failedAt.IsZero() {
+		s.isStatusDue = s.isStatusDue || r.firstErrorAt.IsZero()
+		if r.firstErrorAt = cmp.Or(r.firstErrorAt, p.sentAt); p.repliedAt.After(r.failedAt) {
+			r.blameCount++
+		}
+	}
+	r.failedAt, r.errorCode = p.sentAt, ""
+	switch action := r.frame.Action; {
+	case p.isSuperseded(r):
+		p.removeRequest(r)
+	case r.blameCount >= maxBlameCount && r.isAnswered && r.canAnswerLocally() && action != bootAction:
+		p.removeRequest(r)
+		p.lossWarning, s.isStatusDue = fmt.Sprintf("has given up a %s that the CSMS never answers", action), true
+	case r.isBilling:
+		s.deferIfRejected(r)
+	}
+}
+
+func (p *proxyState) isSuperseded(older *request) bool {
+	return slices.ContainsFunc(p.requests[slices.Index(p.requests, older)+1:], func(r *request) bool { return r.supersedes(older) })
+}
+
+// recordBillingError keeps the request, because the charger may not repeat it.
+func (s *Session) recordBillingError(now time.Time, r *request, errorCode string) {
+	s.isStatusDue = s.isStatusDue || r.errorCode != errorCode
+	r.failedAt, r.firstErrorAt, r.errorCode = now, cmp.Or(r.firstErrorAt, now), cmp.Or(errorCode, "GenericError")
+	s.deferIfRejected(r)
+}
+
+// deferIfRejected lets later billing messages pass one that the CSMS is unlikely to take soon. The gateway goes on repeating it.
+func (s *Session) deferIfRejected(r *request) {
+	duration := r.failedAt.Sub(cmp.Or(r.firstErrorAt, r.failedAt))
+	if !r.isDeferred && (duration >= outageDuration || r.isCalledInvalid() && (duration >= rejectionDuration || r.isOnlyCopy)) {
+		r.isDeferred, s.isStatusDue = true, true
+	}
+}
+
+// limitDeferredRequests gives up the oldest of them, and any that is too large.
+func (p *proxyState) limitDeferredRequests() {
+	count, byteCount := 0, 0
+	for index, r := range slices.Backward(p.requests) {
+		switch {
+		case !r.isDeferred:
+		case count < maxDeferredCount && byteCount+len(r.frame.Payload) <= maxDeferredBytes || r == p.inFlight:
+			count, byteCount = count+1, byteCount+len(r.frame.Payload)
+		default:
+			p.requests = slices.Delete(p.requests, index, index+1)
+			p.lossWarning = fmt.Sprintf("has given up a %s on which the CSMS kept failing", r.frame.Action)
+		}
+	}
+}
+
+// getFault says what keeps the charger's calls from a CSMS that is up, or returns "".
+func (p *proxyState) getFault() string {
+	for _, r := range p.requests {
+		switch {
+		case p.refusal != "" || r.isDeferred:
+		case r.bootStatus != "":
+			return fmt.Sprintf("has a %s that the CSMS answers with %s, so its other messages wait", bootAction, r.bootStatus)
+		case r.errorCode != "":
+			return fmt.Sprintf("repeats a %s that the CSMS answers with an error, so its later billing messages wait", r.frame.Action)
+		case !r.firstErrorAt.IsZero():
+			return fmt.Sprintf("repeats a %s that the CSMS does not answer", r.frame.Action)
+		}
+	}
+	return p.refusal
+}
+
+func (p *proxyState) getDeferralWarning() string {
+	if index := slices.IndexFunc(p.requests, func(r *request) bool { return r.isDeferred }); index >= 0 {
+		return fmt.Sprintf("has a %s on which the CSMS keeps failing, which the gateway repeats every %.0f minutes", p.requests[index].frame.Action, deferredRetryDelay.Minutes())
+	}
+	return ""
+}
