@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -75,16 +76,35 @@ func (u *Upstream) dial(ctx context.Context, chargerID string, versions []string
 	ctx, cancel := context.WithTimeout(ctx, upstreamDialTimeout)
 	defer cancel()
 	socket, response, err := websocket.Dial(ctx, u.url+"/"+url.PathEscape(chargerID), options) //nolint:bodyclose // Dial closes the body.
-	if err != nil && response != nil && response.StatusCode == http.StatusSwitchingProtocols {
-		return nil, fmt.Errorf("%w of %v: %w", errVersionRefused, versions, err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, classifyDialError(err, response, versions)
 	}
 	if socket.Subprotocol() == "" {
 		_ = socket.CloseNow()
 		return nil, fmt.Errorf("%w of %v", errVersionRefused, versions)
 	}
 	return socket, nil
+}
+
+// refusalError is a failed handshake that lasts until someone corrects a credential or the URL.
+type refusalError struct{ error }
+
+// classifyDialError takes a response that may be nil.
+func classifyDialError(err error, response *http.Response, versions []string) error {
+	certificateError, isCertificateInvalid := errors.AsType[*tls.CertificateVerificationError](err)
+	operationError, isOperationError := errors.AsType[*net.OpError](err)
+	switch {
+	case isCertificateInvalid:
+		return refusalError{certificateError}
+	case isOperationError && operationError.Op == "remote error": // crypto/tls returns the peer's alert this way.
+		return refusalError{operationError}
+	case response == nil:
+	case response.StatusCode == http.StatusSwitchingProtocols:
+		return fmt.Errorf("%w of %v: %w", errVersionRefused, versions, err)
+	case response.StatusCode < http.StatusInternalServerError:
+		return refusalError{fmt.Errorf("the CSMS answers the upgrade with HTTP status %d", response.StatusCode)}
+	}
+	return err
 }
 
 // runUpstream keeps the charger's connection to the CSMS open until ctx ends. socket is the first one, or nil.
@@ -105,6 +125,8 @@ func (c *Connection) runUpstream(ctx context.Context, version ocpp.Version, sock
 			c.session.HandleUpstreamState(false)
 			if errors.Is(err, errVersionRefused) {
 				c.session.HandleVersionMismatch()
+			} else if errors.As(err, &refusalError{}) {
+				c.session.HandleUpstreamRefusal(err.Error())
 			}
 		})
 		if time.Since(startedAt) > maxUpstreamBackoff {
