@@ -80,7 +80,7 @@ func (g *gateway) runLink(ctx context.Context, controller controllerKey) {
 // runStream runs one stream until it fails. Each stream has its own TCP connection,
 // because after a partition the old one may be deep in retransmission backoff.
 func (g *gateway) runStream(ctx context.Context, controller controllerKey) error {
-	client, err := g.node.Dial(controller.address, pki.RoleController)
+	client, err := g.node.DialNode(controller.address, pki.RoleController, controller.name)
 	if err != nil {
 		return err
 	}

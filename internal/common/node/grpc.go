@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"time"
 
@@ -55,7 +56,26 @@ func (n *Node) NewGRPCServer(allowed ...pki.Role) *Server {
 // It connects in the background, at once, and reconnects when next used. The
 // caller closes it.
 func (n *Node) Dial(address string, server pki.Role) (*Client, error) {
-	transport := n.newTransportCredentials(func() *tls.Config { return n.Credentials.ClientConfig(server) }, nil)
+	return n.newClient(address, func() *tls.Config { return n.Credentials.ClientConfig(server) })
+}
+
+// DialNode is Dial for the one node whose certificate has name. Another may have taken its address.
+func (n *Node) DialNode(address string, server pki.Role, name string) (*Client, error) {
+	return n.newClient(address, func() *tls.Config {
+		config := n.Credentials.ClientConfig(server)
+		verifyRole := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if identity, err := pki.GetPeer(state); err == nil && identity.Name != name {
+				return fmt.Errorf("the node at %s is %q, expected %q", address, identity.Name, name)
+			}
+			return verifyRole(state)
+		}
+		return config
+	})
+}
+
+func (n *Node) newClient(address string, newTLSConfig func() *tls.Config) (*Client, error) {
+	transport := n.newTransportCredentials(newTLSConfig, nil)
 	// The passthrough scheme leaves name resolution to each dial.
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transport),

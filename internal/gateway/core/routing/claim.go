@@ -18,6 +18,11 @@ type claim struct {
 }
 
 func (r *Router) handleClaim(stream *Stream, message *wire.Claim) {
+	if message.Released {
+		delete(stream.receivedClaims, message.DepotId)
+	} else {
+		stream.receivedClaims[message.DepotId] = message
+	}
 	previous := r.claimsByDepot[message.DepotId]
 	if previous != nil && message.Epoch < previous.epoch {
 		return
@@ -53,6 +58,16 @@ func (r *Router) suspendClaim(suspended *claim) {
 	for _, chargerID := range suspended.chargerIDs {
 		if r.claimsByCharger[chargerID] == suspended {
 			r.attachCharger(chargerID)
+		}
+	}
+}
+
+// resumeClaim gives a suspended claim to an open stream that has delivered its epoch too.
+// Two streams can lead to one controller, which sends a claim only once on each.
+func (r *Router) resumeClaim(suspended *claim) {
+	for _, stream := range r.streams {
+		if message := stream.receivedClaims[suspended.depotID]; message != nil {
+			r.handleClaim(stream, message)
 		}
 	}
 }

@@ -256,3 +256,23 @@ func TestControllersConvergeOnTheOpenConnections(outer *testing.T) {
 		}
 	})
 }
+
+func TestRouteSurvivesTheCloseOfASecondStreamToItsOwner(t *testing.T) {
+	h := newHarness(t)
+	surviving, duplicate := h.openStream(), h.openStream()
+	h.connectCharger("a")
+	h.connectCharger("b")
+	h.connectCharger("c")
+	for _, stream := range []*routing.Stream{surviving, duplicate} {
+		h.sendClaim(stream, "north", 5, "a")
+		h.sendClaim(stream, "released", 5, "b")
+		h.sendClaim(stream, "superseded", 5, "c")
+	}
+	h.sendRelease(surviving, "released", 5)
+	h.sendClaim(duplicate, "released", 5, "b")
+	h.sendClaim(duplicate, "superseded", 6, "c")
+	h.requireUplink(surviving)
+
+	h.CloseStream(duplicate)
+	h.requireUplink(surviving, "attach 1 to north@5", "status 1 at 1/1")
+}

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type Stream struct {
 	// sentClaims has the claim of each Attachment that was sent and not yet
 	// followed by a detachment.
 	sentClaims map[ConnectionID]*claim
+	// receivedClaims has the controller's latest claim of each depot that it has not released.
+	receivedClaims map[string]*wire.Claim
 }
 
 // IsClosed reports whether CloseStream or StreamTimeout has closed the stream.
@@ -61,7 +64,7 @@ func (s *Stream) markDetached(c *connection) {
 
 // OpenStream adds a stream. It has no connections until it delivers a claim.
 func (r *Router) OpenStream() *Stream {
-	stream := &Stream{lastReceivedAt: r.now, sentClaims: make(map[ConnectionID]*claim)}
+	stream := &Stream{lastReceivedAt: r.now, sentClaims: make(map[ConnectionID]*claim), receivedClaims: make(map[string]*wire.Claim)}
 	r.streams = append(r.streams, stream)
 	r.isolatedSince = noIsolation
 	return stream
@@ -72,10 +75,10 @@ func (r *Router) OpenStream() *Stream {
 func (r *Router) CloseStream(stream *Stream) {
 	r.streams = slices.DeleteFunc(r.streams, func(other *Stream) bool { return other == stream })
 	*stream = Stream{isClosed: true}
-	// The iteration order has no effect: a closed stream queues nothing.
-	for _, depotClaim := range r.claimsByDepot {
-		if depotClaim.stream == stream {
+	for _, depotID := range slices.Sorted(maps.Keys(r.claimsByDepot)) {
+		if depotClaim := r.claimsByDepot[depotID]; depotClaim.stream == stream {
 			r.suspendClaim(depotClaim)
+			r.resumeClaim(depotClaim)
 		}
 	}
 }
