@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/routing"
@@ -23,8 +24,8 @@ import (
 )
 
 const (
-	// standbyBufferBytes holds a Status from each of 10,000 chargers. The kernel
-	// lowers it to net.core.rmem_max; a datagram that is dropped is resent.
+	// standbyBufferBytes holds a frame from or to each of 10,000 chargers. The kernel
+	// lowers it to net.core.rmem_max or wmem_max; a datagram that is dropped is resent.
 	standbyBufferBytes = 8 << 20
 	datagramBatchSize  = 64
 	// kernelBootIDFile is the same in all containers of a machine, and differs between
@@ -34,8 +35,10 @@ const (
 
 // standbyServer serves the standby sessions of chargers whose connections are at other gateways.
 type standbyServer struct {
-	gateway       *gateway
-	socket        *net.UDPConn
+	gateway *gateway
+	socket  *net.UDPConn
+	// batches wraps socket. ReadBatch and WriteBatch do not depend on the address family.
+	batches       *ipv6.PacketConn
 	failureDomain uint64
 	decoder       frame.UplinkDecoder
 	// unproven has each device's accepted request until a Status follows it, so that
@@ -76,7 +79,7 @@ func listenForStandby(g *gateway, listener net.Listener, failureDomain string) (
 	if err != nil {
 		return nil, fmt.Errorf("--listen also needs its UDP port, for standby sessions: %w", err)
 	}
-	err = udp.SetReadBuffer(standbyBufferBytes)
+	err = errors.Join(udp.SetReadBuffer(standbyBufferBytes), udp.SetWriteBuffer(standbyBufferBytes))
 	if local := udp.LocalAddr().(*net.UDPAddr).IP; local.IsUnspecified() && local.To4() != nil {
 		err = errors.Join(err, ipv4.NewPacketConn(udp).SetControlMessage(ipv4.FlagDst, true))
 	} else if local.IsUnspecified() {
@@ -87,7 +90,7 @@ func listenForStandby(g *gateway, listener net.Listener, failureDomain string) (
 	}
 	domainHash := sha256.Sum256([]byte(failureDomain))
 	return &standbyServer{
-		gateway: g, socket: udp, failureDomain: binary.BigEndian.Uint64(domainHash[:]),
+		gateway: g, socket: udp, batches: ipv6.NewPacketConn(udp), failureDomain: binary.BigEndian.Uint64(domainHash[:]),
 		unproven: map[pki.KeyID]*standbySession{}, sessions: map[standby.ID]*standbySession{},
 	}, nil
 }
@@ -100,8 +103,6 @@ func (s *standbyServer) newWelcome(peer pki.Peer) (*chargerpb.Welcome, error) {
 // run reads datagrams until ctx ends, and then returns nil.
 func (s *standbyServer) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { s.socket.Close() })()
-	// ReadBatch does not depend on the address family.
-	batchReader := ipv6.NewPacketConn(s.socket)
 	messages := make([]ipv6.Message, datagramBatchSize)
 	for index := range messages {
 		messages[index] = ipv6.Message{Buffers: [][]byte{make([]byte, standby.MaxDatagramBytes)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
@@ -109,7 +110,7 @@ func (s *standbyServer) run(ctx context.Context) error {
 	var frames []standbyFrame
 	w := s.gateway.newWriter()
 	for {
-		messageCount, err := batchReader.ReadBatch(messages, 0)
+		messageCount, err := s.batches.ReadBatch(messages, 0)
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
@@ -181,7 +182,17 @@ func (s *standbyServer) acceptRequest(message *ipv6.Message) error {
 	s.mutex.Lock()
 	s.sessions[session.keys.GetID()] = session
 	s.mutex.Unlock()
-	_, _, err = s.socket.WriteMsgUDP(answer, message.OOB[:message.NN], message.Addr.(*net.UDPAddr))
+	return s.sendDatagram(answer, message.OOB[:message.NN], message.Addr.(*net.UDPAddr).AddrPort())
+}
+
+// sendDatagram drops the datagram if the send buffer is full, and its frame is resent like any
+// that is lost. All sessions share the buffer, and a datagram stays in it while ARP has no answer.
+func (s *standbyServer) sendDatagram(datagram, localAddress []byte, address netip.AddrPort) error {
+	message := ipv6.Message{Buffers: [][]byte{datagram}, OOB: localAddress, Addr: net.UDPAddrFromAddrPort(address)}
+	_, err := s.batches.WriteBatch([]ipv6.Message{message}, unix.MSG_DONTWAIT)
+	if errors.Is(err, unix.EAGAIN) {
+		return nil
+	}
 	return err
 }
 
@@ -208,7 +219,7 @@ func (s *standbyServer) handleFrames(frames []standbyFrame, w *writer) {
 func (c *standbySession) writeFrame(downlink *chargerpb.Downlink, buffer []byte) error {
 	datagram, err := c.keys.Seal(buffer, downlink)
 	if err == nil {
-		_, _, err = c.server.socket.WriteMsgUDPAddrPort(datagram, c.localAddress, c.address)
+		err = c.server.sendDatagram(datagram, c.localAddress, c.address)
 	}
 	return err
 }
