@@ -71,9 +71,13 @@ var (
 	ambiguousPattern = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 	// groupedPattern matches thousands that are separated without ambiguity: by a
 	// space or an apostrophe, or before the other decimal mark.
-	groupedPattern = regexp.MustCompile(`^[1-9]\d{0,2}([\pZ'’]\d{3}([.,]\d+)?|,\d{3}\.\d+|\.\d{3},\d+)$`)
-	groupSeparator = regexp.MustCompile(`^(\d+)\D`)
-	phaseList      = regexp.MustCompile(`^L?[1-3]([\pZ,;/+&-]*L?[1-3]){0,2}$`)
+	groupedPattern   = regexp.MustCompile(`^[1-9]\d{0,2}([\pZ'’]\d{3}([.,]\d+)?|,\d{3}\.\d+|\.\d{3},\d+)$`)
+	groupSeparator   = regexp.MustCompile(`^(\d+)\D`)
+	phaseList        = regexp.MustCompile(`^L?[1-3]([\pZ,;/+&-]*L?[1-3]){0,2}$`)
+	phaseRange       = regexp.MustCompile(`^L?(1\D*-\D*3|3\D*-\D*1)$`)
+	phaseCountChoice = regexp.MustCompile(`^(1\pZ*/\pZ*3|3\pZ*/\pZ*1)$`)
+	// furtherLabel matches the value in "region=east zone=1".
+	furtherLabel = regexp.MustCompile(`\S[\pZ\s]+\S+[\pZ\s]*=`)
 )
 
 func convertText(cell string) (document.Node, error) {
@@ -125,8 +129,10 @@ func convertPhases(cell string) (document.Node, error) {
 	switch {
 	case len(text) == 1 && phaseList.MatchString(text):
 		return document.Node{}, errors.New("is ambiguous, because it may be a phase or a number of phases; write L1, L2, L3 or a list such as L1 L2 L3")
-	case text == "L1-L3" || text == "L1-3" || text == "1-3":
+	case phaseRange.MatchString(text):
 		return document.Node{}, errors.New("is ambiguous, because it may be two phases or a range; write L1 L3 or L1 L2 L3")
+	case phaseCountChoice.MatchString(text):
+		return document.Node{}, errors.New("is ambiguous, because it may be two phases or mean one or three phases; write L1 L3 or L1 L2 L3")
 	case !phaseList.MatchString(text):
 		return document.Node{}, errors.New("must list phases, such as L2 or L1 L2 L3")
 	}
@@ -150,6 +156,9 @@ func convertLabels(cell string) (document.Node, error) {
 		key, value, isPair := strings.Cut(pair, "=")
 		if !isPair {
 			return document.Node{}, errors.New("must be KEY=VALUE pairs, separated by semicolons")
+		}
+		if furtherLabel.MatchString(value) {
+			return document.Node{}, errors.New("is ambiguous, because a value has a space and then an equals sign; separate labels by semicolons")
 		}
 		labels.Children = append(labels.Children, document.Node{Key: strings.TrimSpace(key), Value: strings.TrimSpace(value)})
 	}

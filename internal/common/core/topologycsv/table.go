@@ -33,6 +33,7 @@ var (
 
 // table reads the rows below a header.
 type table struct {
+	text   string
 	input  io.LimitedReader
 	reader *csv.Reader
 	// header has the normalized column names, and headerCells those in the file.
@@ -41,7 +42,7 @@ type table struct {
 }
 
 // openTable finds the first row that names the depot and circuit columns. The rows
-// above it are titles.
+// above it must be titles.
 func openTable(data []byte) (*table, error) {
 	decoded, err := document.DecodeText(data)
 	if err != nil {
@@ -49,13 +50,13 @@ func openTable(data []byte) (*table, error) {
 	}
 	text := lineEnds.Replace(string(decoded))
 	for _, delimiter := range delimiters {
-		t := &table{input: io.LimitedReader{R: strings.NewReader(text)}}
+		t := &table{text: text, input: io.LimitedReader{R: strings.NewReader(text)}}
 		t.reader = csv.NewReader(&t.input)
 		t.reader.Comma, t.reader.FieldsPerRecord = delimiter, -1
 		// With a tab as the delimiter, trimming would drop empty cells.
 		t.reader.TrimLeadingSpace = delimiter != '\t'
 		if t.findHeader() {
-			return t, nil
+			return t, t.checkTitles()
 		}
 	}
 	return nil, &invalid.Error{Line: 1, Message: "found no header row with the columns depot and circuit; " +
@@ -112,6 +113,7 @@ func normalizeHeader(cells []string) []string {
 // a header that is repeated for each page or depot.
 func (t *table) readRow() (cells []string, line int, err error) {
 	for {
+		startOffset := t.reader.InputOffset()
 		cells, err = t.readCells()
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, 0, &invalid.Error{Line: parseError.StartLine, Message: "syntax error: " + parseError.Err.Error()}
@@ -122,11 +124,14 @@ func (t *table) readRow() (cells []string, line int, err error) {
 		if slices.Equal(cells, t.headerCells) {
 			continue
 		}
+		line, _ = t.reader.FieldPos(0)
+		if err := t.checkLineBreaks(t.text[startOffset:t.reader.InputOffset()], line); err != nil {
+			return nil, 0, err
+		}
 		for index := range cells {
 			cells[index] = strings.TrimSpace(cells[index])
 		}
 		if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
-			line, _ = t.reader.FieldPos(0)
 			return cells, line, nil
 		}
 	}

@@ -41,15 +41,17 @@ func TestSheetAsExcelSavesItEqualsTheYAMLForm(t *testing.T) {
 	german, err := charmap.Windows1252.NewEncoder().String(editSample(t, ",", ";", "32.5", "32,5", "2000", "2.000,0"))
 	require.NoError(t, err)
 	for name, text := range map[string]string{
-		"plain":          editSample(t),
-		"CSV UTF-8":      "\uFEFF" + editSample(t, "\n", "\r\n"),
-		"Macintosh":      editSample(t, "\n", "\r"),
-		"Unicode text":   unicodeText,
-		"German":         "sep=;\n" + german,
-		"title and gaps": "Wiring of \"north\",,\n,,\n" + editSample(t, "\n", ",,\n,,,\n"),
-		"typed header":   editSample(t, "max_amps", "Max. Amps (A)", "depot", " Depot ", "time_zone", "Time zone"),
-		"units":          editSample(t, "2000", "2\u00A0000 A", ",16,", ", 16A ,", "L1 L2 L3", `"l1,l2,l3"`),
-		"merged cells":   editSample(t, "north,,,", ",,,", "panel-1,32.5,north-002", ",,north-002"),
+		"plain":                 editSample(t),
+		"CSV UTF-8":             "\uFEFF" + editSample(t, "\n", "\r\n"),
+		"Macintosh":             editSample(t, "\n", "\r"),
+		"Unicode text":          unicodeText,
+		"German":                "sep=;\n" + german,
+		"title and gaps":        "Wiring of \"north\",,\n,,\n" + editSample(t, "\n", ",,\n,,,\n"),
+		"typed header":          editSample(t, "max_amps", "Max. Amps (A)", "depot", " Depot ", "time_zone", "Time zone"),
+		"units":                 editSample(t, "2000", "2\u00A0000 A", ",16,", ", 16A ,", "L1 L2 L3", `"l1,l2,l3"`),
+		"titles with values":    "Depot,north\nRevision,3,,January 2026,,\n" + editSample(t),
+		"note of several lines": editSample(t, "by the gate, left", "by the gate,\nleft, low"),
+		"merged cells":          editSample(t, "north,,,", ",,,", "panel-1,32.5,north-002", ",,north-002"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet, err := topologycsv.Parse([]byte(text))
@@ -81,6 +83,42 @@ func TestAmbiguousOrWrongSheetIsRefusedWithItsLine(t *testing.T) {
 	} {
 		_, err := topologycsv.Parse([]byte(editSample(t, replacements...)))
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRangeOfPhasesIsRefusedInEverySpelling(t *testing.T) {
+	for _, cell := range []string{"L1 - L3", "1 - 3", "L1 -L3", "l1- 3", "L1--L3", "L3-L1", "1-L3", "1/3", "3 / 1"} {
+		_, err := topologycsv.Parse([]byte(editSample(t, ",L2,", ","+cell+",")))
+		assert.ErrorContains(t, err, "is ambiguous", cell)
+	}
+	for cell, phaseCount := range map[string]int{"L1 L3": 2, "L1/L3": 2, "1+3": 2, "L1 - L2": 2, "L1-L2-L3": 3, "L1-L3-L2": 3, "1/2/3": 3} {
+		fleet, err := topologycsv.Parse([]byte(editSample(t, ",L2,", ","+cell+",")))
+		require.NoError(t, err, cell)
+		assert.Len(t, fleet.Depots[0].Chargers[0].Phases, phaseCount, cell)
+	}
+}
+
+func TestLabelsWithoutASeparatorAreRefused(t *testing.T) {
+	_, err := topologycsv.Parse([]byte(editSample(t, "region=east", "region=east zone=1")))
+	assert.ErrorContains(t, err, `line 2: labels "region=east zone=1": is ambiguous`)
+}
+
+func TestNoDataRowIsDropped(t *testing.T) {
+	const header = "depot,circuit,rating_amps,notes\n"
+	for sheet, expected := range map[string]string{
+		"airport,main,32,\n" + header + "north,main,32,":                           "line 1: this row is above the header in line 2",
+		"Wiring\n,panel,32 A,\n" + header + "north,main,32,":                       "line 2: this row is above the header in line 3",
+		"airport,main,32,2\" pipe\n" + header + "north,main,32,":                   "line 1: this row is above the header in line 2",
+		"airport,main,\"2,000\",\n" + header + "north,main,32,":                    "line 1: this row is above the header in line 2",
+		"airport,main,a-1\ndepot,circuit,charger\nnorth,main,n-1":                  "line 1: this row is above the header in line 2",
+		"dpot,circuit,rating_amps\nairport,main,32\n" + header + "north,main,32,":  "line 2: this row is above the header in line 3",
+		"depot;circuit;rating_amps\nairport;main;32\n" + header + "north,main,32,": "line 2: this row is above the header in line 3",
+		header + "east,main,32,new\nnorth,main,32,\"\nsouth,main,32,\"":            "line 3: a quoted cell",
+		header + "north,main,32,\"\nwest,main,32\nsouth,main,32,2\"":               "line 2: a quoted cell",
+		"depot;notes;circuit;rating_amps\nnorth;\";main;32\nsouth;\";main;63":      "line 2: a quoted cell",
+	} {
+		_, err := topologycsv.Parse([]byte(sheet))
+		assert.ErrorContains(t, err, expected, sheet)
 	}
 }
 

@@ -1,0 +1,64 @@
+package topologycsv
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+)
+
+var quotedText = regexp.MustCompile(`"[^"]*"`)
+
+// checkTitles refuses a data row above the header, as after sorting a sheet or joining two.
+func (t *table) checkTitles() error {
+	line := 0
+	for text := range strings.Lines(t.text) {
+		if line++; line == t.headerLine {
+			break
+		}
+		for _, delimiter := range delimiters {
+			if t.isDataRow(text, delimiter) {
+				return &invalid.Error{Line: line, Message: fmt.Sprintf(
+					"this row is above the header in line %d, but looks like data; move the header above it, or delete it if it is a title", t.headerLine)}
+			}
+		}
+	}
+	return nil
+}
+
+// checkLineBreaks refuses a row whose quoted cell contains further rows, as between two ditto marks.
+func (t *table) checkLineBreaks(rowText string, line int) error {
+	_, laterLines, _ := strings.Cut(strings.TrimLeft(rowText, "\n"), "\n")
+	laterLine := line
+	for text := range strings.Lines(laterLines) {
+		if laterLine++; t.isDataRow(text, t.reader.Comma) {
+			return &invalid.Error{Line: line, Message: fmt.Sprintf(
+				`a quoted cell continues into line %d, which looks like a row of its own; remove a stray ", or the line break in the cell`, laterLine)}
+		}
+	}
+	return nil
+}
+
+// isDataRow reports whether a line has a circuit's id and a further field in their columns.
+// Its quotes need not be valid CSV.
+func (t *table) isDataRow(text string, delimiter rune) bool {
+	separator := string(delimiter)
+	if strings.Count(text, separator) < 2 {
+		return false
+	}
+	text = quotedText.ReplaceAllStringFunc(text, func(quoted string) string { return strings.ReplaceAll(quoted, separator, " ") })
+	cells := strings.SplitN(text, separator, len(t.header)+1)
+	hasCircuit, hasField := false, false
+	for index, cell := range cells[:min(len(cells), len(t.header))] {
+		switch name, value := t.header[index], strings.Trim(cell, "\" \t\n"); {
+		case value == "" || strings.EqualFold(value, name) || name == depotColumn:
+		case name == circuitColumn:
+			hasCircuit = topology.ValidateID(name, value) == nil
+		default:
+			hasField = hasField || columns[name].owner != ""
+		}
+	}
+	return hasCircuit && hasField
+}
