@@ -90,9 +90,11 @@ The old keys stay valid until they expire or are revoked.`,
 			if err != nil {
 				return err
 			}
-			lines := []string{"Then revoke the old keys:"}
+			lines := []string{"Then revoke the old keys, which include those of earlier renewals:"}
 			for _, name := range slices.Sorted(maps.Keys(renewal.ReplacedKeys)) {
-				lines = append(lines, fmt.Sprintf("  ampgrant key revoke %s  # %s", renewal.ReplacedKeys[name], name))
+				for _, keyID := range renewal.ReplacedKeys[name] {
+					lines = append(lines, fmt.Sprintf("  ampgrant key revoke %s  # %s", keyID, name))
+				}
 			}
 			return printRenewal(command.OutOrStdout(), files, renewal, strings.Join(lines, "\n"))
 		},

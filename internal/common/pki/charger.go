@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -9,8 +8,6 @@ import (
 	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"fmt"
 )
 
@@ -104,35 +101,6 @@ func checkDeviceKey(publicKey crypto.PublicKey) error {
 		return fmt.Errorf("public key has type %T, expected Ed25519, ECDSA P-256 or RSA", publicKey)
 	}
 	return nil
-}
-
-// ParsePublicKey returns the key in a PEM public key, certificate signing request or certificate.
-func ParsePublicKey(content []byte) (crypto.PublicKey, error) {
-	// Windows editors put a byte order mark before the first line, which pem.Decode would skip.
-	block, _ := pem.Decode(bytes.TrimPrefix(content, []byte("\uFEFF")))
-	if block == nil {
-		return nil, errors.New("no PEM block found")
-	}
-	switch block.Type {
-	case publicKeyBlock:
-		return x509.ParsePKIXPublicKey(block.Bytes)
-	case "RSA " + publicKeyBlock:
-		return x509.ParsePKCS1PublicKey(block.Bytes)
-	case signingRequestBlock, "NEW " + signingRequestBlock:
-		signingRequest, err := x509.ParseCertificateRequest(block.Bytes)
-		if err != nil {
-			return nil, err
-		}
-		return signingRequest.PublicKey, signingRequest.CheckSignature()
-	case certificateBlock:
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, err
-		}
-		return certificate.PublicKey, nil
-	default:
-		return nil, fmt.Errorf("PEM block has type %q, expected %q, %q or %q", block.Type, publicKeyBlock, signingRequestBlock, certificateBlock)
-	}
 }
 
 // ClientConfig returns the configuration with which one charger dials gateways.

@@ -56,9 +56,12 @@ func ReadPublicKey(path string) (crypto.PublicKey, error) {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxRequestBytes))
+	content, err := io.ReadAll(io.LimitReader(file, maxRequestBytes+1))
 	if err != nil {
 		return nil, err
+	}
+	if len(content) > maxRequestBytes {
+		return nil, fmt.Errorf("%s has more than %d bytes; expected the PEM file of one key", path, maxRequestBytes)
 	}
 	publicKey, err := pki.ParsePublicKey(content)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -97,4 +98,45 @@ func TestCreateRefusesBadNodesAndLeavesNoFile(t *testing.T) {
 		require.NoError(t, err)
 		assert.Empty(t, entries)
 	}
+}
+
+func TestRepeatedRenewalNamesEveryReplacedKey(t *testing.T) {
+	directory := createCluster(t)
+	var expected []pki.KeyID
+	for range 3 {
+		peer, _, err := pki.ReadNodeCertificate(directory.GetCredentialsPath("store-1"))
+		require.NoError(t, err)
+		expected = append(expected, pki.KeyID(peer.DeviceID))
+		renewal, err := Renew(directory, []string{"store-1"}, pki.LeafOptions{})
+		require.NoError(t, err)
+		assert.ElementsMatch(t, expected, renewal.ReplacedKeys["store-1"])
+	}
+}
+
+func TestFileWithSeveralKeysIsRefused(t *testing.T) {
+	directory := createCluster(t)
+	files := readFiles(t, directory)
+	getFile := func(node, name string) string { return files[filepath.Join(directory.GetCredentialsPath(node), name)] }
+	first, second, authority := getFile("store-1", "node.crt"), getFile("gateway-1", "node.crt"), getFile("store-1", "node-ca.crt")
+	require.NotEmpty(t, authority)
+	readKey := func(content string) (any, error) {
+		path := filepath.Join(t.TempDir(), "key.pem")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return ReadPublicKey(path)
+	}
+	expected, err := readKey(first)
+	require.NoError(t, err)
+	for _, content := range []string{first + first, first + authority, authority + first, first + getFile("store-1", "node.key")} {
+		actual, err := readKey(content)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+	}
+	for _, content := range []string{first + second, "\uFEFF" + first + "\uFEFF" + second, strings.TrimSpace(first) + second + first} {
+		_, err = readKey(content)
+		assert.ErrorContains(t, err, "more than one key")
+	}
+	_, err = readKey(first + second[:len(second)/2])
+	assert.ErrorContains(t, err, "incomplete")
+	_, err = readKey(first + strings.Repeat("\n", maxRequestBytes) + second)
+	assert.ErrorContains(t, err, "bytes")
 }

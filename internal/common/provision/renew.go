@@ -7,14 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 )
 
+// The file of a replaced certificate has the id of its key between these.
+const replacedPrefix, replacedSuffix = "replaced-", ".crt"
+
 // Renewal is the result of Renew or Rotate.
 type Renewal struct {
-	// ReplacedKeys maps the name of each node that has a new key to the id of its old one.
-	ReplacedKeys map[string]pki.KeyID
+	// ReplacedKeys maps the name of each node that has a new key to the ids of all its earlier ones.
+	// Any of them may be in use, since an earlier renewal may have failed or not been installed.
+	ReplacedKeys map[string][]pki.KeyID
 	// ChangedNodes lists the nodes whose credentials must be installed again.
 	ChangedNodes []string
 	// IsIssuerChanged is set if the charger issuer was written too.
@@ -36,7 +41,7 @@ func Renew(directory Directory, names []string, options pki.LeafOptions) (*Renew
 		}
 		includesGateway = includesGateway || nodes[index].Role == pki.RoleGateway
 	}
-	renewal := &Renewal{ReplacedKeys: map[string]pki.KeyID{}}
+	renewal := &Renewal{ReplacedKeys: map[string][]pki.KeyID{}}
 	if includesGateway {
 		if err := authority.PrepareGatewayRenewal(); err != nil {
 			return nil, err
@@ -68,7 +73,7 @@ func Rotate(directory Directory, step pki.RotationStep) (*Renewal, error) {
 	if err := authority.Rotate(step); err != nil {
 		return nil, err
 	}
-	renewal := &Renewal{ReplacedKeys: map[string]pki.KeyID{}}
+	renewal := &Renewal{ReplacedKeys: map[string][]pki.KeyID{}}
 	if err := renewal.saveAuthority(directory, authority); err != nil {
 		return nil, err
 	}
@@ -92,14 +97,29 @@ func (r *Renewal) saveAuthority(directory Directory, authority *pki.Authority) e
 func (r *Renewal) reissueNode(directory Directory, authority *pki.Authority, node issuedNode, keepKey bool, options pki.LeafOptions) error {
 	if !keepKey {
 		keyID := pki.KeyID(node.DeviceID)
-		path := filepath.Join(directory.GetNodePath(node.Name), "replaced-"+keyID.String()+".crt")
+		path := filepath.Join(directory.GetNodePath(node.Name), replacedPrefix+keyID.String()+replacedSuffix)
 		if err := os.WriteFile(path, node.certificate, 0o600); err != nil {
 			return err
 		}
-		r.ReplacedKeys[node.Name] = keyID
+		keyIDs, err := listReplacedKeys(directory.GetNodePath(node.Name))
+		if err != nil {
+			return err
+		}
+		r.ReplacedKeys[node.Name] = keyIDs
 	}
 	r.ChangedNodes = append(r.ChangedNodes, node.Name)
 	return authority.ReissueNode(directory.GetCredentialsPath(node.Name), keepKey, options)
+}
+
+func listReplacedKeys(nodePath string) (keyIDs []pki.KeyID, err error) {
+	entries, err := os.ReadDir(nodePath)
+	for _, entry := range entries {
+		text, hasPrefix := strings.CutPrefix(entry.Name(), replacedPrefix)
+		if keyID, err := pki.ParseKeyID(strings.TrimSuffix(text, replacedSuffix)); hasPrefix && err == nil {
+			keyIDs = append(keyIDs, keyID)
+		}
+	}
+	return keyIDs, err
 }
 
 // issuedNode is a node whose credentials are in the directory.
