@@ -28,7 +28,7 @@ type contactPeriod struct {
 // getContactTimeouts returns the silences after which a node's contact is no longer stable,
 // and after which it is lost. They differ by more than the interval of its reports.
 func (t *presenceTable) getContactTimeouts(role pki.Role) (stable, lost time.Duration) {
-	if role == pki.RoleController {
+	if role != pki.RoleGateway {
 		return t.controllerTimeout, t.controllerTimeout * 3 / 2
 	}
 	return nodeReportTimeout / 2, nodeReportTimeout
@@ -46,6 +46,12 @@ func (t *presenceTable) updateContactLocked(stream *nodePresence, now time.Time)
 		stream.contact.start = now
 	}
 	stream.contact.end = now
+}
+
+// isCutOneWay reports whether the node's reports arrive, and say that nothing returns.
+func (t *presenceTable) isCutOneWay(name string, now time.Time) bool {
+	presence, hasReported := t.findNode(name)
+	return hasReported && presence.report.IsMemberSilent && now.Sub(presence.reportedAt) < t.controllerTimeout
 }
 
 func (t *presenceTable) countClients(now time.Time) replica.ClientCounts {

@@ -21,7 +21,11 @@ func (s *server) getGeneration() *wire.Generation {
 // other roles store nothing, so after a restart they could not tell that this one is old.
 // A gateway faces the chargers' network, and is not trusted with that.
 func (s *server) checkGeneration(reporter pki.Peer, reported *wire.Generation) {
-	if reporter.Role != pki.RoleGateway && reported.Supersedes(s.getGeneration()) {
+	// The usual report must not wait for the state's lock.
+	if reporter.Role == pki.RoleGateway || reported.GetClusterId() == s.replica.GetStatus().ClusterID {
+		return
+	}
+	if reported.Supersedes(s.getGeneration()) {
 		s.replica.MarkSuperseded(fmt.Sprintf("%s has seen cluster %s at revision %d", reporter.Name, reported.ClusterId, reported.Revision))
 	}
 }

@@ -16,37 +16,58 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/store/replica"
 )
 
-// controllerWatchInterval is that of a controller's reports, which say whether the statuses arrive.
-const controllerWatchInterval = 50 * time.Millisecond
-
+// WatchMember sends empty statuses between the full ones. They need no lock, so a client
+// can tell a cut link from a member that applies a large entry.
 func (s *server) WatchMember(_ *wire.WatchMemberRequest, stream rpc.Store_WatchMemberServer) error {
-	includeNodes := node.RequireRole(stream.Context(), pki.RoleAPI) == nil
-	interval := watchHeartbeatInterval
-	if node.RequireRole(stream.Context(), pki.RoleController) == nil {
-		interval = controllerWatchInterval
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	peer, err := node.GetPeer(ctx)
+	if err != nil {
+		return err
 	}
-	for {
-		term, termChanged := s.machine.getTerm()
-		memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers(), Generation: s.getGeneration()}
-		if includeNodes {
-			memberStatus.Nodes, memberStatus.ClusterVersion = s.listNodes(), readState(s.machine, (*state.State).GetClusterVersion)
-		}
-		if term != nil {
-			memberStatus.LeaderTerm = term.number
-		}
-		if err := s.replica.CheckReady(); err != nil {
-			memberStatus.UnavailableReason = err.Error()
-		}
-		if err := stream.Send(memberStatus); err != nil {
-			return err
-		}
+	statuses := make(chan *wire.MemberStatus)
+	s.goroutines.Go(func() { s.produceMemberStatuses(ctx, peer.Role, statuses) })
+	heartbeats := time.Tick(wire.GetHeartbeatInterval(peer.Role == pki.RoleGateway))
+	for err == nil {
 		select {
-		case <-termChanged:
-		case <-time.After(interval):
-		case <-stream.Context().Done():
+		case memberStatus := <-statuses:
+			err = stream.Send(memberStatus)
+		case <-heartbeats:
+			err = stream.Send(&wire.MemberStatus{})
+		case <-ctx.Done():
 			return nil
 		}
 	}
+	return err
+}
+
+func (s *server) produceMemberStatuses(ctx context.Context, role pki.Role, statuses chan<- *wire.MemberStatus) {
+	for ctx.Err() == nil {
+		term, termChanged := s.machine.getTerm()
+		select {
+		case statuses <- s.buildMemberStatus(term, role):
+		case <-ctx.Done():
+		}
+		select {
+		case <-termChanged:
+		case <-time.After(watchHeartbeatInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.MemberStatus {
+	memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers(), Generation: s.getGeneration()}
+	if role == pki.RoleAPI {
+		memberStatus.Nodes, memberStatus.ClusterVersion = s.listNodes(), readState(s.machine, (*state.State).GetClusterVersion)
+	}
+	if term != nil {
+		memberStatus.LeaderTerm = term.number
+	}
+	if err := s.replica.CheckReady(); err != nil {
+		memberStatus.UnavailableReason = err.Error()
+	}
+	return memberStatus
 }
 
 func (s *server) listMembers() []*wire.Member {

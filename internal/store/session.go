@@ -166,7 +166,10 @@ func (s *session) receiveRequests(request *wire.SessionRequest) (err error) {
 }
 
 func (s *session) handleRequest(request *wire.SessionRequest) error {
-	s.term.liveness.recordRequest(s.id, time.Now())
+	// A controller that receives no updates must time out, although its requests arrive.
+	if now := time.Now(); !s.term.presence.isCutOneWay(s.id.Name, now) {
+		s.term.liveness.recordRequest(s.id, now)
+	}
 	if request.ConfirmationNumber != 0 {
 		s.requestedConfirmation.Store(request.ConfirmationNumber)
 		wait.Notify(s.hasConfirmationRequest)

@@ -58,8 +58,8 @@ type memberWatch struct {
 	isSeed bool
 	// status is nil while the member is unreachable. Guarded by leaderTracker.mutex.
 	status *wire.MemberStatus
-	// statusTime has the same guard.
-	statusTime time.Time
+	// heartbeatTime has the same guard.
+	heartbeatTime time.Time
 }
 
 // leaderTracker watches all members. The leader is the reachable member that
@@ -143,15 +143,20 @@ func (t *leaderTracker) watchMember(ctx context.Context, member *memberWatch) er
 		if err != nil {
 			return err
 		}
-		silence.Reset(silenceTimeout)
-		t.setStatus(member, status)
+		t.mutex.Lock()
+		member.heartbeatTime = time.Now()
+		t.mutex.Unlock()
+		if isHeartbeat := status.Name == ""; !isHeartbeat {
+			silence.Reset(silenceTimeout)
+			t.setStatus(member, status)
+		}
 	}
 }
 
 func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	member.status, member.statusTime = status, time.Now()
+	member.status = status
 	t.updateGenerationLocked(status.GetGeneration())
 	for _, listed := range member.status.GetMembers() {
 		if err := t.addMemberLocked(listed.Address); err != nil {

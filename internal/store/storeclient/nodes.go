@@ -14,21 +14,11 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire/rpc"
 )
 
-const (
-	nodeReportInterval = 500 * time.Millisecond
-	// controllerReportInterval lets a new leader judge a controller's silence as
-	// precisely as its predecessor did from the session.
-	controllerReportInterval = 50 * time.Millisecond
-)
-
 // reportNode sends this node's heartbeats over one stream until that fails.
 func (t *leaderTracker) reportNode(ctx context.Context, member *memberWatch) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	interval := nodeReportInterval
-	if t.node.Credentials.Role == pki.RoleController {
-		interval = controllerReportInterval
-	}
+	interval := wire.GetHeartbeatInterval(t.node.Credentials.Role == pki.RoleGateway)
 	stream, err := member.store.ReportNode(ctx, grpc.WaitForReady(true))
 	for err == nil {
 		report := t.buildReport(member, interval)
@@ -42,11 +32,10 @@ func (t *leaderTracker) reportNode(ctx context.Context, member *memberWatch) err
 	return err
 }
 
-// buildReport relies on the member sending its statuses at the interval of the reports.
 func (t *leaderTracker) buildReport(member *memberWatch, interval time.Duration) *wire.NodeReport {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &wire.NodeReport{Version: wire.Version, Generation: t.generation, IsMemberSilent: member.status == nil || time.Since(member.statusTime) > 2*interval}
+	return &wire.NodeReport{Version: wire.Version, Generation: t.generation, IsMemberSilent: member.status == nil || time.Since(member.heartbeatTime) > 2*interval}
 }
 
 // ClusterView merges the last statuses of the members that a client reaches.
