@@ -64,7 +64,9 @@ func (s *Session) replyToCharger(now time.Time, action string, reply Frame) {
 	if o := s.station.getOutlet(s.station.startingOutletID); o != nil && (action == "StartTransaction" || action == "TransactionEvent" && s.config.Proxy != nil) {
 		t, parsed := &o.transaction, parseAuthorization(reply)
 		t.id, t.isVetoed = cmp.Or(copyValue(parsed.TransactionID), t.id), t.isVetoed || cmp.Or(parsed.getStatus(), "Accepted") != "Accepted"
-		t.driver.transactionID = cmp.Or(t.driver.transactionID, copyValue(parsed.TransactionID))
+		if assignedID := copyValue(parsed.TransactionID); assignedID != "" && t.driver.awaitsID {
+			t.driver.transactionID, t.driver.awaitsID = assignedID, false
+		}
 	}
 	held := heldReply{action, reply, now}
 	if !s.mustHold(&held) {
@@ -134,7 +136,9 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 	isRepeated := !t.stopSentAt.IsZero()
 	t.stopSentAt = now
 	o.stopCount++
-	if o.stopCount == maxStopCount && !o.isDisabled && !t.isVetoed {
+	// A new transaction shows that the outlet is operative again, as after a reboot.
+	o.isInoperative = o.isInoperative && isRepeated
+	if o.stopCount >= maxStopCount && !o.isDisabled && !t.isVetoed {
 		// The delay lets the store learn of it first, so that a later connection can undo it.
 		o.isDisabled, o.availabilityDueAt = true, now.Add(admissionTimeout)
 		s.isStatusDue = true
@@ -146,6 +150,9 @@ func (s *Session) stopTransaction(now time.Time, outletID int) {
 		// These calls need no transaction id, which may wait in the charger for a whole outage of the CSMS.
 		payload := formatPayload(version.choose(`{"connectorId":%d}`, `{"type":"Immediate","evseId":%d}`), outletID)
 		s.calls.urgent = append(s.calls.urgent, &call{action: version.choose("UnlockConnector", "Reset"), payload: payload})
+	case t.id == "" && isRepeated && o.stopCount == 2*maxStopCount && version == Version16:
+		// The charger's next attempt at StartTransaction, whose reply would assign an id, may be minutes away.
+		s.calls.urgent = append(s.calls.urgent, &call{action: "Reset", payload: jsontext.Value(`{"type":"Soft"}`)})
 	case t.id == "":
 		s.requestTransactions()
 	default:
@@ -174,34 +181,6 @@ func (s *station) recordDeliveredStops(now, sentAt time.Time) {
 			t.isStopUnanswered, t.stopDeliveredAt = false, now
 		}
 	}
-}
-
-// updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.
-func (s *Session) updateAvailability(now time.Time, outletID int) {
-	o, isRefused := &s.station.outlets[outletID], s.admission.refusesTransactions
-	if !isRefused {
-		o.stopCount = 0
-	}
-	if !o.isDisabled || isRefused && o.isInoperative || !s.isDue(now, o.availabilityDueAt) {
-		return
-	}
-	o.availabilityDueAt = now.Add(stopRetryDelay)
-	s.scheduleStep(o.availabilityDueAt)
-	status := "Operative"
-	if isRefused {
-		status = "Inoperative"
-	}
-	payload := formatPayload(s.config.Version.choose(`{"connectorId":%d,"type":%q}`, `{"evse":{"id":%d},"operationalStatus":%q}`), outletID, status)
-	s.calls.urgent = append(s.calls.urgent, &call{action: "ChangeAvailability", payload: payload, handleReply: func(now time.Time, reply Frame) {
-		if isTimeout(reply) {
-			return
-		}
-		changed := &s.station.outlets[outletID]
-		changed.isDisabled, changed.isInoperative = isRefused, isRefused
-		// The admission must last until the vehicle has started again.
-		s.admission.requestedAt = now
-		s.isStatusDue = true
-	}})
 }
 
 func (s *Session) getActivity(now time.Time) chargerpb.OcppActivity {

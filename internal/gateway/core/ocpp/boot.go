@@ -49,7 +49,9 @@ func (s *Session) observeBoot(now time.Time, boot *report) {
 	if boot.Reason != "" && boot.Reason != "Triggered" && boot.Reason != "Unknown" {
 		s.outage.recordRestart()
 	}
-	s.resetSetup()
+	if s.resetSetup(); s.grants.highest.GetOcpp().GetIsSetup() {
+		s.grants.unsent = s.grants.highest // The owner sends no further grant for a limit that needs no renewal.
+	}
 	s.station.recordUnobserved(now)
 }
 

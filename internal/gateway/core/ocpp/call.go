@@ -52,6 +52,8 @@ type call struct {
 	kind    callKind
 	action  string
 	payload jsontext.Value
+	// prepare, if not nil, runs directly before the call is sent. If it returns false, the call ends like one without a reply.
+	prepare func(now time.Time) (isNeeded bool)
 	// handleReply is nil if the reply does not matter.
 	handleReply func(now time.Time, reply Frame)
 	// idPrefix starts the message id. It is empty for the connection's own.
@@ -165,6 +167,10 @@ func (s *Session) failForTimeout(action string, timeout time.Duration) {
 
 func (s *Session) sendNextCall(now time.Time) {
 	next := s.takeNextCall(now)
+	for next != nil && next.prepare != nil && !next.prepare(now) {
+		s.finishCall(now, next, timeoutReply)
+		next = s.takeNextCall(now)
+	}
 	if next == nil {
 		return
 	}

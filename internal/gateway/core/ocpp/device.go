@@ -30,6 +30,8 @@ type DeviceHistory struct {
 	// closeWarning says why the gateway closed the connection, if a message was the cause.
 	closeWarning string
 	profileIDs   profileIDHistory
+	// These two are those of grantState.
+	holdsTransactionDefault, hasInterruptedLease bool
 }
 
 // profileIDHistory recognizes a model that rejects a profile whose id it already holds.
@@ -59,6 +61,7 @@ func (s *Session) GetDeviceHistory(now time.Time) DeviceHistory {
 	history := s.config.History
 	history.refusesTransactions, history.closeWarning = s.admission.refusesTransactions, s.closeWarning
 	history.profileIDs = s.grants.profileIDs
+	history.holdsTransactionDefault, history.hasInterruptedLease = s.grants.holdsTransactionDefault, s.grants.hasInterruptedLease
 	if count := s.getConnectorCount(); count > 1 {
 		history.connectorCount = count
 	}

@@ -7,9 +7,10 @@ import "time"
 
 // driver is the id token that has authorized one transaction. Both values are JSON.
 type driver struct {
-	idToken string
-	// transactionID is empty in OCPP 1.6 until the reply to StartTransaction.
+	idToken       string
 	transactionID string
+	// awaitsID is set in OCPP 1.6 until the reply to StartTransaction has assigned it.
+	awaitsID bool
 	// isInterrupted is set once the charger has named transactionID on this connection, in a stop that was not the driver's.
 	isInterrupted bool
 }
@@ -22,7 +23,7 @@ func (o *outlet) recordDriver(message *report, idToken, transactionID string) {
 	case transactionID != "" && transactionID == o.vacatedTransactionID, o.mayPrecedeVacancy(message):
 		*d = driver{}
 	default:
-		*d = driver{idToken: idToken, transactionID: transactionID}
+		*d = driver{idToken: idToken, transactionID: transactionID, awaitsID: transactionID == ""}
 	}
 }
 

@@ -85,6 +85,10 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		s.sendToUpstream(NewResult(request.ID, jsontext.Value(`{"status":"Accepted"}`)))
 		return
 	}
+	if request.Action == availabilityAction && s.deferOperative(request) {
+		s.sendToUpstream(NewResult(request.ID, jsontext.Value(`{"status":"Scheduled"}`)))
+		return
+	}
 	if request.Action == clearProfileAction {
 		s.filterClear(request)
 		return
@@ -93,12 +97,15 @@ func (s *Session) filterUpstreamCall(request Frame) {
 		s.sendToUpstream(refusal)
 		return
 	}
-	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset", "ChangeAvailability"}, request.Action) {
+	if slices.Contains([]string{"RemoteStopTransaction", "RequestStopTransaction", "UnlockConnector", "Reset", availabilityAction}, request.Action) {
 		s.vetoResume(request)
 	}
 	s.relayUpstreamCall(request.Action, request.Payload, func(reply Frame) {
 		if request.Action == "ChangeConfiguration" || request.Action == "SetVariables" {
 			s.prepareForOutage()
+		}
+		if request.Action == availabilityAction {
+			s.recordUpstreamAvailability(request, reply)
 		}
 		if request.Action == "Reset" && reply.IsAccepted() {
 			s.outage.recordRestart()
@@ -137,7 +144,7 @@ func (s *Session) isSettingAllowed(name string) bool {
 // some models those profiles take precedence over the lease.
 func (s *Session) mayUseTransactionProfiles() bool {
 	hasAnswered := s.grants.accepted != nil || s.grants.refusal != nil
-	return hasAnswered && !s.grants.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
+	return hasAnswered && !s.grants.holdsTransactionDefault && !s.grants.encoding.UsesTransactionDefault && !profileForms[s.setup.formIndex].usesTransactionDefault
 }
 
 // isHarmless reports whether a profile, which may be nil, can only lower the limit.
@@ -188,7 +195,11 @@ func (c *clearCall) narrow(version Version) (payloads []jsontext.Value) {
 		if isOwnProfile(id) || *id <= 0 {
 			return nil
 		}
-		return []jsontext.Value{clearCriteria{id: *id}.encode(version)}
+		payloads = append(payloads, clearCriteria{id: *id, purpose: purposeTransactionDefault}.encode(version))
+		if version == Version16 {
+			payloads = append(payloads, clearCriteria{id: *id, purpose: purposeTransaction}.encode(version))
+		}
+		return payloads
 	}
 	criteria := cmp.Or(c.Criteria, &c.criteriaFields)
 	for _, purpose := range []string{purposeTransactionDefault, purposeTransaction} {

@@ -28,6 +28,12 @@ type grantState struct {
 	profileIDs profileIDHistory
 	// guardFailure is set if the latest write of the guard has failed.
 	guardFailure string
+	// isGuardUnconfirmed is set from a write of the guard until its reply, which may never arrive.
+	isGuardUnconfirmed bool
+	// holdsTransactionDefault is set if that is the purpose of the latest accepted profile.
+	holdsTransactionDefault bool
+	// hasInterruptedLease is set once a setup has cleared a lease above 0 A.
+	hasInterruptedLease bool
 	// blockingCall is a call during which the charger has refused to take a grant, or nil.
 	blockingCall *call
 	// pauseStart is when the accepted profile reaches 0 A, or zero if it never does.
@@ -93,6 +99,10 @@ func (g *grantState) mayHoldOnlyGuard() bool {
 	return g.refusal != nil && !g.highest.Ocpp.IsSetup
 }
 
+func (g *grantState) mayLackGuard() bool {
+	return g.guardFailure != "" || g.isGuardUnconfirmed
+}
+
 // getGrantDelay returns how long the unsent grant waits for the reply to another call.
 func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 	if g := &s.grants; g.accepted != nil && g.accepted.LimitAmps == g.unsent.LimitAmps {
@@ -104,7 +114,7 @@ func (s *Session) getGrantDelay(renewalWait time.Duration) time.Duration {
 func (s *Session) takeGrantCall(now time.Time) *call {
 	grant, form := s.grants.unsent, profileForms[s.setup.formIndex]
 	form.lacksClock = s.clock.lacksClock
-	if grant.Ocpp.RequiresGuard && s.grants.guardFailure != "" {
+	if grant.Ocpp.RequiresGuard && s.grants.mayLackGuard() {
 		return s.newGuardRepairCall(grant)
 	}
 	s.grants.unsent, s.grants.blockingCall = nil, nil
@@ -169,6 +179,7 @@ func (s *Session) recordAcceptance(now, sentAt time.Time, grant *chargerpb.Grant
 	}
 	g.mayBePaused = false
 	g.accepted = grant
+	g.holdsTransactionDefault = form.usesTransactionDefault || grant.Ocpp.Encoding.UsesTransactionDefault
 	g.refusal = nil
 	s.isStatusDue = true
 	if s.boot.phase == bootRead {

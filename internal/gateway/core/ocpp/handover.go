@@ -14,14 +14,16 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		return nil
 	}
 	handover := &chargerpb.OcppHandover{BillingRisk: s.outage.observedRisk, HasBacklog: s.outage.failedRequest != nil, MayBePaused: s.grants.mayBePaused}
-	handover.GuardFailure = s.grants.guardFailure
+	handover.GuardFailure, handover.IsGuardUnconfirmed = s.grants.guardFailure, s.grants.isGuardUnconfirmed
 	if !s.grants.pauseStart.IsZero() {
 		handover.PauseStart = s.grants.pauseStart.Unix()
 	}
-	for id := 1; id < len(s.station.outlets); id++ {
-		if s.station.outlets[id].isDisabled {
+	for id := range s.station.outlets {
+		if o := &s.station.outlets[id]; o.isDisabled && !o.isDisabledByUpstream {
 			handover.DisabledOutletIds = append(handover.DisabledOutletIds, int32(id))
 		}
+	}
+	for id := 1; id < len(s.station.outlets); id++ {
 		t := &s.station.outlets[id].transaction
 		if t.state != transactionInterrupted && t.state != transactionRunning {
 			if t.isVetoed {
@@ -52,7 +54,7 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 
 // applyHandover adds what earlier connections have learned, unless this one has newer reports.
 func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover) {
-	s.grants.guardFailure = handover.GetGuardFailure()
+	s.grants.guardFailure, s.grants.isGuardUnconfirmed = handover.GetGuardFailure(), handover.GetIsGuardUnconfirmed()
 	if handover.GetPauseStart() != 0 {
 		s.grants.pauseStart = time.Unix(handover.PauseStart, 0)
 	}
@@ -68,7 +70,7 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 			o.isDisabled, o.availabilityDueAt = true, now
 		}
 	}
-	s.station.mayHaveStopped = handover.GetMayHaveStopped()
+	s.station.mayHaveStopped, s.station.mayHaveDisabled = handover.GetMayHaveStopped(), handover.GetMayHaveDisabled()
 	for _, earlier := range handover.GetRunning() {
 		s.inheritTransaction(now, earlier, true)
 	}

@@ -32,6 +32,10 @@ type meter struct {
 	// load has the gateway's time, which is zero without a usable sample.
 	load        load
 	reportCount int
+	// concurrentAmps has, by outlet id, a lower bound of each other outlet's current at the time of load.
+	concurrentAmps [][topology.PhaseCount]float64
+	// hasPaused is set if the outlet has stopped or resumed charging since that time.
+	hasPaused bool
 	// zeroSampleCount counts the samples below 1 A while the charger reported Charging under a limit
 	// above 0 A. hasShownCurrent is set by any higher sample of this session.
 	zeroSampleCount int
@@ -82,9 +86,15 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 // read as watts, and so as no current, like the samples of a meter that is not connected.
 func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValues) {
 	m := &o.meter
+	s.discardSiteLoad(&values.load)
+	previous := m.load
 	m.recordValues(now, values, &s.clock)
 	if values.load == (load{}) || s.grants.encoding == nil {
 		return
+	}
+	if m.load != previous {
+		s.updateConcurrentAmps(o)
+		m.hasPaused = false
 	}
 	switch current := m.load.getAmps(s.grants.encoding); {
 	case slices.Max(current.amps[:]) >= 1:
@@ -92,6 +102,58 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 	case current.isKnown && s.station.isChargingAt(o) && !s.grants.isPaused(now):
 		m.zeroSampleCount++
 	}
+}
+
+// discardSiteLoad removes a sample of only the inlet if the station has better ones, or no vehicle.
+func (s *Session) discardSiteLoad(added *load) {
+	st := &s.station
+	if encoding := s.grants.encoding; encoding != nil && added.output.getAmps(encoding).isKnown {
+		st.hasOutputSamples = true
+	}
+	isVacant := len(st.outlets) > 1 && !slices.ContainsFunc(st.outlets[1:], func(o outlet) bool { return o.demand != demandNone })
+	if added.output == (locationValues{}) && (st.hasOutputSamples || isVacant) {
+		*added = load{}
+	}
+}
+
+// updateConcurrentAmps follows a sample of an outlet. Outlets sample at different times, and a station moves current between
+// them. So at the time of one outlet's sample, another counts with the lowest of its samples before and after that.
+func (s *Session) updateConcurrentAmps(sampled *outlet) {
+	outlets, m := s.station.outlets, &sampled.meter
+	sampledID := 0
+	for sampled != &outlets[sampledID] {
+		sampledID++
+	}
+	if sampledID == 0 || len(outlets) <= 2 {
+		return
+	}
+	amps := m.load.getAmps(s.grants.encoding).amps
+	m.concurrentAmps = make([][topology.PhaseCount]float64, len(outlets))
+	for id := 1; id < len(outlets); id++ {
+		other := &outlets[id].meter
+		if id == sampledID || m.load.sampledAt.Sub(other.load.sampledAt) > maxOutletLag {
+			continue
+		}
+		m.concurrentAmps[id] = other.load.getAmps(s.grants.encoding).amps
+		if sampledID >= len(other.concurrentAmps) {
+			continue
+		}
+		switch bound := &other.concurrentAmps[sampledID]; {
+		case m.load.sampledAt.Equal(other.load.sampledAt):
+			*bound = amps
+		case m.hasPaused:
+			clear(bound[:])
+		default:
+			for phase := range bound {
+				bound[phase] = min(bound[phase], amps[phase])
+			}
+		}
+	}
+}
+
+func (o *outlet) setCharging(isCharging bool) {
+	o.meter.hasPaused = o.meter.hasPaused || o.isCharging != isCharging
+	o.isCharging = isCharging
 }
 
 // phaseAmps is the current on each phase.
@@ -105,16 +167,28 @@ type phaseAmps struct {
 }
 
 // getAmps never overstates the current, because a charger loses its trust by an overdraw.
-func (l *load) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
+func (l *load) getAmps(encoding *chargerpb.OcppEncoding) phaseAmps {
+	result := l.output.getAmps(encoding)
+	if result.isKnown || l.inlet == (locationValues{}) {
+		return result
+	}
+	if encoding.Voltage == 0 { // Qualify knows only milliwatts_per_amp.
+		return l.inlet.getAmps(encoding)
+	}
+	// The inlet of a DC charger is like an AC one. milliwatts_per_amp would count its losses twice.
+	return l.inlet.getAmps(&chargerpb.OcppEncoding{PhaseCount: encoding.PhaseCount, Voltage: encoding.Voltage})
+}
+
+func (l *locationValues) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
 	hasWatts := l.watts.hasPhases || l.watts.hasTotal
 	switch {
 	case encoding.MilliwattsPerAmp != 0 && hasWatts:
 		watts := max(l.watts.values[noPhase], l.watts.values[0]+l.watts.values[1]+l.watts.values[2])
 		result.amps[0] = watts * 1000 / float64(encoding.MilliwattsPerAmp)
-	case encoding.MilliwattsPerAmp != 0 && !l.sampledAt.IsZero():
+	case encoding.MilliwattsPerAmp != 0 && l.amps != phaseValues{}:
 		// A DC charger's Current.Import is its output current.
 		return phaseAmps{problem: "ocpp.unit W needs Power.Active.Import"}
-	case l.amps.hasPhases || l.amps.hasTotal || hasWatts && encoding.Voltage > 0:
+	case l.amps.hasPhases || l.amps.hasTotal || l.neutralAmps > 0 && encoding.PhaseCount == 1 || hasWatts && encoding.Voltage > 0:
 		result.amps = [topology.PhaseCount]float64(l.amps.values[:noPhase])
 		// Some meters report 0 for what they do not measure, so the other samples count then.
 		if slices.Max(result.amps[:]) == 0 {
@@ -132,9 +206,12 @@ func (l *load) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {
 
 // estimateAmps uses the power, and a current without a phase. That is the sum of the phases in
 // some models and their mean in others, so on several phases it gives only a lower bound.
-func (l *load) estimateAmps(encoding *chargerpb.OcppEncoding) phaseAmps {
+func (l *locationValues) estimateAmps(encoding *chargerpb.OcppEncoding) phaseAmps {
 	isSinglePhase := encoding.PhaseCount == 1
 	result := phaseAmps{amps: l.amps.divideAmongPhases(encoding.PhaseCount, 1), isLowerBound: !isSinglePhase}
+	if isSinglePhase {
+		result.amps[0] = cmp.Or(result.amps[0], l.neutralAmps)
+	}
 	if encoding.Voltage > 0 && (!isSinglePhase || result.amps[0] == 0) {
 		fromPower := l.watts.divideAmongPhases(encoding.PhaseCount, highestVoltageFactor*float64(encoding.Voltage))
 		if slices.Max(fromPower[:]) > result.amps[0] {
@@ -167,7 +244,7 @@ func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 	if s.grants.encoding == nil {
 		return
 	}
-	var sums [topology.PhaseCount]float64
+	var latestSums, sums [topology.PhaseCount]float64
 	var oldest time.Time
 	var problem string
 	newest := s.station.findNewestSample()
@@ -188,20 +265,34 @@ func (s *Session) fillMeasurement(now time.Time, extension *chargerpb.OcppStatus
 			extension.IsMeasurementLowerBound = true
 		default:
 			for phase := range sums {
-				sums[phase] += current.amps[phase]
+				latestSums[phase] += current.amps[phase]
 			}
 			if oldest.IsZero() || m.load.sampledAt.Before(oldest) {
-				oldest = m.load.sampledAt
+				oldest, sums = m.load.sampledAt, s.station.addConcurrentAmps(m, current.amps)
 			}
 			extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || current.isLowerBound
 		}
 	}
 	if !oldest.IsZero() {
 		extension.MeasuredAmps, extension.MeasuredAt = new(int32(math.Round(slices.Max(sums[:])))), oldest.UnixMicro()
+		extension.IsMeasurementLowerBound = extension.IsMeasurementLowerBound || slices.Max(latestSums[:]) >= slices.Max(sums[:])+1
 	}
 	if problem != "" {
 		extension.Warnings = append(extension.Warnings, fmt.Sprintf("sends no meter samples that can be used to check its limit (%s)", problem))
 	}
+}
+
+// addConcurrentAmps adds the outlets that have had a sample since that of m.
+func (s *station) addConcurrentAmps(m *meter, amps [topology.PhaseCount]float64) [topology.PhaseCount]float64 {
+	for id, concurrent := range m.concurrentAmps {
+		if s.outlets[id].meter.load.sampledAt.Before(m.load.sampledAt) {
+			continue
+		}
+		for phase := range amps {
+			amps[phase] += concurrent[phase]
+		}
+	}
+	return amps
 }
 
 func (s *station) findNewestSample() (newest time.Time) {

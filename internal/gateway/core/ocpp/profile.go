@@ -164,7 +164,7 @@ func (p Profile) Encode(version Version, encoding *chargerpb.OcppEncoding) jsont
 	}
 	schedule := fmt.Sprintf(`"startSchedule":%q,"chargingRateUnit":%q,"chargingSchedulePeriod":[%s]`,
 		p.Start.UTC().Format(time.RFC3339), unit, strings.Join(periods, ","))
-	settings := fmt.Sprintf(`"stackLevel":%d,"chargingProfilePurpose":%q,"chargingProfileKind":"Absolute"`, p.Level, getPurpose(version, encoding))
+	settings := fmt.Sprintf(`"stackLevel":%d,"chargingProfilePurpose":%q,"chargingProfileKind":"Absolute"`, p.Level, getPurpose(version, encoding.UsesTransactionDefault))
 	if version == Version16 {
 		return formatPayload(`{"connectorId":0,"csChargingProfiles":{"chargingProfileId":%d,%s,"chargingSchedule":{%s}}}`, p.ID, settings, schedule)
 	}
@@ -185,14 +185,15 @@ const (
 	purposeTransactionDefault = "TxDefaultProfile"
 )
 
-func getPurpose(version Version, encoding *chargerpb.OcppEncoding) string {
-	if encoding.UsesTransactionDefault {
+func getPurpose(version Version, usesTransactionDefault bool) string {
+	if usesTransactionDefault {
 		return purposeTransactionDefault
 	}
 	return version.choose("ChargePointMaxProfile", "ChargingStationMaxProfile")
 }
 
-// clearCriteria selects a profile by id, or else profiles by purpose and by each further field that is set.
+// clearCriteria selects profiles by purpose and by each further field that is set. In OCPP 2.0.1 an id excludes
+// the other fields. In 1.6 it needs them, because some firmware clears all that they match if the id is unknown.
 type clearCriteria struct {
 	id        int32
 	purpose   string
@@ -201,10 +202,13 @@ type clearCriteria struct {
 }
 
 func (c clearCriteria) encode(version Version) jsontext.Value {
-	if c.id != 0 {
-		return formatPayload(`{%q:%d}`, version.choose("id", "chargingProfileId"), c.id)
+	if c.id != 0 && version == Version201 {
+		return formatPayload(`{"chargingProfileId":%d}`, c.id)
 	}
 	fields := fmt.Sprintf(`"chargingProfilePurpose":%q`, c.purpose)
+	if c.id != 0 {
+		fields += fmt.Sprintf(`,"id":%d`, c.id)
+	}
 	if c.level != nil {
 		fields += fmt.Sprintf(`,"stackLevel":%d`, *c.level)
 	}

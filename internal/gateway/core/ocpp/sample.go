@@ -21,6 +21,7 @@ type sample struct {
 	Value         lenientString `json:"value"`
 	Context       lenientString `json:"context"`
 	Format        lenientString `json:"format"`
+	Location      lenientString `json:"location"`
 	Measurand     lenientString `json:"measurand"`
 	Phase         lenientString `json:"phase"`
 	Unit          lenientString `json:"unit"`
@@ -44,7 +45,7 @@ func (s *sample) parseValue() (value float64, isValid bool) {
 	return value, isValid && isKnownUnit && value < math.MaxInt64
 }
 
-// getPhaseIndex returns noPhase for a sample without one, and -1 for the neutral conductor.
+// getPhaseIndex returns noPhase for a sample without one, and -1 for any other than a line conductor.
 func (s *sample) getPhaseIndex() int {
 	line, _, _ := strings.Cut(strings.ToUpper(string(s.Phase)), "-")
 	return slices.Index([]string{"L1", "L2", "L3", ""}, line)
@@ -72,10 +73,23 @@ func (p *phaseValues) mergeValues(other *phaseValues) {
 	p.hasPhases, p.hasTotal = p.hasPhases || other.hasPhases, p.hasTotal || other.hasTotal
 }
 
+// locationValues is what a charger has measured at one location.
+type locationValues struct {
+	amps, watts phaseValues
+	neutralAmps float64
+}
+
+func (l *locationValues) mergeValues(other *locationValues) {
+	l.amps.mergeValues(&other.amps)
+	l.watts.mergeValues(&other.watts)
+	l.neutralAmps = max(l.neutralAmps, other.neutralAmps)
+}
+
 // load is one measurement of an outlet's current and power.
 type load struct {
-	amps, watts phaseValues
-	sampledAt   time.Time
+	// inlet includes the charger's losses, and in some models the load of the building. output is any other location.
+	output, inlet locationValues
+	sampledAt     time.Time
 }
 
 // samples is the usable part of a list of sampledValue.
@@ -96,16 +110,24 @@ func (m *samples) addSample(s *sample) {
 	isMeasurand := func(name string) bool { return strings.EqualFold(string(s.Measurand), name) }
 	isCurrent, isPower := isMeasurand("Current.Import"), isMeasurand("Power.Active.Import")
 	value, isValid := s.parseValue()
+	location := &m.load.output
+	if strings.EqualFold(string(s.Location), "Inlet") {
+		location = &m.load.inlet
+	}
 	switch phaseIndex := s.getPhaseIndex(); {
-	case s.Format == "SignedData" || s.Phase == "N":
+	case s.Format == "SignedData":
+	case s.Phase == "N":
+		if isValid && isCurrent {
+			location.neutralAmps = max(location.neutralAmps, value)
+		}
 	case !isValid || phaseIndex < 0:
 		if m.problem == "" && (isCurrent || isPower) {
 			m.problem = fmt.Sprintf("%s has value %.20q, unit %.20q and phase %.20q", s.Measurand, s.Value, s.Unit+s.UnitOfMeasure.Unit, s.Phase)
 		}
 	case isCurrent:
-		m.load.amps.addValue(phaseIndex, value)
+		location.amps.addValue(phaseIndex, value)
 	case isPower:
-		m.load.watts.addValue(phaseIndex, value)
+		location.watts.addValue(phaseIndex, value)
 	case phaseIndex == noPhase && (s.Measurand == "" || isMeasurand("Energy.Active.Import.Register")):
 		m.registerWh, m.hasRegister = value, true
 		if s.Context == "Transaction.Begin" {
@@ -147,7 +169,7 @@ func (m *meterValues) addValue(value *meterValue) {
 	if age := m.load.sampledAt.Sub(added.load.sampledAt); m.load == (load{}) || age < -maxSampleSpread {
 		m.load, m.loadTimestamp = added.load, value.Timestamp
 	} else if age <= maxSampleSpread {
-		m.load.amps.mergeValues(&added.load.amps)
-		m.load.watts.mergeValues(&added.load.watts)
+		m.load.output.mergeValues(&added.load.output)
+		m.load.inlet.mergeValues(&added.load.inlet)
 	}
 }

@@ -100,8 +100,12 @@ func NewSession(config Config, now time.Time) *Session {
 		proofDueAt: now.Add(maxProvenAge),
 		station:    station{observedSince: now},
 		admission:  admissionState{refusesTransactions: config.History.refusesTransactions},
-		grants:     grantState{profileIDs: config.History.profileIDs},
-		clock:      clockState{readingDueAt: now.Add(firstReadingDelay)},
+		grants: grantState{
+			profileIDs:              config.History.profileIDs,
+			holdsTransactionDefault: config.History.holdsTransactionDefault,
+			hasInterruptedLease:     config.History.hasInterruptedLease,
+		},
+		clock: clockState{readingDueAt: now.Add(firstReadingDelay)},
 	}
 }
 
@@ -271,7 +275,7 @@ func (s *Session) buildStatus(now time.Time) *chargerpb.Status {
 func (s *Session) listWarnings() []string {
 	return slices.DeleteFunc([]string{
 		s.outage.getWarning(), s.outage.authorizationWarning, s.clock.getWarning(), s.grants.profileIDs.getWarning(),
-		s.proxy.getDeferralWarning(), s.proxy.lossWarning, s.malformedWarning, s.config.History.closeWarning,
+		s.proxy.getDeferralWarning(), s.proxy.lossWarning, s.station.getAvailabilityWarning(), s.malformedWarning, s.config.History.closeWarning,
 	}, isEmpty)
 }
 

@@ -31,6 +31,8 @@ type setupState struct {
 	formIndex int
 	// hasClearedLeaseLevel is set once nothing is left at the lease's level.
 	hasClearedLeaseLevel bool
+	// clearedPurpose is that of the latest clearAboveSingleProfile.
+	clearedPurpose string
 
 	failure    string
 	retryAt    time.Time
@@ -98,12 +100,16 @@ func (s *Session) startSetup(now time.Time, form profileForm) {
 	case u.hasLease && !u.hasClearedLeaseLevel:
 		// The charger has accepted a lease above its highest level, which may override this profile.
 		u.hasClearedLeaseLevel = true
-		s.queueClear(s.selectLevel(leaseLevel), func() {})
+		s.queueClear(s.selectLevel(leaseLevel), func(bool) {})
 	case !u.hasLease && u.retryAt.IsZero():
 		if !u.hasClearedLeaseLevel {
 			s.clearLeaseLevel() // An earlier lease or a foreign profile would override this one.
 		}
 		s.failSetup(now, "it accepts only %s, and so has no guard", form.description)
+	}
+	if purpose := getPurpose(s.config.Version, s.grants.holdsTransactionDefault); form.isSingle && s.setup.clearedPurpose != purpose {
+		s.setup.clearedPurpose = purpose
+		s.clearAboveSingleProfile()
 	}
 }
 
@@ -145,7 +151,8 @@ func (s *Session) readHighestLevel() {
 			if err != nil || highestLevel > maxStackLevel {
 				s.failSetup(now, "its setup cannot find foreign profiles (%s)", s.describeRead(stackLevelSetting, value, reply))
 			} else {
-				s.clearAll(s.listForeignProfiles(int32(highestLevel)))
+				foreign := s.listForeignProfiles(int32(highestLevel), leaseLevel+1, s.grants.encoding.UsesTransactionDefault)
+				s.clearAll(append([]clearCriteria{selectSingleProfile()}, foreign...), s.checkLeaseLevel)
 			}
 		}
 		switch {
@@ -157,7 +164,7 @@ func (s *Session) readHighestLevel() {
 		case s.setup.hasGuard:
 			clearLevels(now)
 		default:
-			s.writeGuard(true, clearLevels)
+			s.clearGuardLevel(func() { s.writeGuard(true, clearLevels) })
 		}
 	}))
 }
@@ -170,7 +177,7 @@ func (s *Session) writeGuard(mayRetry bool, next func(now time.Time)) {
 			s.setup.hasGuard = true
 			next(now)
 		case mayRetry:
-			s.queueClear(s.selectLevel(guardLevel), func() { s.writeGuard(false, next) })
+			s.queueClear(s.selectLevel(guardLevel), func(bool) { s.writeGuard(false, next) })
 		default:
 			s.failSetup(now, "%s", s.grants.guardFailure)
 		}
@@ -201,42 +208,36 @@ func (s *Session) newGuardRepairCall(grant *chargerpb.Grant) *call {
 
 func (s *Session) newGuardCall(next func(now time.Time)) *call {
 	payload := newGuardProfile().Encode(s.config.Version, s.grants.encoding)
-	return &call{kind: profileCall, action: setProfileAction, payload: payload, handleReply: func(now time.Time, reply Frame) {
+	markUnconfirmed := func(time.Time) bool {
+		s.grants.isGuardUnconfirmed, s.isStatusDue = true, true
+		return true
+	}
+	return &call{kind: profileCall, action: setProfileAction, payload: payload, prepare: markUnconfirmed, handleReply: func(now time.Time, reply Frame) {
 		failure := ""
 		if !reply.IsAccepted() {
 			failure = fmt.Sprintf("it rejects the guard profile (%s: %s)", setProfileAction, reply.GetStatus())
 		}
-		s.isStatusDue = s.isStatusDue || failure != s.grants.guardFailure
-		s.grants.guardFailure = failure
+		s.grants.guardFailure, s.grants.isGuardUnconfirmed, s.isStatusDue = failure, false, true
 		next(now)
 	}}
 }
 
 func (s *Session) selectLevel(level int32) clearCriteria {
-	return clearCriteria{purpose: getPurpose(s.config.Version, s.grants.encoding), level: &level}
+	return clearCriteria{purpose: getPurpose(s.config.Version, s.grants.encoding.UsesTransactionDefault), level: &level}
 }
 
-// listForeignProfiles selects every profile that would override the lease.
-func (s *Session) listForeignProfiles(highestLevel int32) []clearCriteria {
-	list := []clearCriteria{{id: singleProfileID}}
-	for level := int32(leaseLevel + 1); level <= highestLevel; level++ {
-		list = append(list, s.selectLevel(level))
+// listForeignProfiles selects every profile that would override one of the gateway below lowestLevel.
+func (s *Session) listForeignProfiles(highestLevel, lowestLevel int32, usesTransactionDefault bool) (list []clearCriteria) {
+	for level := lowestLevel; level <= highestLevel; level++ {
+		list = append(list, clearCriteria{purpose: getPurpose(s.config.Version, usesTransactionDefault), level: &level})
 	}
-	if encoding := s.grants.encoding; encoding.UsesTransactionDefault {
+	if usesTransactionDefault {
 		list = append(list, clearCriteria{purpose: purposeTransaction})
-		for index := range encoding.ConnectorCount {
+		for index := range max(s.grants.encoding.ConnectorCount, s.getConnectorCount()) {
 			list = append(list, clearCriteria{purpose: purposeTransactionDefault, connector: new(index + 1)})
 		}
 	}
 	return list
-}
-
-func (s *Session) clearAll(remaining []clearCriteria) {
-	if len(remaining) == 0 {
-		s.finishSetup()
-		return
-	}
-	s.queueClear(remaining[0], func() { s.clearAll(remaining[1:]) })
 }
 
 // finishSetup asks for the number of connectors, which a charger without TriggerMessage reports
@@ -260,11 +261,11 @@ func (s *Session) newClearCall(criteria clearCriteria) *call {
 }
 
 // queueClear calls next once the charger holds no profile that matches criteria.
-func (s *Session) queueClear(criteria clearCriteria, next func()) {
+func (s *Session) queueClear(criteria clearCriteria, next func(hasRemoved bool)) {
 	added := s.newClearCall(criteria)
 	added.handleReply = func(now time.Time, reply Frame) {
 		if reply.IsAccepted() || reply.GetStatus() == "Unknown" {
-			next()
+			next(reply.IsAccepted())
 		} else {
 			s.failSetup(now, "its setup cannot remove foreign profiles (%s: %s)", clearProfileAction, reply.GetStatus())
 		}

@@ -28,12 +28,14 @@ type station struct {
 	outlets []outlet
 	// configuredOutletCount is the charger's NumberOfConnectors, or 0.
 	configuredOutletCount int32
-	// mayHaveStopped is that of the handover.
-	mayHaveStopped bool
+	// mayHaveStopped and mayHaveDisabled are those of the handover.
+	mayHaveStopped, mayHaveDisabled bool
 	// observedSince is the time from which the charger has been able to report each vehicle.
 	observedSince time.Time
 	// stateDueAt is when the outlets should have reported their states. It is zero if the charger has refused that.
 	stateDueAt time.Time
+	// hasOutputSamples is set by a usable sample of another location than the inlet.
+	hasOutputSamples bool
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
@@ -58,10 +60,7 @@ type outlet struct {
 	vacatedTransactionID string
 	// stopCount counts the stops since transactions were last admitted.
 	stopCount int
-	// isDisabled is set from the decision to make the outlet inoperative until it is operative
-	// again. isInoperative is set once the charger has answered that call.
-	isDisabled, isInoperative bool
-	availabilityDueAt         time.Time
+	availability
 	// previousEnergyWh is the energy of the last session.
 	previousEnergyWh float64
 	transaction      transaction
@@ -114,13 +113,16 @@ type report struct {
 	Offline       lenientString  `json:"offline"`
 	IDToken       jsontext.Value `json:"idToken"`
 	EVSE          struct {
-		ID lenientString `json:"id"`
+		ID          lenientString `json:"id"`
+		ConnectorID lenientString `json:"connectorId"`
 	} `json:"evse"`
 	TransactionInfo struct {
 		TransactionID jsontext.Value `json:"transactionId"`
 		ChargingState lenientString  `json:"chargingState"`
 		StoppedReason lenientString  `json:"stoppedReason"`
 	} `json:"transactionInfo"`
+
+	Events jsontext.Value `json:"eventData"`
 
 	// occurredAt is the timestamp by the gateway's clock, or the time of arrival without one.
 	occurredAt time.Time
@@ -131,6 +133,7 @@ type report struct {
 var observers = map[string]func(*Session, time.Time, *report){
 	bootAction:           (*Session).observeBoot,
 	"StatusNotification": (*Session).observeStatus,
+	"NotifyEvent":        (*Session).observeEvents,
 	"Authorize":          (*Session).observeAuthorize,
 	"StartTransaction":   (*Session).observeStart,
 	"StopTransaction":    (*Session).observeEnd,
@@ -169,12 +172,16 @@ func (s *Session) decodeReport(now time.Time, frame Frame) *report {
 	if err := decodeLeniently(frame.Payload, decoded); err != nil {
 		s.malformedWarning = fmt.Sprintf("has sent a malformed %s", frame.Action)
 	}
+	s.dateReport(now, decoded)
+	return decoded
+}
+
+func (s *Session) dateReport(now time.Time, decoded *report) {
 	decoded.occurredAt = now
 	if timestamp, _ := parseTimestamp(cmp.Or(decoded.Timestamp, decoded.MeterValues.timestamp)); !timestamp.IsZero() {
 		decoded.occurredAt = now.Add(min(s.clock.convertTimestamp(now, timestamp).Sub(now), 0))
 	}
 	decoded.isQueued = decoded.Offline == "true" || now.Sub(decoded.occurredAt) > maxSampleAge
-	return decoded
 }
 
 func (s *Session) observeStatus(now time.Time, notification *report) {
@@ -188,8 +195,11 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 	if s.config.Version == Version201 {
 		id, status = notification.EVSEID, notification.ConnectorStatus
 	}
-	switch o := s.station.getOutlet(id.parseID()); {
-	case o == nil || status == "":
+	o := s.station.getOutlet(id.parseID())
+	if o == nil || status == "" {
+		return
+	}
+	switch o.reportsUnavailable = status == "Unavailable"; {
 	case s.config.Version == Version201:
 		o.recordConnectorStatus(notification.occurredAt, notification.ConnectorID.parseID(), status)
 		if o.occupiedMask != 0 && o.transaction.state == transactionUnknown && s.outage.failedRequest != nil {
@@ -238,7 +248,7 @@ func getDemand(state lenientString) chargerpb.OcppDemand {
 // recordState takes a state in which a vehicle is present.
 func (o *outlet) recordState(now time.Time, state lenientString) {
 	o.setDemand(getDemand(state))
-	o.isCharging = state == "Charging"
+	o.setCharging(state == "Charging")
 	o.transaction.isFinishing, o.transaction.isUnavailable = false, false
 	// Some chargers report SuspendedEVSE after the limit has ended the transaction.
 	o.isVacant = false
@@ -283,7 +293,9 @@ func (s *Session) observeMeterValues(now time.Time, values *report) {
 	t := &o.transaction
 	mayBeWrong := t.startedAt.IsZero() || !t.stopSentAt.IsZero()
 	if t.state == transactionRunning && (t.id == "" || mayBeWrong && !values.isQueued) {
-		t.id = cmp.Or(copyValue(values.TransactionID), t.id)
+		if t.id = cmp.Or(copyValue(values.TransactionID), t.id); t.driver.awaitsID {
+			t.driver.transactionID = cmp.Or(t.driver.transactionID, t.id)
+		}
 	}
 }
 
@@ -366,5 +378,7 @@ func (s *Session) fillDemand(status *chargerpb.Status) {
 	}
 	if extension.Handover != nil {
 		extension.Handover.MayHaveStopped = s.admission.refusesTransactions || s.station.mayHaveStopped && reportedCount < s.grants.encoding.ConnectorCount
+		s.station.mayHaveDisabled = s.station.mayHaveDisabled && (reportedCount < s.grants.encoding.ConnectorCount || s.station.getAvailabilityWarning() != "")
+		extension.Handover.MayHaveDisabled = s.station.mayHaveDisabled
 	}
 }

@@ -156,7 +156,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	t.id = transactionID
 	if state := event.TransactionInfo.ChargingState; state != "" {
 		o.recordEventDemand(event, getDemand(state))
-		o.isCharging = state == "Charging"
+		o.setCharging(state == "Charging")
 	}
 	s.recordMeterValues(now, o, &event.MeterValues)
 }
@@ -241,8 +241,18 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 	}
 	// After a queued end, an occupied connector may have the next vehicle.
 	if s.config.Version == Version201 && (o.occupiedMask == 0 || !end.isQueued) {
-		o.recordEventDemand(end, demandNone)
+		o.recordEventDemand(end, o.getDemandAfterEnd(end))
 	}
+}
+
+// getDemandAfterEnd keeps an offer for a vehicle that has paused by itself. With
+// TxStartPoint=EnergyTransfer, no message would show at 0 A that it is ready to continue.
+func (o *outlet) getDemandAfterEnd(end *report) chargerpb.OcppDemand {
+	info := &end.TransactionInfo
+	if !o.isVacant && (info.ChargingState == "SuspendedEV" || info.StoppedReason == "StoppedByEV" && info.ChargingState != "Idle") {
+		return demandMinimum
+	}
+	return demandNone
 }
 
 func (s *Session) judgeEnd(o *outlet) {
@@ -295,7 +305,7 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 		pauseStart = t.startedAt // It has probably begun under the guard's 0 A.
 	}
 	switch t.endReason {
-	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset":
+	case "Remote", "DeAuthorized", "UnlockCommand", "ImmediateReset", "SoftReset":
 		return isOwnStop
 	case "Other", "StoppedByEV", "EnergyLimitReached", "Timeout":
 		return isOwnStop || !pauseStart.IsZero()
@@ -308,18 +318,10 @@ func (s *Session) isEndedByLimit(t *transaction) bool {
 
 // vetoResume prevents the restart of the transactions that a call of the CSMS ends.
 func (s *Session) vetoResume(request Frame) {
-	var target report
-	_ = decodeLeniently(request.Payload, &target) // A call that names nothing applies to every outlet.
-	if cmp.Or(target.Type, target.OperationalStatus) == "Operative" {
-		return
-	}
-	transactionID, outletID := copyValue(target.TransactionID), cmp.Or(target.EVSEID, target.ConnectorID).parseID()
-	for id := range s.station.outlets {
-		o := &s.station.outlets[id]
-		if t := &o.transaction; (outletID <= 0 || int(outletID) == id) && (transactionID == "" || t.id == "" || t.id == transactionID) {
-			if request.Action == "ChangeAvailability" {
-				o.isDisabled, o.isInoperative, o.stopCount = false, false, 0 // The gateway must not undo it.
-			}
+	target := parseUpstreamTarget(request)
+	outlets := target.selectOutlets(&s.station)
+	for index := range outlets {
+		if t := &outlets[index].transaction; !target.isOperative && (target.transactionID == "" || t.id == "" || t.id == target.transactionID) {
 			t.isVetoed = true
 			s.isStatusDue = true
 			if t.state == transactionInterrupted {
@@ -338,7 +340,6 @@ func (o *outlet) awaitsResume() bool {
 func (s *Session) stepTransactions(now time.Time) {
 	for id := 1; id < len(s.station.outlets); id++ {
 		o := &s.station.outlets[id]
-		s.updateAvailability(now, id)
 		switch t := &o.transaction; {
 		case t.state == transactionRunning && s.admission.refusesTransactions:
 			s.stopTransaction(now, id)
@@ -352,6 +353,9 @@ func (s *Session) stepTransactions(now time.Time) {
 		case s.isDue(now, t.resumeAt):
 			s.resumeTransaction(now, id)
 		}
+	}
+	for id := range s.station.outlets {
+		s.updateAvailability(now, id)
 	}
 }
 

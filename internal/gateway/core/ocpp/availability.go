@@ -1,0 +1,138 @@
+package ocpp
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// An inoperative outlet is the last means against a transaction that does not fit (O11). The
+// gateway and the CSMS share that one switch, so an outlet is operative only if both allow it.
+
+const availabilityAction = "ChangeAvailability"
+
+// availability is an outlet's part in that.
+type availability struct {
+	// isDisabled is set from the decision to make the outlet inoperative until it is operative
+	// again. isInoperative is set once the charger has answered that call.
+	isDisabled, isInoperative bool
+	availabilityDueAt         time.Time
+	isDisabledByUpstream      bool
+	// reportsUnavailable is set if that is its latest status.
+	reportsUnavailable bool
+}
+
+// updateAvailability keeps a disabled outlet inoperative for as long as transactions are refused.
+func (s *Session) updateAvailability(now time.Time, outletID int) {
+	o, isRefused := &s.station.outlets[outletID], s.admission.refusesTransactions
+	if !isRefused {
+		o.stopCount, o.isDisabled = 0, o.isDisabled && !o.isDisabledByUpstream
+	}
+	// Without a CSMS, no other server can have disabled it.
+	if isRefused && s.config.Proxy == nil && s.station.mayBeDisabled(outletID) {
+		o.isDisabled, o.isInoperative, o.availabilityDueAt = true, true, now
+		s.isStatusDue = true
+	}
+	if !o.isDisabled || isRefused && o.isInoperative || !s.isDue(now, o.availabilityDueAt) {
+		return
+	}
+	o.availabilityDueAt = now.Add(stopRetryDelay)
+	s.scheduleStep(o.availabilityDueAt)
+	status := "Operative"
+	if isRefused {
+		status = "Inoperative"
+	}
+	payload := formatPayload(s.config.Version.choose(`{"connectorId":%d,"type":%q}`, `{"evse":{"id":%d},"operationalStatus":%q}`), outletID, status)
+	if outletID == 0 && s.config.Version == Version201 {
+		payload = formatPayload(`{"operationalStatus":%q}`, status)
+	}
+	s.calls.urgent = append(s.calls.urgent, &call{action: availabilityAction, payload: payload, handleReply: func(now time.Time, reply Frame) {
+		if isTimeout(reply) {
+			return
+		}
+		changed := &s.station.outlets[outletID]
+		changed.isDisabled, changed.isInoperative = isRefused, isRefused
+		changed.reportsUnavailable = changed.reportsUnavailable && isRefused
+		// The admission must last until the vehicle has started again.
+		s.admission.requestedAt = now
+		s.isStatusDue = true
+	}})
+}
+
+// mayBeDisabled reports whether a gateway may have made the outlet inoperative without the handover showing that.
+func (s *station) mayBeDisabled(outletID int) bool {
+	o := &s.outlets[outletID]
+	return s.mayHaveDisabled && outletID > 0 && o.reportsUnavailable && !o.isDisabled && !o.isDisabledByUpstream
+}
+
+func (s *station) getAvailabilityWarning() string {
+	for id := range s.outlets {
+		if s.mayBeDisabled(id) {
+			return fmt.Sprintf("has had connector %d Unavailable since its record was restored or created, and may need a %s", id, availabilityAction)
+		}
+	}
+	return ""
+}
+
+// upstreamTarget is what a call of the CSMS applies to.
+type upstreamTarget struct {
+	// outletID is not positive for the whole station.
+	outletID      int
+	transactionID string
+	isOperative   bool
+	// isOneConnector is set for a connector of an EVSE, whose availability is separate from that of the EVSE.
+	isOneConnector bool
+}
+
+func parseUpstreamTarget(request Frame) upstreamTarget {
+	var fields report
+	_ = decodeLeniently(request.Payload, &fields) // A call that names nothing applies to every outlet.
+	return upstreamTarget{
+		outletID:       int(cmp.Or(fields.EVSE.ID, fields.EVSEID, fields.ConnectorID).parseID()),
+		transactionID:  copyValue(fields.TransactionID),
+		isOperative:    request.Action == availabilityAction && cmp.Or(fields.OperationalStatus, fields.Type) != "Inoperative",
+		isOneConnector: fields.EVSE.ConnectorID != "",
+	}
+}
+
+func (t upstreamTarget) selectOutlets(s *station) []outlet {
+	if t.outletID <= 0 {
+		return s.outlets
+	}
+	return s.outlets[min(t.outletID, len(s.outlets)):min(t.outletID+1, len(s.outlets))]
+}
+
+// deferOperative reports whether a ChangeAvailability of the CSMS would enable a disabled outlet.
+// The gateway then carries it out once transactions are admitted.
+func (s *Session) deferOperative(request Frame) bool {
+	target := parseUpstreamTarget(request)
+	outlets := target.selectOutlets(&s.station)
+	if !target.isOperative || target.isOneConnector || !s.admission.refusesTransactions || !slices.ContainsFunc(outlets, func(o outlet) bool { return o.isDisabled }) {
+		return false
+	}
+	for index := range outlets {
+		o := &outlets[index]
+		if o.isDisabledByUpstream = false; !o.isDisabled {
+			o.isDisabled, o.isInoperative, o.availabilityDueAt = true, true, s.openedAt
+		}
+	}
+	s.isStatusDue = true
+	return true
+}
+
+// recordUpstreamAvailability follows the charger's reply to a ChangeAvailability of the CSMS.
+func (s *Session) recordUpstreamAvailability(request, reply Frame) {
+	if !reply.IsAccepted() && reply.GetStatus() != "Scheduled" {
+		return
+	}
+	target := parseUpstreamTarget(request)
+	outlets := target.selectOutlets(&s.station)
+	for index := range outlets {
+		o := &outlets[index]
+		if o.isInoperative = o.isInoperative && !target.isOperative; !target.isOneConnector {
+			o.isDisabledByUpstream = !target.isOperative
+		}
+	}
+	s.isStatusDue = true
+}

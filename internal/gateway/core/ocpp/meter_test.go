@@ -1,0 +1,64 @@
+package ocpp_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+)
+
+func (h *harness) receiveSamples(connectorID int, samples string) {
+	h.receive(`[2,"a","MeterValues",{"connectorId":%d,"meterValue":[{"timestamp":%q,"sampledValue":[%s]}]}]`, connectorID, ocpp.FormatTime(h.now), samples)
+}
+
+func formatSample(measurand, location string, value int) string {
+	return fmt.Sprintf(`{"measurand":%q,"location":%q,"value":"%d"}`, measurand, location, value)
+}
+
+func TestSamplesOfDifferentTimesShowOnlyARealOverdraw(t *testing.T) {
+	for _, test := range []struct {
+		// samples has pairs of a connector and its current.
+		samples          [][2]int
+		expectedPeakAmps int32
+	}{
+		{[][2]int{{1, 16}, {2, 16}, {1, 32}, {2, 0}, {1, 32}}, 32},
+		{[][2]int{{1, 16}, {2, 16}, {1, 26}, {1, 26}, {2, 6}, {1, 26}}, 32},
+		{[][2]int{{1, 32}, {2, 16}, {1, 16}, {2, 16}}, 32},
+		{[][2]int{{1, 32}, {2, 32}, {1, 32}}, 64},
+	} {
+		h := newChargingHarness(t)
+		var peakAmps int32
+		for _, sample := range test.samples {
+			h.advance(5 * time.Second)
+			h.receiveSamples(sample[0], formatSample("Current.Import", "Outlet", sample[1]))
+			peakAmps = max(peakAmps, h.status.Ocpp.GetMeasuredAmps())
+		}
+		require.Equal(t, test.expectedPeakAmps, peakAmps, test.samples)
+	}
+}
+
+func TestInletSampleIsNotTakenForTheOutput(t *testing.T) {
+	h := newChargingHarness(t)
+	h.encoding.PhaseCount, h.encoding.MilliwattsPerAmp = 3, 500_000
+	inlet := formatSample("Power.Active.Import", "Inlet", 60_000)
+	h.receiveSamples(1, inlet)
+	require.EqualValues(t, 79, h.status.Ocpp.GetMeasuredAmps(), "60 kW on three phases of at most 253 V")
+	h.receiveSamples(1, inlet+","+formatSample("Power.Active.Import", "Outlet", 50_000))
+	require.EqualValues(t, 100, h.status.Ocpp.GetMeasuredAmps())
+}
+
+func TestLoadOfTheBuildingIsNotThatOfAVacantCharger(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(0, 0)
+	h.receiveSamples(0, formatSample("Current.Import", "Inlet", 50))
+	require.Nil(t, h.status.Ocpp.MeasuredAmps)
+}
+
+func TestNeutralCurrentIsThatOfASinglePhaseCharger(t *testing.T) {
+	h := newChargingHarness(t)
+	h.receiveSamples(1, `{"measurand":"Current.Import","phase":"N","value":"32"}`)
+	require.EqualValues(t, 32, h.status.Ocpp.GetMeasuredAmps())
+}

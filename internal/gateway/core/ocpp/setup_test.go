@@ -1,0 +1,132 @@
+package ocpp_test
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
+	"github.com/veltra-depots/ampgrant/internal/testbed/ocppcharger"
+)
+
+// executeAtCharger bypasses the session, which ignores the reply.
+func (h *harness) executeAtCharger(action, payload string) {
+	require.NoError(h.t, h.charger.HandleMessage(h.now, fmt.Appendf(nil, `[2,"direct",%q,%s]`, action, payload)))
+}
+
+// stallAtCall delivers messages until the next one contains text.
+func (h *harness) stallAtCall(text string) {
+	for h.exchange(); !strings.Contains(string(h.toCharger[0]), text); h.exchange() {
+		require.NoError(h.t, h.charger.HandleMessage(h.now, h.toCharger[0]))
+		h.toCharger = h.toCharger[1:]
+	}
+}
+
+func (h *harness) requireGuard() {
+	h.t.Helper()
+	h.charger.Fault = ocppcharger.FailsWrites
+	h.sendGrant(10, 6)
+	h.requireLimit(0)
+}
+
+func TestCSMSCannotClearADefaultProfileOfTheGatewayAfterABoot(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16, ocppcharger.LacksMaximumProfile)
+	h.charger.Fault = ocppcharger.RejectsProfiles
+	h.receive(`[2,"a","BootNotification",{"firmwareVersion":"1.0"}]`)
+	h.answerUpstream()
+	require.Equal(t, "Unknown", h.callFromUpstream("ClearChargingProfile", `{}`))
+	h.requireLimit(20)
+}
+
+func TestSingleProfileIsNotOverriddenByAForeignOne(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version ocpp.Version) {
+		h := newHarness(t, version, withQuirks(ocppcharger.LacksMaximumProfile))
+		h.charger.AddForeignProfile(1, 3, "TxDefaultProfile", 32)
+		h.charger.AddForeignProfile(2, 0, "TxProfile", 32)
+		h.executeAtCharger("SetChargingProfile", strings.NewReplacer(`Id":0`, `Id":1`, `"stackLevel":2`, `"stackLevel":0`).Replace(formatProfile(version, 3, "TxDefaultProfile", 32)))
+		h.sendGrant(20, 6)
+		h.requireLimit(20)
+	})
+}
+
+func TestClearOfAnUnknownIDLeavesTheGuardAndTheLease(t *testing.T) {
+	for _, ignoredFields := range []string{`,?"id":\d+`, `".*[^}]`} {
+		h := newHarness(t, ocpp.Version16)
+		h.interceptCall = h.newIDIgnoringClear(ignoredFields)
+		h.sendGrant(20, 6)
+		require.True(t, h.status.Ocpp.IsSetUp)
+		h.requireLimit(20)
+		h.requireGuard()
+	}
+}
+
+func TestCSMSCannotClearTheLeaseByAnUnknownID(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	h.interceptCall = h.newIDIgnoringClear(`,?"id":\d+`)
+	h.callFromUpstream("ClearChargingProfile", `{"id":5}`)
+	h.requireLimit(20)
+}
+
+// newIDIgnoringClear executes each ClearChargingProfile with an id as if it lacked the fields that ignoredFields matches.
+func (h *harness) newIDIgnoringClear(ignoredFields string) func(ocpp.Frame) string {
+	return func(call ocpp.Frame) string {
+		if call.Action != "ClearChargingProfile" || !strings.Contains(string(call.Payload), `"id"`) {
+			return ""
+		}
+		h.executeAtCharger(call.Action, regexp.MustCompile(ignoredFields).ReplaceAllString(string(call.Payload), ""))
+		return `{"status":"Accepted"}`
+	}
+}
+
+func TestSetupClearsTheLevelOfTheLeaseUnlessThatStopsAVehicleNeedlessly(t *testing.T) {
+	for _, test := range []struct {
+		limitAmps, lowestShownAmps int32
+		isCleared                  bool
+	}{{0, 0, true}, {32, 32, true}, {32, 0, false}} {
+		h := newHarness(t, ocpp.Version201)
+		h.interceptCall = func(call ocpp.Frame) string {
+			if call.Action != "GetCompositeSchedule" {
+				return ""
+			}
+			return fmt.Sprintf(`{"status":"Accepted","schedule":{"duration":3600,"chargingRateUnit":"A","chargingSchedulePeriod":[{"limit":%d}]}}`, test.lowestShownAmps)
+		}
+		h.sendGrant(test.limitAmps, 0)
+		cleared := joinPayloads(selectCalls(h.sent, "ClearChargingProfile"))
+		require.Contains(t, cleared, `"ChargingStationMaxProfile","stackLevel":0`)
+		require.Equal(t, test.isCleared, strings.Contains(cleared, `"stackLevel":1`), test)
+		require.True(t, h.status.Ocpp.IsSetUp)
+		h.requireLimit(test.limitAmps)
+		h.requireGuard()
+	}
+}
+
+func TestGuardWhoseWriteIsUnansweredIsRepairedBeforeTheNextLease(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.sendGrant(20, 6)
+	renewal := h.newGrant(20, 6)
+	renewal.Ocpp.NeedsGuard, h.isStalled = true, true
+	h.session.HandleGrant(h.now, renewal)
+	h.stallAtCall(fmt.Sprint(ocpp.GuardProfileID))
+	h.charger.Fault, h.isStalled = ocppcharger.FailsWrites, false
+	require.NoError(t, h.charger.HandleMessage(h.now, h.toCharger[0]))
+	h.connect()
+	h.sendGrant(16, 6)
+	h.requireLimit(20)
+
+	h.charger.Fault = ocppcharger.NoFault
+	h.sendGrant(16, 6)
+	h.requireGuard()
+}
+
+func TestSetupIsRepeatedAfterASecondBoot(t *testing.T) {
+	h := newHarness(t, ocpp.Version16)
+	h.isStalled = true
+	h.sendGrant(0, 0)
+	h.stallAtCall(`"stackLevel":2`)
+	h.isStalled = false
+	h.receive(`[2,"a","BootNotification",{"firmwareVersion":"1.0"}]`)
+	require.True(t, h.status.Ocpp.IsSetUp)
+}
