@@ -18,8 +18,12 @@ const (
 	stepTimeout = topology.MaxSettleSeconds * time.Second
 	// rebootTimeout bounds the wait for the next boot.
 	rebootTimeout = 5 * time.Minute
-	// minSilence is the least time without a reply after the reboot.
-	minSilence = time.Minute
+	// restartTimeout is the time that the vehicle and its driver have to resume after that boot.
+	restartTimeout = 90 * time.Second
+	// minVehicleAmps is what the vehicle must draw under highAmps. With less, its energy would not show a missing limit.
+	minVehicleAmps = 14
+	// lowestVoltage is 230 V less its tolerance.
+	lowestVoltage = 207
 	// highestVoltage is 277 V between phase and neutral, which covers 230 V and its tolerance too.
 	highestVoltage = 277
 	// foreignProfileID is that of the profile that a CSMS might set.
@@ -56,7 +60,9 @@ func Qualify(link Link, model topology.OCPPModel, milliwattsPerAmp int64, report
 		{"accepts a lease and the guard", q.testSetup, ""},
 		{"follows a cut", q.testCut, ""},
 		{"keeps the limit under a higher default profile", q.testForeignProfile, ""},
-		{"keeps the limit through a power cut", q.testReboot, topology.TrustAcknowledged},
+		{"keeps the limit through a power cut", q.testReboot, ""},
+		{"stops at a limit of 0 A", q.testZeroLimit, ""},
+		{"stops under the guard alone", q.testGuard, topology.TrustAcknowledged},
 		{"falls back when the lease ends", q.testExpiry, ""},
 		{"ignores the time in a late Heartbeat reply", q.testLateReply, topology.TrustLeased},
 	}
@@ -107,15 +113,15 @@ func (q *qualifier) setUp() error {
 	return q.sendGrant(lowAmps, 0, true)
 }
 
-// raiseLimit returns once the vehicle draws more than lowAmps.
+// raiseLimit returns once the vehicle draws minVehicleAmps.
 func (q *qualifier) raiseLimit(lease time.Duration) error {
 	if err := q.sendGrant(highAmps, lease, false); err != nil {
 		return err
 	}
-	isMet, err := q.waitForSample(q.link.Now(), stepTimeout, func(amps int32) bool { return amps > lowAmps+toleranceAmps })
+	isMet, err := q.waitForSample(q.link.Now(), stepTimeout, func(amps int32) bool { return amps >= minVehicleAmps })
 	if err == nil && !isMet {
-		return fmt.Errorf("the meter has not shown more than %d A; one vehicle must be charging, and the charger must sample "+
-			"Current.Import for each phase, or Power.Active.Import with unit W (see its MeterValuesSampledData or AlignedDataCtrlr)", lowAmps+toleranceAmps)
+		return fmt.Errorf("the meter has not shown at least %d A; one vehicle must be charging, and the charger must sample "+
+			"Current.Import for each phase, or Power.Active.Import with unit W (see its MeterValuesSampledData or AlignedDataCtrlr)", minVehicleAmps)
 	}
 	return err
 }
@@ -189,8 +195,7 @@ func (q *qualifier) testReboot() error {
 	if !errors.Is(err, errReconnected) {
 		return cmp.Or(err, fmt.Errorf("the charger has not reconnected within %v", rebootTimeout))
 	}
-	// The silence must outweigh the boot, in which nothing is drawn.
-	if err := q.withholdReplies(max(minSilence, 2*q.link.Now().Sub(sampledAt))); err != nil {
+	if err := q.withholdReplies(computeSilence(q.link.Now().Sub(sampledAt) + q.getSettle())); err != nil {
 		return err
 	}
 	if err := q.waitForBoot(); err != nil {
@@ -207,6 +212,13 @@ func (q *qualifier) testReboot() error {
 		return newFailure("it drew %.0f Wh where %d A allow %.0f Wh, so it has no limit while its clock is unset", drawnWh, lowAmps, maxWh)
 	}
 	return nil
+}
+
+// computeSilence returns the time after which an unlimited vehicle that resumes at restartTimeout has had more energy
+// than its limit allows. That allowance also covers otherDuration, in which it may draw nothing.
+func computeSilence(otherDuration time.Duration) time.Duration {
+	const unlimitedWatts, allowedWatts = minVehicleAmps * lowestVoltage, (lowAmps + toleranceAmps) * highestVoltage
+	return (unlimitedWatts*restartTimeout + allowedWatts*otherDuration) / (unlimitedWatts - allowedWatts)
 }
 
 // readRegisters returns the sum over the connectors, or the station's register if they have none.
@@ -231,6 +243,44 @@ func (q *qualifier) getLowWatts() float64 {
 		}
 	}
 	return float64((lowAmps + toleranceAmps) * phaseCount * highestVoltage)
+}
+
+func (q *qualifier) testZeroLimit() error {
+	if err := q.sendGrant(0, 0, false); err != nil {
+		return err
+	}
+	return q.checkNoDraw()
+}
+
+// testGuard removes the lease, as a failed write does. It leaves the vehicle at lowAmps.
+func (q *qualifier) testGuard() error {
+	if err := q.raiseLimit(0); err != nil {
+		return err
+	}
+	q.session.grants.recordPause(q.link.Now(), q.link.Now())
+	if err := q.callCharger(clearProfileAction, q.session.selectLevel(leaseLevel).encode(q.session.config.Version)); err != nil {
+		return err
+	}
+	if err := q.checkNoDraw(); err != nil {
+		return err
+	}
+	if err := q.raiseLimit(0); err != nil {
+		return err
+	}
+	return q.sendGrant(lowAmps, 0, false)
+}
+
+// checkNoDraw also takes the end of the transaction as evidence, because the samples end with it.
+func (q *qualifier) checkNoDraw() error {
+	for start := q.link.Now(); q.link.Now().Sub(start) < stepTimeout; {
+		isMet, err := q.waitForSample(start, samplePeriod, func(amps int32) bool { return amps <= toleranceAmps })
+		hasEnded := q.status.GetOcpp().GetMeasuredAmps() == 0 && slices.ContainsFunc(q.session.station.outlets, func(o outlet) bool { return o.awaitsResume() })
+		if err != nil || isMet || hasEnded {
+			q.followTime = max(q.followTime, q.link.Now().Sub(start))
+			return err
+		}
+	}
+	return newFailure("it still draws %d A after %v at a limit of 0 A", q.status.Ocpp.GetMeasuredAmps(), stepTimeout)
 }
 
 func (q *qualifier) testExpiry() error {

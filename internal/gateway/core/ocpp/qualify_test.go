@@ -1,6 +1,7 @@
 package ocpp_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -21,10 +22,14 @@ type simulatedLink struct {
 	forgetsProfiles bool
 	// unsetClockAmps is drawn from a reboot until the next reply.
 	unsetClockAmps int32
-	hasPowerCut    bool
-	isClockUnset   bool
-	energyWh       float64
-	vehicle        ocppcharger.Vehicle
+	// restartDelay is the part of that time that has yet to pass before the vehicle resumes.
+	restartDelay time.Duration
+	// misreadText in a message becomes unlimitedText.
+	misreadText, unlimitedText string
+	hasPowerCut                bool
+	isClockUnset               bool
+	energyWh                   float64
+	vehicle                    ocppcharger.Vehicle
 }
 
 func (l *simulatedLink) Now() time.Time {
@@ -44,6 +49,7 @@ func (l *simulatedLink) Disconnect() {
 
 func (l *simulatedLink) Send(message []byte) {
 	l.isClockUnset = false
+	message = bytes.ReplaceAll(message, []byte(l.misreadText), []byte(l.unlimitedText))
 	require.NoError(l.t, l.charger.HandleMessage(l.now, message))
 }
 
@@ -81,7 +87,9 @@ func (l *simulatedLink) Receive(deadline time.Time) (event ocpp.LinkEvent, err e
 func (l *simulatedLink) advance(duration time.Duration) {
 	amps := l.charger.GetDrawAmps()
 	if l.isClockUnset {
-		amps = l.unsetClockAmps
+		if l.restartDelay -= duration; l.restartDelay < 0 {
+			amps = l.unsetClockAmps
+		}
 	}
 	l.now, l.energyWh = l.now.Add(duration), l.energyWh+float64(amps*topology.DefaultVoltage)*duration.Hours()
 	l.vehicle.SessionEnergyWh = int64(l.energyWh)
@@ -101,6 +109,10 @@ func TestQualifyGivesTheTrustThatAChargerEarns(t *testing.T) {
 		{"long reply timeout", func(l *simulatedLink) { l.charger.Config.ReplyTimeout = time.Hour }, topology.TrustAcknowledged, "clock went back", 15},
 		{"volatile profiles", func(l *simulatedLink) { l.forgetsProfiles = true }, topology.TrustUncontrolled, "draws 32 A", 15},
 		{"no limit without a clock", func(l *simulatedLink) { l.unsetClockAmps = 16 }, topology.TrustUncontrolled, "clock is unset", 15},
+		{"late restart without a clock", func(l *simulatedLink) { l.unsetClockAmps, l.restartDelay = 14, 85*time.Second }, topology.TrustUncontrolled, "clock is unset", 15},
+		{"0 A is no limit", func(l *simulatedLink) { l.misreadText, l.unlimitedText = `"limit":0`, `"limit":32` }, topology.TrustUncontrolled, "32 A after 2m0s at a limit of 0 A", 15},
+		{"ignores the guard", func(l *simulatedLink) { l.misreadText, l.unlimitedText = "2020-01-01", "2099-01-01" }, topology.TrustUncontrolled, "at a limit of 0 A", 15},
+		{"ends at 0 A", func(l *simulatedLink) { l.charger.Quirks = []ocppcharger.Quirk{ocppcharger.EndsAtZero} }, topology.TrustLeased, "", 15},
 		{"ignores profiles", func(l *simulatedLink) { l.charger.Fault = ocppcharger.IgnoresProfiles }, topology.TrustUncontrolled, "still draws", 120},
 		{"no smart charging", func(l *simulatedLink) { l.charger.Fault = ocppcharger.LacksSmartCharging }, topology.TrustUncontrolled, "NotSupported", 15},
 	}
