@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/invalid"
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
 	"github.com/veltra-depots/ampgrant/internal/common/pki"
 	"github.com/veltra-depots/ampgrant/internal/gateway/core/ocpp"
 	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
@@ -66,7 +67,7 @@ func (o *qualifyOptions) run(command *cobra.Command, chargerID string) error {
 	if config.TLSConfig, err = config.Credentials.OCPPServerConfig(nil); err != nil {
 		return err
 	}
-	if config.Passwords, err = openPasswordFile("--ocpp-passwords", o.passwordsPath); err != nil {
+	if config.Passwords, err = openPasswordFile("--ocpp-passwords", o.passwordsPath, passwordfile.Open); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(command.Context())

@@ -65,7 +65,7 @@ func (o *ocppOptions) load(ctx context.Context, localNode *node.Node) (*gateway.
 	if config.TLSConfig, err = localNode.Credentials.OCPPServerConfig(certificate); err != nil {
 		return nil, err
 	}
-	if config.Server.Passwords, err = openPasswordFile("--ocpp-passwords", o.passwordsPath); err != nil {
+	if config.Server.Passwords, err = openPasswordFile("--ocpp-passwords", o.passwordsPath, passwordfile.Open); err != nil {
 		return nil, err
 	}
 	if config.Server.Upstream, err = o.upstream.load(localNode); err != nil {
@@ -107,7 +107,7 @@ func (o *upstreamOptions) load(localNode *node.Node) (*ocppserver.Upstream, erro
 		return nil, fmt.Errorf("--csms: %w", err)
 	}
 	upstream.Policy = o.policy
-	upstream.Passwords, err = openPasswordFile("--csms-passwords", o.passwordsPath)
+	upstream.Passwords, err = openPasswordFile("--csms-passwords", o.passwordsPath, passwordfile.OpenPlain)
 	return upstream, err
 }
 
@@ -124,11 +124,11 @@ func watchKeyPair(localNode *node.Node, name, certificatePath, keyPath string) (
 }
 
 // openPasswordFile returns nil for an empty path.
-func openPasswordFile(flagName, path string) (*passwordfile.File, error) {
+func openPasswordFile(flagName, path string, open func(path string) (*passwordfile.File, error)) (*passwordfile.File, error) {
 	if path == "" {
 		return nil, nil
 	}
-	file, err := passwordfile.Open(path)
+	file, err := open(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}

@@ -22,9 +22,14 @@ const (
 	maxLoggedChargerCount  = 20
 )
 
-// CertificateSource is a set of files that a node reloads: a *pki.Credentials or a *pki.KeyPairFiles.
-type CertificateSource interface {
+// FileSource is a set of credential files that a node reloads.
+type FileSource interface {
 	Reload() (isChanged bool, err error)
+}
+
+// CertificateSource is a *pki.Credentials or a *pki.KeyPairFiles.
+type CertificateSource interface {
+	FileSource
 	GetExpiryTime() time.Time
 	CheckValidity(now time.Time) error
 }
@@ -45,22 +50,32 @@ func (n *Node) WatchCertificates(name string, source CertificateSource) {
 		Name: "ampgrant_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which a certificate of this node, or its CA's, expires.",
 	}, func() float64 { return float64(source.GetExpiryTime().Unix()) })
-	reloadFailed := factory.NewGauge(prometheus.GaugeOpts{
-		Name: "ampgrant_certificate_reload_failed",
-		Help: "1 while the files on disk cannot be loaded, so that the node uses earlier ones and could not restart.",
-	})
-	ctx, stop := context.WithCancel(context.Background())
+	n.WatchFiles(name, source)
 	w := &n.certificates
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.sources == nil {
 		w.sources = map[string]CertificateSource{}
 	}
-	w.sources[name], w.stops = source, append(w.stops, stop)
-	w.running.Go(func() { n.pollCertificates(ctx, name, source, reloadFailed) })
+	w.sources[name] = source
 }
 
-func (n *Node) pollCertificates(ctx context.Context, name string, source CertificateSource, reloadFailed prometheus.Gauge) {
+// WatchFiles reloads source until Close. It logs a failure, and exports it with the label certificate=name.
+func (n *Node) WatchFiles(name string, source FileSource) {
+	reloadFailed := promauto.With(n.Registry).NewGauge(prometheus.GaugeOpts{
+		ConstLabels: prometheus.Labels{"certificate": name},
+		Name:        "ampgrant_certificate_reload_failed",
+		Help:        "1 while the files on disk cannot be loaded, so that the node uses earlier ones and could not restart.",
+	})
+	ctx, stop := context.WithCancel(context.Background())
+	w := &n.certificates
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.stops = append(w.stops, stop)
+	w.running.Go(func() { n.pollFiles(ctx, name, source, reloadFailed) })
+}
+
+func (n *Node) pollFiles(ctx context.Context, name string, source FileSource, reloadFailed prometheus.Gauge) {
 	logger := n.Logger.With("certificate", name)
 	var reloadProblem, validityProblem, rotationProblem repetitionFilter
 	for ticks := time.Tick(certificatePollInterval); ; {
@@ -71,18 +86,27 @@ func (n *Node) pollCertificates(ctx context.Context, name string, source Certifi
 		case now = <-ticks:
 		}
 		isChanged, err := source.Reload()
-		if isChanged {
-			logger.Info("certificates reloaded", "expiry_time", source.GetExpiryTime())
-		}
 		if err == nil {
 			reloadFailed.Set(0)
 		} else {
 			reloadFailed.Set(1)
 		}
+		certificates, hasCertificates := source.(CertificateSource)
+		if !hasCertificates {
+			if reloadProblem.isDue(err != nil, now) {
+				logger.Error("cannot reload a file; its earlier content stays in use", "error", err)
+			} else if isChanged {
+				logger.Info("file reloaded")
+			}
+			continue
+		}
 		if reloadProblem.isDue(err != nil, now) {
 			logger.Error("cannot reload certificates; the earlier ones stay in use", "error", err)
 		}
-		if err := source.CheckValidity(now); validityProblem.isDue(err != nil, now) {
+		if isChanged {
+			logger.Info("certificates reloaded", "expiry_time", certificates.GetExpiryTime())
+		}
+		if err := certificates.CheckValidity(now); validityProblem.isDue(err != nil, now) {
 			logger.Error("peers refuse this node's certificate", "error", err)
 		}
 		if credentials, ok := source.(*pki.Credentials); ok && rotationProblem.isDue(!isChanged, now) {

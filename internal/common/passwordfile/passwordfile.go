@@ -10,10 +10,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 )
 
 // passwordBytes gives 40 hexadecimal digits, the most that both OCPP versions store.
@@ -22,48 +24,126 @@ const passwordBytes = 20
 // File is a password file that is read again when it has changed. It is safe for concurrent use.
 type File struct {
 	path string
+	// isPlain is set if the secrets are passwords, which may have spaces, and not their hashes.
+	isPlain bool
 
-	mutex   sync.Mutex
-	info    os.FileInfo
-	secrets map[string][]string
+	mutex sync.Mutex
+	// version is that of the latest content read, and parseErr why that content is invalid.
+	version  fileVersion
+	parseErr error
+	secrets  map[string][]string
+	// polledVersion is that of the latest Reload, and checkedVersion the latest that watches were checked against.
+	polledVersion, checkedVersion fileVersion
+	watches                       map[*removalWatch]struct{}
 }
 
-// Open reads the file at path.
+// fileVersion has the inode's change time, because a copy can keep the modification time.
+type fileVersion struct {
+	inode      uint64
+	size       int64
+	changeTime syscall.Timespec
+}
+
+type removalWatch struct {
+	chargerID string
+	deviceID  []byte
+	notify    func()
+}
+
+// Open reads the file of password hashes at path.
 func Open(path string) (*File, error) {
-	file := &File{path: path}
-	_, err := file.ListSecrets("")
-	return file, err
+	file := &File{path: path, watches: map[*removalWatch]struct{}{}}
+	return file, file.readIfChanged()
 }
 
-// ListSecrets returns the secrets of a charger in the order of the file. If a changed
-// file cannot be read, it returns those of the last valid one, and the error.
+// OpenPlain reads the file of passwords at path. A password is the rest of its line.
+func OpenPlain(path string) (*File, error) {
+	file := &File{path: path, isPlain: true}
+	return file, file.readIfChanged()
+}
+
+// ListSecrets returns the secrets of a charger in the order of the file. While the
+// file cannot be read or is invalid, it returns those of the last valid one, and the error.
 func (f *File) ListSecrets(chargerID string) ([]string, error) {
-	info, err := os.Stat(f.path)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err == nil && (f.info == nil || !info.ModTime().Equal(f.info.ModTime()) || info.Size() != f.info.Size()) {
-		f.info, err = info, f.read()
-	}
+	err := f.readIfChanged()
 	return f.secrets[chargerID], err
 }
 
-func (f *File) read() error {
+// Reload is called periodically, and returns the error of ListSecrets. It notifies of removed
+// passwords once the file is unchanged since the previous call, because a copy first empties it.
+func (f *File) Reload() (isChanged bool, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err := f.readIfChanged(); err != nil {
+		return false, err
+	}
+	if f.version != f.polledVersion {
+		isChanged, f.polledVersion = f.polledVersion != fileVersion{}, f.version
+	} else if f.version != f.checkedVersion {
+		f.checkedVersion = f.version
+		for watch := range f.watches {
+			if !containsHash(f.secrets[watch.chargerID], watch.deviceID) {
+				delete(f.watches, watch)
+				watch.notify()
+			}
+		}
+	}
+	return isChanged, nil
+}
+
+// AfterRemoval makes Reload call notify once the file lacks the password with which
+// deviceID authenticated. notify must not block, or call stop.
+func (f *File) AfterRemoval(chargerID string, deviceID []byte, notify func()) (stop func()) {
+	watch := &removalWatch{chargerID, deviceID, notify}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.watches[watch] = struct{}{}
+	if !containsHash(f.secrets[chargerID], deviceID) {
+		f.checkedVersion = fileVersion{}
+	}
+	return func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		delete(f.watches, watch)
+	}
+}
+
+func (f *File) readIfChanged() error {
+	info, err := os.Stat(f.path)
+	if err != nil {
+		return err
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	version := fileVersion{stat.Ino, stat.Size, stat.Ctim}
+	if version == f.version {
+		return f.parseErr
+	}
 	content, err := os.ReadFile(f.path)
 	if err != nil {
 		return err
 	}
+	secrets, err := parseSecrets(f.path, content, f.isPlain)
+	if f.version, f.parseErr = version, err; err == nil {
+		f.secrets = secrets
+	}
+	return err
+}
+
+func parseSecrets(path string, content []byte, isPlain bool) (map[string][]string, error) {
 	secrets := map[string][]string{}
 	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n") {
-		switch fields := strings.Fields(line); len(fields) {
-		case 0:
-		case 2:
-			secrets[fields[0]] = append(secrets[fields[0]], fields[1])
+		switch fields := strings.Fields(line); {
+		case len(fields) == 0:
+		case len(fields) == 2 || len(fields) > 2 && isPlain:
+			_, secret, _ := strings.Cut(line, fields[0])
+			secrets[fields[0]] = append(secrets[fields[0]], strings.TrimSpace(secret))
 		default:
-			return fmt.Errorf("%s, line %d: has %d fields, expected a charger id and a secret", f.path, index+1, len(fields))
+			return nil, fmt.Errorf("%s, line %d: has %d fields, expected a charger id and a secret", path, index+1, len(fields))
 		}
 	}
-	f.secrets = secrets
-	return nil
+	return secrets, nil
 }
 
 // Authenticate returns the SHA-256 of password, which identifies the device (O7), or nil
@@ -73,30 +153,49 @@ func (f *File) Authenticate(chargerID, password string) (deviceID []byte, err er
 	// OCPP 1.6 chargers differ in whether they send their key as digits or as bytes.
 	for _, spelling := range []string{password, hex.EncodeToString([]byte(password))} {
 		hash := sha256.Sum256([]byte(spelling))
-		isMatch := func(listed string) bool {
-			decoded, _ := hex.DecodeString(listed) // What is not a hash matches nothing.
-			return subtle.ConstantTimeCompare(decoded, hash[:]) == 1
-		}
-		if slices.ContainsFunc(hashes, isMatch) {
+		if containsHash(hashes, hash[:]) {
 			return hash[:], err
 		}
 	}
 	return nil, err
 }
 
-// AddPassword appends the hash of a new random password for a charger, and returns the password.
+func containsHash(hashes []string, hash []byte) bool {
+	return slices.ContainsFunc(hashes, func(listed string) bool {
+		decoded, _ := hex.DecodeString(listed) // What is not a hash matches nothing.
+		return subtle.ConstantTimeCompare(decoded, hash) == 1
+	})
+}
+
+// AddPassword appends the hash of a new random password for a charger, and returns the
+// password. After an error the file has its previous content.
 func AddPassword(path, chargerID string) (string, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	// Without the lock, the truncation could remove the line of a concurrent call.
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", path, err)
+	}
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return "", err
+	}
+	if _, err := parseSecrets(path, content, false); err != nil {
+		return "", err
+	}
 	random := make([]byte, passwordBytes)
 	rand.Read(random)
 	password := hex.EncodeToString(random)
 	line := fmt.Sprintf("%s %x\n", chargerID, sha256.Sum256([]byte(password)))
-	if content, _ := os.ReadFile(path); len(content) > 0 && !bytes.HasSuffix(content, []byte("\n")) {
+	if len(content) > 0 && !bytes.HasSuffix(content, []byte("\n")) {
 		line = "\n" + line
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return "", err
-	}
 	_, err = file.WriteString(line)
-	return password, errors.Join(err, file.Sync(), file.Close())
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return "", errors.Join(err, file.Truncate(int64(len(content))))
+	}
+	return password, nil
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +37,98 @@ func TestPasswordsAreReloadedAndSurviveABrokenFile(t *testing.T) {
 	deviceID, err := file.Authenticate("a", password)
 	require.ErrorContains(t, err, "line 1")
 	require.Equal(t, expectedID, deviceID)
+}
+
+func createFile(t *testing.T, content string) (file *File, path string) {
+	path = filepath.Join(t.TempDir(), "passwords")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	file, err := Open(path)
+	require.NoError(t, err)
+	return file, path
+}
+
+// runWithLimit lowers a resource limit of the process, so its test must not be parallel.
+func runWithLimit(t *testing.T, resource int, value uint64, run func()) {
+	var previous syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(resource, &previous))
+	require.NoError(t, syscall.Setrlimit(resource, &syscall.Rlimit{Cur: value, Max: previous.Max}))
+	run()
+	require.NoError(t, syscall.Setrlimit(resource, &previous))
+}
+
+func TestFailedReadIsRepeated(t *testing.T) {
+	file, path := createFile(t, "a 00\n")
+	require.NoError(t, os.WriteFile(path, []byte("b 0000\n"), 0o600))
+	var err error
+	runWithLimit(t, syscall.RLIMIT_NOFILE, 0, func() { _, err = file.ListSecrets("a") })
+	require.ErrorIs(t, err, syscall.EMFILE)
+	secrets, err := file.ListSecrets("a")
+	require.NoError(t, err)
+	require.Empty(t, secrets)
+}
+
+func TestReplacementWithTheSameSizeAndTimeIsRead(t *testing.T) {
+	file, path := createFile(t, "a 00\n")
+	_, replacementPath := createFile(t, "b 00\n")
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(replacementPath, info.ModTime(), info.ModTime()))
+	require.NoError(t, os.Rename(replacementPath, path))
+	secrets, err := file.ListSecrets("a")
+	require.NoError(t, err)
+	require.Empty(t, secrets)
+}
+
+func TestInvalidLineIsReportedUntilItIsCorrected(t *testing.T) {
+	file, path := createFile(t, "a 00\n")
+	require.NoError(t, os.WriteFile(path, []byte("a 00\nb"), 0o600))
+	for range 2 {
+		_, err := file.ListSecrets("a")
+		require.ErrorContains(t, err, "line 2")
+	}
+	_, err := AddPassword(path, "c")
+	require.ErrorContains(t, err, "line 2")
+}
+
+func TestFailedAppendLeavesTheFileUnchanged(t *testing.T) {
+	// The limit must be above the size of the log that "go test" writes.
+	expected := strings.Repeat("a 00\n", 100_000)
+	_, path := createFile(t, expected)
+	var err error
+	runWithLimit(t, syscall.RLIMIT_FSIZE, uint64(len(expected)+len("nor")), func() { _, err = AddPassword(path, "north-001") })
+	require.ErrorIs(t, err, syscall.EFBIG)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, len(expected), len(content))
+}
+
+func TestPlainPasswordMayHaveSpaces(t *testing.T) {
+	_, path := createFile(t, "")
+	require.NoError(t, os.WriteFile(path, []byte(" a \t two  words \r\n"), 0o600))
+	_, err := Open(path)
+	require.ErrorContains(t, err, "line 1")
+	file, err := OpenPlain(path)
+	require.NoError(t, err)
+	secrets, err := file.ListSecrets("a")
+	require.NoError(t, err)
+	require.Equal(t, []string{"two  words"}, secrets)
+}
+
+func TestFileThatIsBeingCopiedRemovesNoPassword(t *testing.T) {
+	file, path := createFile(t, "a 0A\nb 0b\n")
+	var removedIDs []string
+	for chargerID, deviceID := range map[string]byte{"a": 0xa, "b": 0xb} {
+		defer file.AfterRemoval(chargerID, []byte{deviceID}, func() { removedIDs = append(removedIDs, chargerID) })()
+	}
+	reloadFile := func() {
+		_, err := file.Reload()
+		require.NoError(t, err)
+	}
+	for _, content := range []string{"", "a 0A\n"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		reloadFile()
+	}
+	require.Empty(t, removedIDs)
+	reloadFile()
+	require.Equal(t, []string{"b"}, removedIDs)
 }

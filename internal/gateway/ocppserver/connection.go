@@ -23,6 +23,8 @@ type Connection struct {
 	server    *Server
 	chargerID string
 	deviceID  string
+	// hasPassword is set if the charger has authenticated without a certificate.
+	hasPassword bool
 	// offeredVersions are the supported subprotocols of the charger's request.
 	offeredVersions []string
 	// id is set before the first update.
@@ -61,6 +63,9 @@ func (c *Connection) run(peer pki.Peer, socket, upstreamSocket *websocket.Conn) 
 	c.id = c.server.router.Attach(peer, c)
 	c.mutex.Unlock()
 
+	if c.hasPassword {
+		defer c.server.config.Passwords.AfterRemoval(peer.Name, peer.DeviceID, func() { go c.server.router.Detach(c.id, routing.ReasonRevoked) })()
+	}
 	c.update(func(time.Time) {})
 	err := c.server.chargerReader.readMessages(socket, func(message []byte) {
 		c.update(func(now time.Time) { c.session.HandleMessage(now, message) })

@@ -77,6 +77,12 @@ func New(config Config, localNode *node.Node, router Router) *Server {
 		chargerReader: newMessageReader(), upstreamReader: newMessageReader(),
 	}
 	s.agreement.Store(&ocpp.Agreement{})
+	if config.Passwords != nil {
+		localNode.WatchFiles("ocpp-passwords", config.Passwords)
+	}
+	if config.Upstream != nil && config.Upstream.Passwords != nil {
+		localNode.WatchFiles("csms-passwords", config.Upstream.Passwords)
+	}
 	return s
 }
 
@@ -130,6 +136,7 @@ func (s *Server) upgrade(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	c := &Connection{server: s, chargerID: peer.Name, deviceID: string(peer.DeviceID), offeredVersions: listOfferedVersions(request)}
+	c.hasPassword = len(request.TLS.PeerCertificates) == 0
 	versions, upstreamSocket := c.chooseVersions(request.Context())
 	countControlFrame := func() { c.update(c.session.HandleControlFrame) }
 	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{
@@ -166,11 +173,13 @@ func authenticate(request *http.Request, passwords *passwordfile.File, credentia
 		}
 		return peer, err
 	}
-	username, password, hasPassword := request.BasicAuth()
+	// BasicAuth splits at the first colon, which may be in the charger id.
+	username, remainder, _ := request.BasicAuth()
+	password, hasPassword := strings.CutPrefix(username+":"+remainder, identity+":")
 	switch {
 	case passwords == nil:
 		return pki.Peer{}, errors.New("a client certificate is required, because the gateway has no --ocpp-passwords")
-	case !hasPassword || username != identity:
+	case !hasPassword:
 		return pki.Peer{}, errors.New("a client certificate, or a password under the charger id that ends the URL, is required")
 	}
 	deviceID, err := passwords.Authenticate(identity, password)

@@ -1,0 +1,112 @@
+package gateway_test
+
+import (
+	"context"
+	"encoding/base64"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/common/expfmt"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/passwordfile"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/gateway"
+	"github.com/veltra-depots/ampgrant/internal/gateway/ocppserver"
+)
+
+// ocppGateway relays one charger with a password to a CSMS that only counts its requests.
+type ocppGateway struct {
+	*testGateway
+	controller                       *fakeController
+	client                           *http.Client
+	chargerID, password              string
+	passwordsPath, csmsPasswordsPath string
+	csmsRequestCount                 atomic.Int32
+}
+
+func startOCPPGateway(t *testing.T, chargerID string) *ocppGateway {
+	authority, listener := pkitest.New(t), listenOnLoopback(t)
+	g := &ocppGateway{
+		testGateway: &testGateway{t: t, node: nodetest.New(t, authority, pki.RoleGateway, "gateway"), address: listener.Addr().String(), directory: make(fakeDirectory)},
+		controller:  startController(t, authority, &wire.Claim{DepotId: "north", Epoch: 1, ChargerIds: []string{chargerID}}, func(context.Context, *wire.RelayUplink) {}),
+		client:      &http.Client{Transport: &http.Transport{TLSClientConfig: authority.GetChargerIssuer().OCPPClientConfig()}},
+		chargerID:   chargerID, passwordsPath: filepath.Join(t.TempDir(), "ocpp"), csmsPasswordsPath: filepath.Join(t.TempDir(), "csms"),
+	}
+	csms := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { g.csmsRequestCount.Add(1) }))
+	t.Cleanup(csms.Close)
+	config := &gateway.OCPPConfig{Listener: listener}
+	var err error
+	g.password, err = passwordfile.AddPassword(g.passwordsPath, chargerID)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(g.csmsPasswordsPath, nil, 0o600))
+	config.TLSConfig, err = g.node.Credentials.OCPPServerConfig(nil)
+	require.NoError(t, err)
+	config.Server.Passwords, err = passwordfile.Open(g.passwordsPath)
+	require.NoError(t, err)
+	config.Server.Upstream, err = ocppserver.NewUpstream("ws://"+csms.Listener.Addr().String(), nil)
+	require.NoError(t, err)
+	config.Server.Upstream.Passwords, err = passwordfile.OpenPlain(g.csmsPasswordsPath)
+	require.NoError(t, err)
+
+	result, nativeListener := make(chan error, 1), listenOnLoopback(t)
+	go func() {
+		result <- gateway.Run(t.Context(), gateway.Config{Node: g.node, Listener: nativeListener, Directory: g.directory, OCPP: config})
+	}()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	g.directory <- newDirectory(g.controller.address, 1)
+	g.controller.downlinks <- &wire.RelayDownlink{UnixMicros: time.Now().UnixMicro()}
+	return g
+}
+
+// connectCharger repeats the upgrade while the gateway lacks the controller's time.
+func (g *ocppGateway) connectCharger() *websocket.Conn {
+	options := &websocket.DialOptions{HTTPClient: g.client, Subprotocols: []string{"ocpp1.6", "ocpp2.0.1"}, HTTPHeader: http.Header{
+		"Authorization": {"Basic " + base64.StdEncoding.EncodeToString([]byte(g.chargerID+":"+g.password))},
+	}}
+	for {
+		socket, response, err := websocket.Dial(g.t.Context(), "wss://"+g.address+"/"+g.chargerID, options) //nolint:bodyclose // Dial closes the body.
+		if response == nil || response.StatusCode != http.StatusServiceUnavailable {
+			require.NoError(g.t, err)
+			g.t.Cleanup(func() { _ = socket.CloseNow() })
+			return socket
+		}
+		g.controller.downlinks <- &wire.RelayDownlink{UnixMicros: time.Now().UnixMicro()}
+	}
+}
+
+func TestChargerWithAColonInItsIDLogsIn(t *testing.T) {
+	t.Parallel()
+	require.NotEmpty(t, startOCPPGateway(t, "north:1").connectCharger().Subprotocol())
+}
+
+func TestRemovedPasswordEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	g.connectCharger()
+	require.NoError(t, os.WriteFile(g.passwordsPath, nil, 0o600))
+	g.waitForMetric("closed_connections_total", "revoked", 1)
+}
+
+func TestInvalidPasswordFilesAreExportedWithoutAnyLogin(t *testing.T) {
+	t.Parallel()
+	g := startOCPPGateway(t, "a")
+	for name, path := range map[string]string{"ocpp-passwords": g.passwordsPath, "csms-passwords": g.csmsPasswordsPath} {
+		require.NoError(t, os.WriteFile(path, []byte("incomplete"), 0o600))
+		require.Eventually(t, func() bool {
+			text, _ := testutil.CollectAndFormat(g.node.Registry, expfmt.TypeTextPlain, "ampgrant_certificate_reload_failed")
+			return strings.Contains(string(text), name+`"} 1`)
+		}, testTimeout, pollInterval, name)
+	}
+}
