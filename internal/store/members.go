@@ -58,6 +58,11 @@ func (s *server) produceMemberStatuses(ctx context.Context, role pki.Role, statu
 
 func (s *server) buildMemberStatus(term *leaderTerm, role pki.Role) *wire.MemberStatus {
 	memberStatus := &wire.MemberStatus{Name: s.node.Name, Members: s.listMembers(), Generation: s.getGeneration()}
+	if generation := memberStatus.Generation; generation != nil {
+		s.machine.mutex.RLock()
+		generation.Revision, memberStatus.RevokedKeyIds = s.machine.state.GetRevision(), s.machine.state.ListRevokedKeys()
+		s.machine.mutex.RUnlock()
+	}
 	if role == pki.RoleAPI {
 		memberStatus.Nodes, memberStatus.ClusterVersion = s.listNodes(), readState(s.machine, (*state.State).GetClusterVersion)
 	}

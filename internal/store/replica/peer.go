@@ -219,6 +219,10 @@ func (p *peer) deliverSnapshot(message outgoingMessage) bool {
 	logger := p.replica.config.Node.Logger.With("peer", p.name, "index", index)
 	if err := p.streamSnapshot(index, message); err != nil {
 		logger.Warn("cannot send a snapshot", "error", err)
+		if err := p.replica.directory.VerifySnapshot(index); err != nil {
+			logger.Error("this member's snapshot is unusable; a new one replaces it", "error", err)
+			p.replica.update(func() { p.replica.core.ReportCorruptSnapshot(index) })
+		}
 		return false
 	}
 	logger.Info("sent a snapshot")

@@ -131,3 +131,19 @@ func TestOverrideBuildsANewClusterFromOneDisk(t *testing.T) {
 	c.write(1)
 	c.waitUntilHealthy()
 }
+
+func TestLeaderReplacesItsCorruptSnapshot(t *testing.T) {
+	c := startCluster(t, 3, snapshotOften)
+	_, followers := c.waitForLeader()
+	c.kill(followers[0])
+	c.write(300)
+	for _, member := range c.getRunning() {
+		pattern := filepath.Join(member.dataDirectory, "raft/*/snapshot")
+		c.waitUntil("one snapshot remains", func() bool {
+			paths, _ := filepath.Glob(pattern)
+			return len(paths) == 1 && os.Truncate(paths[0], 100) == nil
+		})
+	}
+	c.start(followers[0])
+	c.waitUntilHealthy()
+}

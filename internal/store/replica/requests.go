@@ -103,6 +103,10 @@ func (r *Replica) AddMember(ctx context.Context, name, address string) error {
 // RemoveMember removes a member. Only the leader accepts it; asked to remove
 // itself, it transfers leadership and returns ErrNotLeader, so retry at the new leader.
 func (r *Replica) RemoveMember(ctx context.Context, name string) error {
+	var probe consensus.RemovalProbe
+	if err := r.changeMembers(ctx, func() error { return r.core.ProbeRemoval(name, &probe) }); err != nil {
+		return err
+	}
 	wasMember := false
 	return r.changeMembers(ctx, func() error {
 		wasMember = wasMember || r.core.IsMember(name)

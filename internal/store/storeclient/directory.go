@@ -37,7 +37,9 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 			return err
 		}
 		if update.Directory != nil {
-			c.tracker.node.Credentials.SetRevokedKeys(update.Directory.RevokedKeyIds)
+			c.tracker.mutex.Lock()
+			c.tracker.setRevokedKeysLocked(update.Directory.Revision, update.Directory.RevokedKeyIds)
+			c.tracker.mutex.Unlock()
 			handle(update.Directory)
 		}
 		c.directoryReceivedAt.Store(new(time.Now()))

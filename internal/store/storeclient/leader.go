@@ -74,6 +74,8 @@ type leaderTracker struct {
 	leader  *leadership
 	// generation is the latest one seen. Members of earlier ones count as unreachable.
 	generation *wire.Generation
+	// revocationRevision is that of the revoked keys in force.
+	revocationRevision uint64
 	// changed is closed and replaced when leader changes.
 	changed chan struct{}
 }
@@ -164,9 +166,18 @@ func (t *leaderTracker) setStatus(member *memberWatch, status *wire.MemberStatus
 		}
 	}
 	t.selectLeaderLocked()
+	// The leader may be unreachable because its key was reinstated while this node was cut off.
+	if revision := member.status.GetGeneration().GetRevision(); t.leader == nil && t.revocationRevision != 0 && revision > t.revocationRevision {
+		t.setRevokedKeysLocked(revision, status.RevokedKeyIds)
+	}
 	if t.leader != nil && t.leader.member == member {
 		t.dropRemovedMembersLocked(status.Members)
 	}
+}
+
+func (t *leaderTracker) setRevokedKeysLocked(revision uint64, keyIDs [][]byte) {
+	t.revocationRevision = revision
+	t.node.Credentials.SetRevokedKeys(keyIDs)
 }
 
 func (t *leaderTracker) updateGenerationLocked(seen *wire.Generation) {

@@ -6,6 +6,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/veltra-depots/ampgrant/internal/common/node/nodetest"
+	"github.com/veltra-depots/ampgrant/internal/common/pki"
+	"github.com/veltra-depots/ampgrant/internal/common/pki/pkitest"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -23,4 +26,14 @@ func TestClientNeverReturnsToAnEarlierGeneration(t *testing.T) {
 	tracker.setStatus(old, oldStatus)
 	assert.Nil(t, tracker.leader)
 	assert.Empty(t, tracker.getStatuses())
+}
+
+func TestClientWithoutALeaderTakesNewerRevokedKeysFromAFollower(t *testing.T) {
+	localNode, follower, leader := nodetest.New(t, pkitest.New(t), pki.RoleAPI, "api-1"), &memberWatch{}, pki.Peer{DeviceID: make([]byte, len(pki.KeyID{}))}
+	tracker := newLeaderTracker(t.Context(), localNode, nil)
+	tracker.setRevokedKeysLocked(5, [][]byte{leader.DeviceID})
+	tracker.setStatus(follower, &wire.MemberStatus{Generation: &wire.Generation{ClusterId: "test", Revision: 4}})
+	require.ErrorContains(t, localNode.Credentials.CheckPeer(leader), "revoked")
+	tracker.setStatus(follower, &wire.MemberStatus{Generation: &wire.Generation{ClusterId: "test", Revision: 6}})
+	assert.NoError(t, localNode.Credentials.CheckPeer(leader))
 }

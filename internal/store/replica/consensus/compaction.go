@@ -53,6 +53,18 @@ func (n *Node) FinishSnapshot(header *replicapb.SnapshotHeader, sizeBytes int) {
 	n.writer.isDirty, n.writer.isSnapshotDirty = true, true
 }
 
+// ReportCorruptSnapshot reports that the stored snapshot at index cannot be read. If that is
+// the current one, the node takes another instead of sending it again.
+func (n *Node) ReportCorruptSnapshot(index uint64) {
+	if index != n.log.snapshot.GetLast().GetIndex() {
+		return
+	}
+	n.log.corruptSnapshotIndex, n.log.isSnapshotRequested = index, true
+	// A new snapshot needs a later entry. If Raft refuses this one, the next leader appends its own.
+	_ = n.raft.Propose(nil)
+	n.advance()
+}
+
 // dropEntriesIfDue frees applied entries between snapshots. They stay on disk.
 // The entries after a new snapshot are kept until they are in its log.
 func (n *Node) dropEntriesIfDue() {

@@ -25,7 +25,8 @@ type memoryLog struct {
 	// uncommitted ones. It is empty while snapshot is nil.
 	configurations []*replicapb.Configuration
 	// isSnapshotRequested is set when Raft needed a newer snapshot for a follower.
-	isSnapshotRequested bool
+	isSnapshotRequested  bool
+	corruptSnapshotIndex uint64
 }
 
 func loadLog(stored Stored) (*memoryLog, error) {
@@ -53,10 +54,10 @@ func loadLog(stored Stored) (*memoryLog, error) {
 
 // Snapshot implements raft.Storage. A follower refuses a snapshot that does not
 // list its ID, so a snapshot from before the last membership change is withheld.
-// So is one from which the entries in memory do not continue.
+// So is one from which the entries in memory do not continue, and one that is corrupt.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
 	if l.snapshot.GetConfiguration().GetIndex() < l.getCommittedConfiguration().GetIndex() ||
-		l.snapshot.GetLast().GetIndex() < l.getDroppedIndex() {
+		l.snapshot.GetLast().GetIndex() < l.getDroppedIndex() || l.snapshot.GetLast().GetIndex() == l.corruptSnapshotIndex {
 		l.isSnapshotRequested = true
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}

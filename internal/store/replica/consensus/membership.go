@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -62,7 +63,7 @@ func (n *Node) AddMember(name, address string) error {
 }
 
 // RemoveMember returns nil once name is not a member. A leader that is asked to
-// remove itself transfers leadership instead.
+// remove itself transfers leadership instead. ProbeRemoval comes first.
 func (n *Node) RemoveMember(name string) error {
 	if err := n.checkReadyForChange(); err != nil {
 		return err
@@ -80,6 +81,38 @@ func (n *Node) RemoveMember(name string) error {
 		n.transferLeadership(successor)
 	}
 	return ErrChangePending
+}
+
+// RemovalProbe is the state of ProbeRemoval between calls. It starts as the zero value.
+type RemovalProbe struct {
+	entry     *replicapb.EntryID
+	startTime time.Duration
+}
+
+// ProbeRemoval returns nil once a majority of the voters other than name has stored a new
+// entry. A peer status does not show that: its sender's disk may hang, or it may receive nothing.
+func (n *Node) ProbeRemoval(name string, probe *RemovalProbe) error {
+	if err := n.checkReadyForChange(); err != nil || findMember(n.applier.configuration, name).GetVoterId() == raft.None {
+		return err
+	}
+	remaining := removeMember(n.applier.configuration, name)
+	if err := n.checkRemoval(name, remaining); err != nil {
+		return err
+	}
+	if probe.entry.GetTerm() != n.log.hardState.GetTerm() {
+		requireSuccess("propose an empty entry", n.raft.Propose(nil))
+		n.advance()
+		*probe = RemovalProbe{entry: n.log.getLast(), startTime: n.now}
+	}
+	switch {
+	case hasQuorum(remaining, func(member *replicapb.Member) bool {
+		return n.getProgress(member.GetVoterId()).Match >= probe.entry.GetIndex()
+	}):
+		return nil
+	case n.now-probe.startTime < n.getStallTimeout():
+		return ErrChangePending
+	}
+	return fmt.Errorf("%w: without %s, the voters that store an entry within %v are not a majority", ErrInvalidChange, name, n.getStallTimeout())
 }
 
 // checkRemoval keeps a removal from leaving the cluster one failure away from
@@ -186,9 +219,10 @@ func (n *Node) proposeMembers(members []*replicapb.Member) {
 	n.advance()
 }
 
-// isCaughtUp reports whether raftID holds what was committed at the last peer status.
+// isCaughtUp reports whether raftID holds what was committed maxLagPeerStatusCount peer
+// statuses ago. Under steady writes, a distant member never acknowledges the newest entries.
 func (n *Node) isCaughtUp(raftID uint64) bool {
-	return n.getProgress(raftID).Match >= max(n.peers.peerStatusCommitIndex, n.applier.configuration.GetIndex())
+	return n.getProgress(raftID).Match >= max(n.peers.recentCommitIndices[maxLagPeerStatusCount-1], n.applier.configuration.GetIndex())
 }
 
 func (n *Node) getProgress(raftID uint64) tracker.Progress {

@@ -13,6 +13,9 @@ import (
 
 const (
 	heartbeatsPerPeerStatus = 2
+	// maxLagPeerStatusCount is how far a learner may be behind at its promotion: 300 ms with the
+	// default timing, which covers the longest supported round trip and a slow fsync.
+	maxLagPeerStatusCount = 6
 	// peerExpiryTimeouts is the silence, in election timeouts, after which a
 	// peer's last status is discarded.
 	peerExpiryTimeouts = 40
@@ -35,8 +38,8 @@ type peerTable struct {
 	// list is a slice so that iteration is deterministic.
 	list               []*peer
 	nextPeerStatusTime time.Duration
-	// peerStatusCommitIndex is the commit index when peer statuses were last sent.
-	peerStatusCommitIndex uint64
+	// recentCommitIndices has the commit index at the latest peer statuses, newest first.
+	recentCommitIndices [maxLagPeerStatusCount]uint64
 }
 
 func (t *peerTable) find(name string) *peer {
@@ -113,8 +116,9 @@ func (n *Node) tickPeers() {
 		return
 	}
 	n.peers.nextPeerStatusTime = n.now + heartbeatsPerPeerStatus*n.config.HeartbeatInterval
-	isLagging := n.applier.appliedIndex < n.peers.peerStatusCommitIndex
-	n.peers.peerStatusCommitIndex = n.log.hardState.GetCommit()
+	isLagging := n.applier.appliedIndex < n.peers.recentCommitIndices[0]
+	copy(n.peers.recentCommitIndices[1:], n.peers.recentCommitIndices[:])
+	n.peers.recentCommitIndices[0] = n.log.hardState.GetCommit()
 	for _, p := range n.peers.list {
 		if n.now-p.peerStatusTime > peerExpiryTimeouts*n.config.ElectionTimeout {
 			p.peerStatus = nil

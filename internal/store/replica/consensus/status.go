@@ -44,7 +44,7 @@ type MemberStatus struct {
 	RaftID uint64
 	// State is as in Status, or "unreachable".
 	State string
-	// Healthy reports that the member is reachable and votes.
+	// Healthy reports that the member is reachable and votes, and that no stalled disk keeps it behind.
 	Healthy bool
 	// LagEntries is how far the member's log was behind the commit index at its
 	// last report.
@@ -84,13 +84,14 @@ func (n *Node) getMemberStatus(member *replicapb.Member) MemberStatus {
 	if n.role == raft.StateLeader {
 		lastIndex = max(lastIndex, n.getProgress(getRunningID(peerStatus)).Match)
 	}
+	isStalled := peerStatus.GetIsLagging() && getWriteLatency(peerStatus) >= n.getStallTimeout()
 	commitIndex := n.log.hardState.GetCommit()
 	return MemberStatus{
 		Name:       member.GetName(),
 		Address:    member.GetAddress(),
 		RaftID:     member.GetVoterId(),
 		State:      formatState(peerStatus.GetState()),
-		Healthy:    isLiveVoter(member, peerStatus),
+		Healthy:    isLiveVoter(member, peerStatus) && !isStalled,
 		LagEntries: commitIndex - min(commitIndex, lastIndex),
 		Version:    peerStatus.GetVersion(),
 		LastTerm:   peerStatus.GetLast().GetTerm(),
@@ -107,6 +108,8 @@ func (n *Node) describeProblem(members []MemberStatus) (problem string, waitingF
 		return n.config.Name + " is not a member of the cluster", nil
 	case n.raft == nil:
 		return n.describeRecovery()
+	case n.writer.isActive && n.now-n.writer.startTime >= n.getStallTimeout():
+		return fmt.Sprintf("the disk has not finished a write within %v", n.getStallTimeout()), nil
 	case n.leaderID == raft.None:
 		for _, member := range members {
 			if !member.Healthy {

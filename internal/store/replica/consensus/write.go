@@ -182,3 +182,8 @@ func (n *Node) getWriteLatency() time.Duration {
 	}
 	return n.writer.averageLatency
 }
+
+// getStallTimeout is how long a member may take to store an entry before it counts as unhealthy.
+func (n *Node) getStallTimeout() time.Duration {
+	return 8 * n.config.ElectionTimeout
+}

@@ -88,6 +88,12 @@ func (d *Directory) OpenSnapshotFile(index uint64) (io.ReadCloser, error) {
 	return os.Open(d.getSnapshotPath(index))
 }
 
+// VerifySnapshot reads the snapshot at index and checks its checksum.
+func (d *Directory) VerifySnapshot(index uint64) error {
+	_, err := verifySnapshot(d.getSnapshotPath(index))
+	return err
+}
+
 // RestoreSnapshot passes the state in the snapshot at index to restore.
 func (d *Directory) RestoreSnapshot(index uint64, restore func(io.Reader) error) error {
 	file, err := os.Open(d.getSnapshotPath(index))

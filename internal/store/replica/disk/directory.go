@@ -1,7 +1,7 @@
 // Package disk stores a replica's data directory and its high-water mark.
 //
 //	DATA/lock                    held while a process uses the directory
-//	DATA/raft/identity.json      format version, cluster ID, name and Raft ID
+//	DATA/raft/identity.json      format version, cluster ID, name, Raft ID and checksum
 //	DATA/raft/superseded         present once a later cluster is known
 //	DATA/raft/INDEX/snapshot     the state up to INDEX
 //	DATA/raft/INDEX/wal/         the hard state and the entries after INDEX
@@ -15,6 +15,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -166,6 +167,7 @@ func (d *Directory) writeLog(hardState *raftpb.HardState, entries []*raftpb.Entr
 func (d *Directory) writeIdentity(identity *replicapb.Identity) error {
 	identity = identity.CloneVT()
 	identity.FormatVersion = formatVersion
+	identity.Checksum = new(computeIdentityChecksum(identity))
 	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(identity)
 	if err != nil {
 		return err
@@ -183,6 +185,12 @@ func (d *Directory) writeIdentity(identity *replicapb.Identity) error {
 	return syncDirectory(d.getPath())
 }
 
+// computeIdentityChecksum must not change with formatVersion, or this build would take the
+// directory of a later release for a corrupt one.
+func computeIdentityChecksum(identity *replicapb.Identity) uint32 {
+	return crc32.Checksum(fmt.Appendf(nil, "%d %x %x %d", identity.GetFormatVersion(), identity.GetClusterId(), identity.GetName(), identity.GetRaftId()), checksumTable)
+}
+
 // readIdentity returns nil if there is no identity.
 func (d *Directory) readIdentity() (*replicapb.Identity, error) {
 	data, err := os.ReadFile(d.getPath(identityName))
@@ -195,6 +203,9 @@ func (d *Directory) readIdentity() (*replicapb.Identity, error) {
 	identity := &replicapb.Identity{}
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, d.getPath(identityName), err)
+	}
+	if identity.Checksum != nil && identity.GetChecksum() != computeIdentityChecksum(identity) {
+		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrCorrupt, d.getPath(identityName))
 	}
 	if identity.GetFormatVersion() > formatVersion {
 		return nil, fmt.Errorf("%s has format_version %d; this program reads up to version %d", d.getPath(identityName), identity.GetFormatVersion(), formatVersion)

@@ -258,3 +258,22 @@ func TestCopiedEntriesCountTowardTheNextPrefill(t *testing.T) {
 	}
 	assert.Equal(t, activeBytes[0], activeBytes[1])
 }
+
+func TestNoFlippedBitChangesTheIdentity(t *testing.T) {
+	d := createDirectory(t)
+	expected, err := d.readIdentity()
+	require.NoError(t, err)
+	data, err := os.ReadFile(d.getPath(identityName))
+	require.NoError(t, err)
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(d.getPath(identityName), damaged, 0o600))
+		if actual, err := d.readIdentity(); err == nil {
+			actual.Checksum = expected.Checksum
+			require.True(t, expected.EqualVT(actual), "%s", damaged)
+		} else {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDistantLearnerIsPromotedUnderSteadyWrites(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	s := newScenario(t, 3)
+	distant := s.followers[0]
+	s.cutPower(distant)
+	s.snapshotLogBytes, s.leader.process.config.SnapshotLogBytes = 1<<30, 1<<30
+	s.network.isHeld = func(p packet) bool {
+		return (p.To == distant.name || p.sender.machine == distant) && s.now < p.arrivalTime+roundTrip/2
+	}
+	s.start(distant)
+	s.waitUntil("the member votes", func() bool {
+		s.propose(s.leader)
+		return distant.process.GetStatus().Problem == ""
+	})
+}
+
+func TestStalledDiskMakesAMemberUnhealthy(t *testing.T) {
+	s := newScenario(t, 3)
+	stalled := s.followers[0]
+	stalled.maxWriteLatency = time.Hour
+	s.write()
+	s.runFor(10 * electionTimeout)
+	assert.Contains(t, stalled.process.GetStatus().Problem, "the disk has not finished a write")
+	for _, member := range s.leader.process.GetStatus().Members {
+		assert.Equal(t, member.Name != stalled.name, member.Healthy, member.Name)
+	}
+}
+
+func TestRemovalNeedsAMajorityThatStoresEntries(t *testing.T) {
+	s := newScenario(t, 3)
+	leader, stalled, healthy := s.leader.process, s.followers[0], s.followers[1]
+	stalled.maxWriteLatency = time.Hour
+	probeRemoval := func(name string) (err error) {
+		var probe RemovalProbe
+		s.waitUntil("the probe ends", func() bool {
+			err = leader.ProbeRemoval(name, &probe)
+			return !errors.Is(err, ErrChangePending)
+		})
+		return err
+	}
+	require.ErrorIs(t, probeRemoval(healthy.name), ErrInvalidChange)
+	assert.NoError(t, probeRemoval(stalled.name))
+}
