@@ -743,8 +743,10 @@ type OcppHandover struct {
 	IsGuardUnconfirmed bool `protobuf:"varint,15,opt,name=is_guard_unconfirmed,json=isGuardUnconfirmed,proto3" json:"is_guard_unconfirmed,omitempty"`
 	// The record is new or from a backup, so disabled_outlet_ids may lack an outlet.
 	MayHaveDisabled bool `protobuf:"varint,16,opt,name=may_have_disabled,json=mayHaveDisabled,proto3" json:"may_have_disabled,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only for the EVSEs at which another connector than the first is occupied.
+	OccupiedConnectors []*OcppConnectors `protobuf:"bytes,17,rep,name=occupied_connectors,json=occupiedConnectors,proto3" json:"occupied_connectors,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OcppHandover) Reset() {
@@ -889,6 +891,66 @@ func (x *OcppHandover) GetMayHaveDisabled() bool {
 	return false
 }
 
+func (x *OcppHandover) GetOccupiedConnectors() []*OcppConnectors {
+	if x != nil {
+		return x.OccupiedConnectors
+	}
+	return nil
+}
+
+type OcppConnectors struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OutletId int32                  `protobuf:"varint,1,opt,name=outlet_id,json=outletId,proto3" json:"outlet_id,omitempty"`
+	// Bit n stands for connector n.
+	Mask          uint32 `protobuf:"varint,2,opt,name=mask,proto3" json:"mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OcppConnectors) Reset() {
+	*x = OcppConnectors{}
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OcppConnectors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OcppConnectors) ProtoMessage() {}
+
+func (x *OcppConnectors) ProtoReflect() protoreflect.Message {
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OcppConnectors.ProtoReflect.Descriptor instead.
+func (*OcppConnectors) Descriptor() ([]byte, []int) {
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OcppConnectors) GetOutletId() int32 {
+	if x != nil {
+		return x.OutletId
+	}
+	return 0
+}
+
+func (x *OcppConnectors) GetMask() uint32 {
+	if x != nil {
+		return x.Mask
+	}
+	return 0
+}
+
 // OcppBillingState is what has become of one billing message.
 type OcppBillingState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +970,7 @@ type OcppBillingState struct {
 
 func (x *OcppBillingState) Reset() {
 	*x = OcppBillingState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +982,7 @@ func (x *OcppBillingState) String() string {
 func (*OcppBillingState) ProtoMessage() {}
 
 func (x *OcppBillingState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[5]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +995,7 @@ func (x *OcppBillingState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppBillingState.ProtoReflect.Descriptor instead.
 func (*OcppBillingState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{5}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OcppBillingState) GetDigest() uint64 {
@@ -982,7 +1044,7 @@ type OcppTransactionAlias struct {
 
 func (x *OcppTransactionAlias) Reset() {
 	*x = OcppTransactionAlias{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1056,7 @@ func (x *OcppTransactionAlias) String() string {
 func (*OcppTransactionAlias) ProtoMessage() {}
 
 func (x *OcppTransactionAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[6]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1069,7 @@ func (x *OcppTransactionAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransactionAlias.ProtoReflect.Descriptor instead.
 func (*OcppTransactionAlias) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{6}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OcppTransactionAlias) GetLocalId() string {
@@ -1042,7 +1104,7 @@ type OcppTransaction struct {
 
 func (x *OcppTransaction) Reset() {
 	*x = OcppTransaction{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1116,7 @@ func (x *OcppTransaction) String() string {
 func (*OcppTransaction) ProtoMessage() {}
 
 func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[7]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1129,7 @@ func (x *OcppTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppTransaction.ProtoReflect.Descriptor instead.
 func (*OcppTransaction) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{7}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OcppTransaction) GetOutletId() int32 {
@@ -1138,7 +1200,7 @@ type OcppDeviceState struct {
 
 func (x *OcppDeviceState) Reset() {
 	*x = OcppDeviceState{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1212,7 @@ func (x *OcppDeviceState) String() string {
 func (*OcppDeviceState) ProtoMessage() {}
 
 func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[8]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1225,7 @@ func (x *OcppDeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppDeviceState.ProtoReflect.Descriptor instead.
 func (*OcppDeviceState) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{8}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OcppDeviceState) GetFirmwareVersion() string {
@@ -1250,7 +1312,7 @@ type OcppRefusal struct {
 
 func (x *OcppRefusal) Reset() {
 	*x = OcppRefusal{}
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1324,7 @@ func (x *OcppRefusal) String() string {
 func (*OcppRefusal) ProtoMessage() {}
 
 func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[9]
+	mi := &file_ampgrant_charger_v1_ocpp_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1337,7 @@ func (x *OcppRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OcppRefusal.ProtoReflect.Descriptor instead.
 func (*OcppRefusal) Descriptor() ([]byte, []int) {
-	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{9}
+	return file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OcppRefusal) GetEpoch() uint64 {
@@ -1375,7 +1437,7 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x11proven_age_micros\x18( \x01(\x04R\x0fprovenAgeMicrosB\x10\n" +
 	"\x0e_measured_ampsB\x11\n" +
 	"\x0f_scheduled_ampsB\x12\n" +
-	"\x10_scheduled_watts\"\xa9\x06\n" +
+	"\x10_scheduled_watts\"\xff\x06\n" +
 	"\fOcppHandover\x12>\n" +
 	"\arunning\x18\x01 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\arunning\x12F\n" +
 	"\vinterrupted\x18\x02 \x03(\v2$.ampgrant.charger.v1.OcppTransactionR\vinterrupted\x12'\n" +
@@ -1395,7 +1457,11 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x0ebilling_states\x18\r \x03(\v2%.ampgrant.charger.v1.OcppBillingStateR\rbillingStates\x12Z\n" +
 	"\x13transaction_aliases\x18\x0e \x03(\v2).ampgrant.charger.v1.OcppTransactionAliasR\x12transactionAliases\x120\n" +
 	"\x14is_guard_unconfirmed\x18\x0f \x01(\bR\x12isGuardUnconfirmed\x12*\n" +
-	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\"\xab\x01\n" +
+	"\x11may_have_disabled\x18\x10 \x01(\bR\x0fmayHaveDisabled\x12T\n" +
+	"\x13occupied_connectors\x18\x11 \x03(\v2#.ampgrant.charger.v1.OcppConnectorsR\x12occupiedConnectors\"A\n" +
+	"\x0eOcppConnectors\x12\x1b\n" +
+	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12\x12\n" +
+	"\x04mask\x18\x02 \x01(\rR\x04mask\"\xab\x01\n" +
 	"\x10OcppBillingState\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12$\n" +
 	"\x0efirst_error_at\x18\x02 \x01(\x03R\ffirstErrorAt\x12 \n" +
@@ -1456,7 +1522,7 @@ func file_ampgrant_charger_v1_ocpp_proto_rawDescGZIP() []byte {
 }
 
 var file_ampgrant_charger_v1_ocpp_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ampgrant_charger_v1_ocpp_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(OcppActivity)(0),            // 0: ampgrant.charger.v1.OcppActivity
 	(OcppDemand)(0),              // 1: ampgrant.charger.v1.OcppDemand
@@ -1465,29 +1531,31 @@ var file_ampgrant_charger_v1_ocpp_proto_goTypes = []any{
 	(*OcppEncoding)(nil),         // 4: ampgrant.charger.v1.OcppEncoding
 	(*OcppStatus)(nil),           // 5: ampgrant.charger.v1.OcppStatus
 	(*OcppHandover)(nil),         // 6: ampgrant.charger.v1.OcppHandover
-	(*OcppBillingState)(nil),     // 7: ampgrant.charger.v1.OcppBillingState
-	(*OcppTransactionAlias)(nil), // 8: ampgrant.charger.v1.OcppTransactionAlias
-	(*OcppTransaction)(nil),      // 9: ampgrant.charger.v1.OcppTransaction
-	(*OcppDeviceState)(nil),      // 10: ampgrant.charger.v1.OcppDeviceState
-	(*OcppRefusal)(nil),          // 11: ampgrant.charger.v1.OcppRefusal
+	(*OcppConnectors)(nil),       // 7: ampgrant.charger.v1.OcppConnectors
+	(*OcppBillingState)(nil),     // 8: ampgrant.charger.v1.OcppBillingState
+	(*OcppTransactionAlias)(nil), // 9: ampgrant.charger.v1.OcppTransactionAlias
+	(*OcppTransaction)(nil),      // 10: ampgrant.charger.v1.OcppTransaction
+	(*OcppDeviceState)(nil),      // 11: ampgrant.charger.v1.OcppDeviceState
+	(*OcppRefusal)(nil),          // 12: ampgrant.charger.v1.OcppRefusal
 }
 var file_ampgrant_charger_v1_ocpp_proto_depIdxs = []int32{
 	4,  // 0: ampgrant.charger.v1.OcppGrant.encoding:type_name -> ampgrant.charger.v1.OcppEncoding
 	6,  // 1: ampgrant.charger.v1.OcppGrant.handover:type_name -> ampgrant.charger.v1.OcppHandover
 	1,  // 2: ampgrant.charger.v1.OcppStatus.demand:type_name -> ampgrant.charger.v1.OcppDemand
-	11, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
+	12, // 3: ampgrant.charger.v1.OcppStatus.refusal:type_name -> ampgrant.charger.v1.OcppRefusal
 	0,  // 4: ampgrant.charger.v1.OcppStatus.activity:type_name -> ampgrant.charger.v1.OcppActivity
 	6,  // 5: ampgrant.charger.v1.OcppStatus.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	9,  // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
-	9,  // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
-	7,  // 8: ampgrant.charger.v1.OcppHandover.billing_states:type_name -> ampgrant.charger.v1.OcppBillingState
-	8,  // 9: ampgrant.charger.v1.OcppHandover.transaction_aliases:type_name -> ampgrant.charger.v1.OcppTransactionAlias
-	6,  // 10: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 6: ampgrant.charger.v1.OcppHandover.running:type_name -> ampgrant.charger.v1.OcppTransaction
+	10, // 7: ampgrant.charger.v1.OcppHandover.interrupted:type_name -> ampgrant.charger.v1.OcppTransaction
+	8,  // 8: ampgrant.charger.v1.OcppHandover.billing_states:type_name -> ampgrant.charger.v1.OcppBillingState
+	9,  // 9: ampgrant.charger.v1.OcppHandover.transaction_aliases:type_name -> ampgrant.charger.v1.OcppTransactionAlias
+	7,  // 10: ampgrant.charger.v1.OcppHandover.occupied_connectors:type_name -> ampgrant.charger.v1.OcppConnectors
+	6,  // 11: ampgrant.charger.v1.OcppDeviceState.handover:type_name -> ampgrant.charger.v1.OcppHandover
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_charger_v1_ocpp_proto_init() }
@@ -1502,7 +1570,7 @@ func file_ampgrant_charger_v1_ocpp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ampgrant_charger_v1_ocpp_proto_rawDesc), len(file_ampgrant_charger_v1_ocpp_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

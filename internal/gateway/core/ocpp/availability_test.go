@@ -116,3 +116,16 @@ func TestAvailabilityStateCountsAsAStatus(t *testing.T) {
 		require.Equal(t, expectedDemand, h.status.Ocpp.Demand)
 	}
 }
+
+func TestVehicleAtTheSecondConnectorKeepsItsDemandAfterAReconnect(t *testing.T) {
+	const status = `[2,"a","StatusNotification",{"evseId":1,"connectorId":2,"connectorStatus":%q}]`
+	h := newHarness(t, ocpp.Version201)
+	h.sendGrant(20, 6)
+	h.receive(status, "Occupied")
+	h.connect()
+	h.sendGrant(20, 6)
+	require.NotEqual(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+	require.Contains(t, joinPayloads(h.sent), `"connectorId":2`)
+	h.receive(status, "Available")
+	require.Equal(t, chargerpb.OcppDemand_OCPP_DEMAND_NONE, h.status.Ocpp.Demand)
+}

@@ -233,3 +233,16 @@ func TestTransactionThatNeedsAnIDIsStoppedInAnOutageAndBilled(t *testing.T) {
 	require.Empty(t, h.handover.TransactionAliases)
 	require.Empty(t, h.handover.BillingRisk)
 }
+
+func TestRepeatedNotificationThatTheCSMSRejectsLeavesTheBillingQueue(t *testing.T) {
+	for errorCode, maxAttemptCount := range map[string]int{"NotImplemented": 2, "GenericError": 19} {
+		h := newScriptedHarness(t, ocpp.Version16)
+		for attemptCount := 0; attemptCount == h.countSentErrors(); attemptCount++ {
+			require.Less(t, attemptCount, maxAttemptCount)
+			h.receive(`[2,"a","SecurityEventNotification",{"type":"StartupOfTheDevice"}]`)
+			h.runCSMS(time.Minute, failOnText("Security", errorCode))
+		}
+		require.NoError(t, h.failure)
+		require.Regexp(t, "SecurityEventNotification", h.status.Ocpp.Warnings)
+	}
+}

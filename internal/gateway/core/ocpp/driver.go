@@ -55,3 +55,8 @@ func (s *station) recordUnobserved(now time.Time) {
 		s.outlets[id].transaction.mayBeReplaced = true
 	}
 }
+
+// isObservedSince allows for a timestamp in whole seconds.
+func (s *station) isObservedSince(timestamp time.Time) bool {
+	return !timestamp.Before(s.observedSince.Truncate(time.Second))
+}

@@ -24,6 +24,9 @@ func (s *Session) buildHandover(now time.Time) *chargerpb.OcppHandover {
 		}
 	}
 	for id := 1; id < len(s.station.outlets); id++ {
+		if mask := s.station.outlets[id].occupiedMask; mask > firstConnectorBit {
+			handover.OccupiedConnectors = append(handover.OccupiedConnectors, &chargerpb.OcppConnectors{OutletId: int32(id), Mask: mask})
+		}
 		t := &s.station.outlets[id].transaction
 		if t.state != transactionInterrupted && t.state != transactionRunning {
 			if t.isVetoed {
@@ -63,6 +66,11 @@ func (s *Session) applyHandover(now time.Time, handover *chargerpb.OcppHandover)
 	for _, id := range handover.GetVetoedOutletIds() {
 		if o := s.station.getOutlet(id); o != nil {
 			o.inheritVeto(slices.Contains(handover.VacatedOutletIds, id))
+		}
+	}
+	for _, occupied := range handover.GetOccupiedConnectors() {
+		if o := s.station.getOutlet(occupied.OutletId); o != nil {
+			o.occupiedMask |= occupied.Mask &^ o.reportedMask
 		}
 	}
 	for _, id := range handover.GetDisabledOutletIds() {

@@ -63,6 +63,8 @@ type proxyState struct {
 	earlyStatusSubjects []subject
 	// triggeredAction is the latest that the CSMS has requested before its acceptance of a boot.
 	triggeredAction string
+	// rejectedDigest is of the latest notification outside a transaction that the CSMS has answered with an error.
+	rejectedDigest uint64
 	// lossWarning names the latest message that was given up, or is empty.
 	lossWarning string
 	// refusal says why no connection to the CSMS can be opened although it is up, or is empty.
@@ -77,7 +79,7 @@ type request struct {
 	// replyID and receivedAt are those of its latest repetition.
 	replyID    string
 	receivedAt time.Time
-	// isBilling is set for a message of a transaction, which the charger repeats after an error.
+	// isBilling is set for a message of a transaction, and for any other that the charger repeats after an error.
 	isBilling bool
 	// isAnswered is set if the gateway has answered. The CSMS is still to learn of it.
 	isAnswered bool
@@ -189,6 +191,9 @@ func (s *Session) handleUpstreamReply(now time.Time, reply Frame) {
 		return
 	}
 	p.inFlight, p.isUnresponsive, p.repliedAt = nil, false, now
+	if !answered.isBilling && reply.Type == TypeError {
+		s.handleNotificationError(answered, &reply)
+	}
 	switch {
 	case answered.isBilling && reply.Type == TypeError:
 		s.recordBillingError(now, answered, reply.ErrorCode)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ const (
 	demandMinimum = chargerpb.OcppDemand_OCPP_DEMAND_MINIMUM
 	demandMaximum = chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM
 )
+
+// firstConnectorBit is that of connector 1 in an outlet's masks.
+const firstConnectorBit = 1 << 1
 
 // station is what a charger has reported of its vehicles on one connection.
 type station struct {
@@ -52,7 +56,8 @@ type outlet struct {
 	queuedDemand chargerpb.OcppDemand
 	isCharging   bool
 	// occupiedMask has a bit for each occupied connector of an EVSE.
-	occupiedMask uint32
+	// Those that reportedMask lacks are from the handover.
+	occupiedMask, reportedMask uint32
 	// isVacant is set while the latest status shows no usable vehicle, and vacantAt is its time.
 	isVacant bool
 	vacantAt time.Time
@@ -218,7 +223,11 @@ func (s *Session) observeStatus(now time.Time, notification *report) {
 
 // recordConnectorStatus takes a status of OCPP 2.0.1, in which an EVSE may have several connectors.
 func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, status lenientString) {
+	if status == "Occupied" {
+		o.occupiedMask &= o.reportedMask
+	}
 	wasOccupied, bit := o.occupiedMask != 0, uint32(1)<<(connectorID&31)
+	o.reportedMask |= bit
 	o.occupiedMask &^= bit
 	if status == "Occupied" {
 		o.occupiedMask |= bit
@@ -346,7 +355,13 @@ func (s *Session) requestStatuses() {
 		return
 	}
 	for index := range s.grants.encoding.GetConnectorCount() {
-		s.queueTrigger("StatusNotification", fmt.Sprintf(`,"evse":{"id":%d,"connectorId":1}`, index+1))
+		mask := uint32(firstConnectorBit)
+		if int(index+1) < len(s.station.outlets) {
+			mask |= s.station.outlets[index+1].occupiedMask
+		}
+		for ; mask != 0; mask &= mask - 1 {
+			s.queueTrigger("StatusNotification", fmt.Sprintf(`,"evse":{"id":%d,"connectorId":%d}`, index+1, bits.TrailingZeros32(mask)))
+		}
 	}
 }
 

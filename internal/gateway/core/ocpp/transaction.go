@@ -148,7 +148,7 @@ func (s *Session) observeTransactionEvent(now time.Time, event *report) {
 	switch state := event.TransactionInfo.ChargingState; {
 	case !t.stopSentAt.IsZero() && (event.TriggerReason == "RemoteStop" || event.TriggerReason == "Deauthorized") && state != "Charging":
 		// With TxStopPoint=EVConnected, a stopped transaction lasts until the vehicle leaves.
-		*t = transaction{driver: t.driver, state: transactionInterrupted, mayBeReplaced: event.occurredAt.Before(s.station.observedSince)}
+		*t = transaction{driver: t.driver, state: transactionInterrupted, mayBeReplaced: !s.station.isObservedSince(event.occurredAt)}
 		t.driver.recordStop(transactionID, event.TriggerReason)
 	case t.state != transactionInterrupted || event.EventType == "Started" || state == "Charging":
 		t.markRunning(now)
@@ -233,7 +233,7 @@ func (s *Session) endTransaction(o *outlet, end *report) {
 	if t.endedAt.IsZero() || end.occurredAt.Before(t.endedAt) {
 		t.endedAt = end.occurredAt
 	}
-	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || t.endedAt.Before(s.station.observedSince)
+	t.mayBeReplaced = t.mayBeReplaced && end.isQueued || !s.station.isObservedSince(t.endedAt)
 	s.judgeEnd(o)
 	if t.state == transactionInterrupted {
 		t.earlierEnergyWh += o.meter.getEnergyWh()

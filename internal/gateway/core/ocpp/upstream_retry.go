@@ -11,7 +11,7 @@ import (
 // This file decides which of the charger's calls goes to the CSMS next, and what becomes of one on which the CSMS fails.
 
 const (
-	// copyRetryDelay is the interval at which the gateway repeats a failed call that the charger does not wait for.
+	// copyRetryDelay is the longest interval at which the gateway repeats a failed call that the charger does not wait for.
 	copyRetryDelay = time.Minute
 	// rejectionDuration is how long a billing message that the CSMS calls invalid holds up the later
 	// ones. It exceeds the time that the usual numbers of attempts take.
@@ -52,10 +52,12 @@ func (r *request) getRetryDelay() time.Duration {
 		return deferredRetryDelay
 	case r.errorCode == "" && r.blameCount == 0:
 		return 0
-	case r.isAnswered:
-		return copyRetryDelay
+	case !r.isAnswered:
+		return errorDelay
+	case r.errorCode != "":
+		return min(max(r.failedAt.Sub(r.firstErrorAt), errorDelay), copyRetryDelay)
 	}
-	return errorDelay
+	return copyRetryDelay
 }
 
 // selectRequest returns the call to send next, or nil. A boot goes first, and billing messages keep their order.
@@ -151,23 +153,48 @@ func (s *Session) recordBillingError(now time.Time, r *request, errorCode string
 // deferIfRejected lets later billing messages pass one that the CSMS is unlikely to take soon. The gateway goes on repeating it.
 func (s *Session) deferIfRejected(r *request) {
 	duration := r.failedAt.Sub(cmp.Or(r.firstErrorAt, r.failedAt))
-	if !r.isDeferred && (duration >= outageDuration || r.isCalledInvalid() && (duration >= rejectionDuration || r.isOnlyCopy)) {
+	isRejected := r.isCalledInvalid() && r.isOnlyCopy || duration >= rejectionDuration && (r.isCalledInvalid() || !r.isOfTransaction())
+	if !r.isDeferred && (isRejected || duration >= outageDuration) {
 		r.isDeferred, s.isStatusDue = true, true
 	}
 }
 
-// limitDeferredRequests gives up the oldest of them, and any that is too large.
+// limitDeferredRequests keeps the newest of them that fit, and those of a transaction first.
 func (p *proxyState) limitDeferredRequests() {
 	count, byteCount := 0, 0
-	for index, r := range slices.Backward(p.requests) {
-		switch {
-		case !r.isDeferred:
-		case count < maxDeferredCount && byteCount+len(r.frame.Payload) <= maxDeferredBytes || r == p.inFlight:
-			count, byteCount = count+1, byteCount+len(r.frame.Payload)
-		default:
-			p.requests = slices.Delete(p.requests, index, index+1)
-			p.lossWarning = fmt.Sprintf("has given up a %s on which the CSMS kept failing", r.frame.Action)
+	for _, selectsTransactions := range []bool{true, false} {
+		for index, r := range slices.Backward(p.requests) {
+			switch {
+			case !r.isDeferred || r.isOfTransaction() != selectsTransactions:
+			case count < maxDeferredCount && byteCount+len(r.frame.Payload) <= maxDeferredBytes || r == p.inFlight:
+				count, byteCount = count+1, byteCount+len(r.frame.Payload)
+			default:
+				p.requests = slices.Delete(p.requests, index, index+1)
+				p.lossWarning = fmt.Sprintf("has given up a %s on which the CSMS kept failing", r.frame.Action)
+			}
 		}
+	}
+}
+
+func (r *request) isOfTransaction() bool {
+	return strings.Contains(r.frame.Action, "Transaction") || findTransactionID(r.frame.Payload) != ""
+}
+
+// handleNotificationError recognizes a notification that the charger repeats after an error. It is in the billing queue, where the
+// raised attempts apply too. So it becomes a billing message, or reply becomes a result if the CSMS lacks its action.
+func (s *Session) handleNotificationError(r *request, reply *Frame) {
+	p := &s.proxy
+	if r.canAnswerLocally() || standaloneResults[s.config.Version][r.frame.Action] != "{}" {
+		return
+	}
+	switch {
+	case r.digest != p.rejectedDigest:
+		p.rejectedDigest = r.digest
+	case isUnsupported(*reply):
+		p.lossWarning, s.isStatusDue = fmt.Sprintf("has given up a %s that the CSMS answers with %s", r.frame.Action, reply.ErrorCode), true
+		*reply = NewResult("", emptyPayload)
+	default:
+		r.isBilling = true
 	}
 }
 
