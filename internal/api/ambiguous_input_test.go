@@ -118,7 +118,7 @@ func TestDailyWindowWithOnlyOnePeriodIsRefused(t *testing.T) {
 	f := newFixture(t)
 	for window, isAmbiguous := range map[string]bool{
 		"4-9pm": true, "4:30-8:30 P.M.": true, "12-6am": true, "9am-5": true, "04:00-09:00 PM": true,
-		"4pm-9pm": false, "16:00-9pm": false, "0:30-6am": false, "noon-5pm": false, "4-9": false, "10pm-06:00": false,
+		"4pm-9pm": false, "16:00-9pm": false, "0:30-6am": false, "noon-5pm": false, "4-9": false, "10pm-6:30": false, "9-5pm": false, "06:00-10pm": false,
 	} {
 		start, end, _ := strings.Cut(window, "-")
 		rule := northCap

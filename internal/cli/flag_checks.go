@@ -67,11 +67,16 @@ func checkArguments(command *cobra.Command, arguments []string) error {
 	}
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if value, isChecked := flag.Value.(*checkedValue); isChecked {
-			// The options in a node's environment file override the flags of its systemd unit.
-			errs = append(errs, checkFlag(flag, value.texts, command.GroupID == nodeGroupTitle))
+			errs = append(errs, checkFlag(flag, value.texts, allowsOverrides(command)))
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// allowsOverrides is true for the commands that start processes and select no scope. Their last
+// flag wins, so that a node's environment file can override the flags of its systemd unit.
+func allowsOverrides(command *cobra.Command) bool {
+	return command.GroupID == nodeGroupTitle || command.GroupID == testGroupTitle || command.Name() == "dev"
 }
 
 func checkFlag(flag *pflag.Flag, texts []string, allowsOverride bool) error {

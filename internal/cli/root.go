@@ -15,7 +15,10 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/cli/operator"
 )
 
-const nodeGroupTitle = "Run a node:"
+const (
+	nodeGroupTitle = "Run a node:"
+	testGroupTitle = "Test:"
+)
 
 // Execute runs the command that arguments name and returns its exit code.
 // SIGINT and SIGTERM cancel the command's context.
@@ -73,7 +76,7 @@ outcome unknown, 5 saved but not enforced.`,
 	addCommandGroup(root, "Set up:", newDevCommand(), newInitCommand(), newChargerCommand())
 	addCommandGroup(root, "Operate:", operator.NewCommands()...)
 	addCommandGroup(root, nodeGroupTitle, newStoreCommand(), newControllerCommand(), newGatewayCommand(), newAPICommand())
-	addCommandGroup(root, "Test:", newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
+	addCommandGroup(root, testGroupTitle, newSimCommand(), newBenchCommand(), newChaosCommand(), newVerifyCommand())
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
 		visitCommands(command, refuseUnknownSubcommands)

@@ -133,13 +133,16 @@ func matchTimeOfDay(text string) (groups []string) {
 }
 
 // lacksPeriod reports whether other has am or pm, and text has neither although its hour is
-// from 1 to 12. The start of "4-9pm" means 16:00, and that of "9-5pm" 09:00.
+// from 1 to 12. A leading zero that only text has marks the 24-hour clock.
 func lacksPeriod(text, other string) bool {
 	if !strings.ContainsAny(other, "aApP") {
 		return false
 	}
-	groups := matchTimeOfDay(text)
-	return groups != nil && groups[4] == "" && convertClockTime(groups[1], "", "p") != invalidMinute && matchTimeOfDay(other) != nil
+	groups, otherGroups := matchTimeOfDay(text), matchTimeOfDay(other)
+	if groups == nil || otherGroups == nil || groups[1][0] == '0' && otherGroups[1][0] != '0' {
+		return false
+	}
+	return groups[4] == "" && convertClockTime(groups[1], "", "p") != invalidMinute
 }
 
 // isAmbiguousNumber reports whether text may be either HHMM or a count of minutes.

@@ -133,9 +133,11 @@ func (w *DailyWindow) validate() error {
 		errs.Add(invalid.Errorf("daily.end", w.End, "must differ from daily.start; omit daily for a rule that is always active"))
 	}
 	const ambiguity = "is ambiguous, because only the other time has am or pm; give both with am or pm, or both as \"HH:MM\""
-	if lacksPeriod(w.Start, w.End) {
+	// The other reading of a time without am or pm is 12 h away. People mean the shorter window, as in "4-9pm".
+	isLong := (end-start+MinutesPerDay)%MinutesPerDay > MinutesPerDay/2
+	if isLong && lacksPeriod(w.Start, w.End) {
 		errs.Add(invalid.Errorf("daily.start", w.Start, ambiguity))
-	} else if lacksPeriod(w.End, w.Start) && !strings.HasPrefix(strings.TrimSpace(w.End), "0") { // "10pm-06:00" has one meaning.
+	} else if isLong && lacksPeriod(w.End, w.Start) {
 		errs.Add(invalid.Errorf("daily.end", w.End, ambiguity))
 	}
 	if w.Weekdays != nil && len(w.Weekdays) == 0 {
