@@ -157,3 +157,15 @@ func TestRotatedTokenWorksWhileTheDirectoryHasItsPredecessor(t *testing.T) {
 	_, err := f.newClient(f.rotateToken("leaked")).ListDepots(t.Context())
 	assert.NoError(t, err)
 }
+
+func TestCutOffNodeGoesByItsTokensOnlyWhileTheOwnersAreCutOffToo(t *testing.T) {
+	f := newFixture(t)
+	owner := f.startController("controller-1")
+	f.store.setFaults(storeFaults{noQuorum: true})
+	for confirmationAgeMs, expected := range map[int64]int{0: http.StatusServiceUnavailable, 5_000: http.StatusOK} {
+		owner.confirmationAgeMs.Store(confirmationAgeMs)
+		for _, route := range []string{"GET /v1/identity", "GET /v1/cluster"} {
+			assert.Equal(t, expected, f.send("viewer", route, "").status, route)
+		}
+	}
+}

@@ -23,6 +23,9 @@ func (s *server) getCluster(ctx context.Context, caller *wire.Token, _ *struct{}
 	calls.Go(func() { status.Stores = s.listStores(ctx) })
 	responses := fetchSummaries(ctx, d)
 	calls.Wait()
+	if err := s.checkCutOff(responses); err != nil {
+		return nil, err
+	}
 
 	view := s.store.GetClusterView()
 	status.ClusterVersion = view.ClusterVersion

@@ -96,6 +96,10 @@ func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tra
 	defer cancel()
 	releaseAnswers := markMemory(ctx)
 	for intervals := newPollBackOff(); ; releaseAnswers() {
+		if !time.Now().Before(deadline) {
+			// pending_depots must also name a depot that has stopped fitting the cap.
+			maps.DeleteFunc(tracker.reports, func(_ string, report *wire.Enforcement) bool { return report.Enforced })
+		}
 		result, err := s.readRule(ctx, caller, tracker.status.ID)
 		if err == nil {
 			tracker.update(ctx, s.directory.getLatest(), result)
@@ -119,8 +123,7 @@ func (s *server) waitForEnforcement(ctx context.Context, caller *wire.Token, tra
 // enforcementTracker combines the owners' reports on one version of a rule.
 type enforcementTracker struct {
 	status client.RuleStatus
-	// reports has the latest report by depot id. An enforced cap is never
-	// exceeded again, so such a depot is not asked twice.
+	// reports has the latest report by depot id.
 	reports map[string]*wire.Enforcement
 }
 
@@ -164,9 +167,15 @@ func (t *enforcementTracker) update(ctx context.Context, d *directory, read *wir
 	t.status.CapScope = getCapScope(rule)
 }
 
+// collectReports asks only the pending depots while there are any. The last step to enforced takes
+// one round of reports from all, because a reading or an edit can exceed a cap that has held.
 func (t *enforcementTracker) collectReports(ctx context.Context, d *directory, rule *wire.Rule, depotIDs []string) {
-	pendingIDs := slices.DeleteFunc(slices.Clone(depotIDs), func(id string) bool { return t.reports[id].GetEnforced() })
+	isEnforced := func(id string) bool { return t.reports[id].GetEnforced() }
+	pendingIDs := slices.DeleteFunc(slices.Clone(depotIDs), isEnforced)
 	maps.Copy(t.reports, fetchEnforcement(ctx, d, rule, pendingIDs))
+	if len(pendingIDs) < len(depotIDs) && len(slices.DeleteFunc(pendingIDs, isEnforced)) == 0 {
+		t.reports = fetchEnforcement(ctx, d, rule, depotIDs)
+	}
 }
 
 // fetchEnforcement returns the owners' reports by depot id. It has none for an owner that does not answer.

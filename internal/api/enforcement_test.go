@@ -120,3 +120,15 @@ func TestResponseIsDegradedOnlyIfTheNodeMissedAnAnswer(t *testing.T) {
 	f.store.setFaults(storeFaults{noQuorum: true})
 	assert.True(t, isDegraded("GET /v1/identity", ""))
 }
+
+func TestWaitNeedsEveryDepotToFitTheCapAtOnce(t *testing.T) {
+	f := newFixture(t)
+	controller := f.startController("controller-1")
+	results := f.startBlockedWait(controller)
+	controller.blockedDepotID.Store("south")
+	callCount := controller.callCount.Load()
+	require.Eventually(t, func() bool { return controller.callCount.Load() > callCount+3 || len(results) > 0 }, testTimeout, testPollInterval)
+	require.Empty(t, results)
+	controller.blockedDepotID.Store("")
+	assert.Equal(t, client.RuleEnforced, (<-results).Status)
+}

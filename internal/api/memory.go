@@ -53,6 +53,14 @@ var (
 	nodeLimits = usage{resourceRequests: 20_000, resourceSmallBytes: 256 << 20, resourceLargeBytes: 512 << 20}
 )
 
+// competingPools has the pools that count against nodeLimits for a write of a higher tier. What lower
+// tiers hold must not get it refused. All pools count for any other request.
+var competingPools = map[string][]string{
+	token.RoleSafety:  {token.RoleSafety},
+	adminRulesPool:    {token.RoleSafety, adminRulesPool},
+	token.RoleUtility: {token.RoleSafety, adminRulesPool, token.RoleUtility},
+}
+
 // memoryBudget bounds the memory of the requests in progress. A request is refused for
 // what the others hold, never for its own size, so the largest one passes on an idle
 // node. Each pool can therefore exceed its limit by one request. See journal/api-memory.md.
@@ -84,6 +92,8 @@ type reservation struct {
 	// baseBytes counts against the token only. It is 0 for a write that does not wait:
 	// the store's lanes limit those, and only they know which ones are safety writes.
 	baseBytes int64
+	// competingPools is nil for all pools.
+	competingPools []string
 	// initialUsage covers the request and its body.
 	initialUsage usage
 
@@ -103,6 +113,9 @@ func (b *memoryBudget) admitRequest(request *http.Request, op *operation, caller
 	}
 	if isRead(request) || isWait(request) {
 		r.baseBytes = readCostBytes
+	}
+	if !isRead(request) {
+		r.competingPools = competingPools[r.pool]
 	}
 	bodyBytes := request.ContentLength
 	if bodyBytes < 0 {
@@ -153,11 +166,21 @@ func (r *reservation) checkLimitsLocked(amounts usage) *problem {
 	}
 	poolUsage := b.poolUsages[r.pool]
 	for index, own := range r.usage {
-		if amounts[index] > 0 && poolUsage[index]-own >= poolLimits[index] && b.nodeUsage[index]-own >= nodeLimits[index] {
+		if amounts[index] > 0 && poolUsage[index]-own >= poolLimits[index] && r.sumCompetingUsageLocked(resource(index))-own >= nodeLimits[index] {
 			return newProblem(http.StatusTooManyRequests, "the node's memory for "+r.pool+" requests is in use; nothing was changed")
 		}
 	}
 	return nil
+}
+
+func (r *reservation) sumCompetingUsageLocked(kind resource) (amount int64) {
+	if r.competingPools == nil {
+		return r.budget.nodeUsage[kind]
+	}
+	for _, pool := range r.competingPools {
+		amount += r.budget.poolUsages[pool][kind]
+	}
+	return amount
 }
 
 func (r *reservation) setUsageLocked(next usage) {

@@ -135,3 +135,19 @@ func TestPacerForgetsRevokedTokens(t *testing.T) {
 	assert.Len(t, s.pacer.writeBudgets, 1)
 	assert.Contains(t, s.pacer.writeBudgets, token.RoleViewer)
 }
+
+func TestLowerTiersDoNotReduceTheBatchesOfAHigherTier(t *testing.T) {
+	const batchBytes = 128 << 20
+	budget := newMemoryBudget()
+	for _, role := range []string{token.RoleOperator, token.RoleUtility, token.RoleAdmin, token.RoleSafety} {
+		admittedCount := 0
+		for index := range 10 {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+			memory, _ := budget.admitRequest(request, &operation{access: accessWriter}, &wire.Token{Id: fmt.Sprint(role, index), Role: role})
+			if reserveMemory(context.WithValue(t.Context(), reservationKey{}, memory), batchBytes) == nil {
+				admittedCount++
+			}
+		}
+		assert.EqualValues(t, nodeLimits[resourceLargeBytes]/batchBytes, admittedCount, role)
+	}
+}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,12 +49,7 @@ func (s *server) fetchLocalDirectory(ctx context.Context) {
 // knows no leader either. A node that reaches nothing at all is cut off itself.
 func (s *server) doControllersShareOutage(ctx context.Context, d *directory) bool {
 	responses := fetchSummaries(ctx, d)
-	for _, response := range responses {
-		if slices.ContainsFunc(response.Depots, s.isCutOff) {
-			return false
-		}
-	}
-	return len(responses) > 0 || s.store.GetClusterView().ReachableMemberCount > 0
+	return s.checkCutOff(responses) == nil && (len(responses) > 0 || s.store.GetClusterView().ReachableMemberCount > 0)
 }
 
 func (s *server) getStatusAuthenticator(isOutageShared bool) *authenticator {

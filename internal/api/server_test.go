@@ -111,7 +111,7 @@ func TestOversizedChunkedBodyAndHeaderAreRefused(t *testing.T) {
 
 func TestClusterStatusWorksWithoutAQuorum(t *testing.T) {
 	f := newFixture(t)
-	f.startController("controller-1")
+	f.startController("controller-1").confirmationAgeMs.Store(5_000)
 	member := client.StoreMember{Name: "store-2", Address: "127.0.0.1:2"}
 	require.NoError(t, f.admin.AddMember(t.Context(), member))
 	require.NoError(t, f.admin.RemoveMember(t.Context(), "store-1"))

@@ -48,6 +48,16 @@ func (s *server) isCutOff(summary *wire.DepotSummary) bool {
 	return summary.GetConfirmationAgeMs() < liveConfirmationAge.Milliseconds() && !s.store.IsDirectoryFresh()
 }
 
+// checkCutOff applies isCutOff to the result of fetchSummaries.
+func (s *server) checkCutOff(responses map[string]*wire.ListDepotsResponse) error {
+	for _, response := range responses {
+		if slices.ContainsFunc(response.Depots, s.isCutOff) {
+			return newProblem(http.StatusServiceUnavailable, errCutOff.Error())
+		}
+	}
+	return nil
+}
+
 type listDepotsInput struct {
 	Charger string `query:"charger" maxLength:"128" doc:"Only the depot that has the charger with this id"`
 }
@@ -74,11 +84,12 @@ func (s *server) listDepots(ctx context.Context, caller *wire.Token, input *list
 	if err != nil {
 		return nil, err
 	}
+	responses := fetchSummaries(ctx, d)
+	if err := s.checkCutOff(responses); err != nil {
+		return nil, err
+	}
 	reported := make(map[string]client.DepotSummary, len(d.depots))
-	for name, response := range fetchSummaries(ctx, d) {
-		if slices.ContainsFunc(response.Depots, s.isCutOff) {
-			return nil, newProblem(http.StatusServiceUnavailable, errCutOff.Error())
-		}
+	for name, response := range responses {
 		for _, summary := range response.Depots {
 			// A deposed owner may still report a depot.
 			if summary.Epoch >= reported[summary.DepotId].Epoch {

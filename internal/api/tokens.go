@@ -23,7 +23,7 @@ func (s *server) registerTokenOperations(r *router) {
 	}, s.createToken)
 	register(r, operation{id: "list-tokens", route: "GET /v1/tokens", summary: "List tokens, without secrets", access: accessAdmin}, s.listTokens)
 	register(r, operation{id: "revoke-token", route: "DELETE /v1/tokens/{id}", summary: "Revoke a token", access: accessAdmin}, s.revokeToken)
-	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token", isLookup: true}, getIdentity)
+	register(r, operation{id: "get-identity", route: "GET /v1/identity", summary: "Describe the caller's token", isLookup: true}, s.getIdentity)
 }
 
 // bodyInput is the input of an operation that has only a body.
@@ -95,7 +95,12 @@ func (s *server) listTokens(ctx context.Context, caller *wire.Token, _ *struct{}
 	return &output[client.TokenList]{client.TokenList{Tokens: tokens}}, nil
 }
 
-func getIdentity(_ context.Context, caller *wire.Token, _ *struct{}) (*output[client.Token], error) {
+func (s *server) getIdentity(ctx context.Context, caller *wire.Token, _ *struct{}) (*output[client.Token], error) {
+	if !s.store.IsDirectoryFresh() {
+		if err := s.checkCutOff(fetchSummaries(ctx, s.directory.getLatest())); err != nil {
+			return nil, err
+		}
+	}
 	return &output[client.Token]{convertToken(caller)}, nil
 }
 

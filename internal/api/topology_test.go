@@ -106,3 +106,14 @@ func TestPutTopologyReadsCSVAndWarnsOfFallbacksOfZero(t *testing.T) {
 	assert.Regexp(t, "rounded down to 32", response.body)
 	assert.Regexp(t, "every charger of depot west has a fallback_amps of 0", response.body)
 }
+
+func TestStatedDefaultVoltageChangesOnlyWithAConfirmation(t *testing.T) {
+	f := newFixture(t)
+	depot := &parseTestTopology(t).Depots[0]
+	depot.Voltage = new(int32(230))
+	_, err := f.admin.PutDepot(t.Context(), depot, client.WriteOptions{})
+	require.NoError(t, err)
+	depot.Voltage = new(int32(120))
+	_, err = f.admin.PutDepot(t.Context(), depot, client.WriteOptions{})
+	requireStatus(t, http.StatusConflict, err)
+}

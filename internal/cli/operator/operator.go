@@ -39,6 +39,8 @@ type session struct {
 	// shouldWait and waitTimeout are set by the flags of addWaitFlags.
 	shouldWait  bool
 	waitTimeout time.Duration
+	// isDistantDepot caches listDistantDepots during a wait.
+	isDistantDepot map[string]bool
 }
 
 type runFunc func(ctx context.Context, arguments []string) error

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,7 +130,7 @@ func (r *report) addSecured(status *client.RuleStatus) {
 		r.addLine("The next start is secured: the caps will hold from its first instant, even through an outage.")
 	default:
 		r.addLine("The next start is not secured.")
-		if findUninformedDepot(status) != "" {
+		if slices.ContainsFunc(status.UnsecuredDepots, isUninformed) {
 			r.addLine("Chargers are told of a cap from 25 h before its start.")
 		}
 		r.startTable("DEPOT", "UNCONFIRMED CHARGERS")

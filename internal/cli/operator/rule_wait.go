@@ -39,16 +39,16 @@ func (s *session) getWaitTimeout() time.Duration {
 // continueWait takes the status with which the server has ended a wait that began at startTime, and
 // returns the final one. The server waits neither for a start to be secured, nor past the timeout.
 func (s *session) continueWait(ctx context.Context, status *client.RuleStatus, startTime time.Time) (*client.RuleStatus, error) {
-	deadline, checkedDepotID := startTime.Add(s.waitTimeout), ""
-	for s.shouldWait && isPending(status) {
+	deadline := startTime.Add(s.waitTimeout)
+	for s.shouldWait && s.isPending(status) {
 		if !s.command.Flags().Changed("wait-timeout") && isSettling(status) && time.Since(startTime) < defaultWaitTimeout+maxSettlingWait {
 			deadline = slices.MaxFunc([]time.Time{deadline, time.Now().Add(reportTimeout)}, time.Time.Compare)
 		}
 		if time.Now().After(deadline) {
 			break
 		}
-		if id := findUninformedDepot(status); id != "" && id != checkedDepotID {
-			if checkedDepotID = id; s.startsAfter(ctx, status.ID, id, deadline.Add(rules.Lookahead)) {
+		if s.isDistantDepot == nil && slices.ContainsFunc(status.UnsecuredDepots, isUninformed) {
+			if s.isDistantDepot = s.listDistantDepots(ctx, status.ID, deadline.Add(rules.Lookahead)); !s.isPending(status) {
 				break
 			}
 		}
@@ -66,38 +66,43 @@ func (s *session) continueWait(ctx context.Context, status *client.RuleStatus, s
 	return status, nil
 }
 
-// findUninformedDepot returns the id of a depot whose chargers may not have been told of a scheduled rule, or "".
-func findUninformedDepot(status *client.RuleStatus) string {
-	for _, depot := range status.UnsecuredDepots {
-		if status.Status == client.RuleScheduled && len(depot.UnconfirmedChargers) == 0 {
-			return depot.ID
-		}
-	}
-	return ""
+// isUninformed reports whether the depot's chargers may not have been told of a scheduled rule.
+func isUninformed(depot client.UnsecuredDepot) bool {
+	return len(depot.UnconfirmedChargers) == 0
 }
 
-// startsAfter reports whether the rule's next start in the depot is known to be after instant.
-// A failed read only makes the wait last until its timeout.
-func (s *session) startsAfter(ctx context.Context, ruleID, depotID string, instant time.Time) bool {
+// listDistantDepots returns the depots in which the rule's next start is known to be after instant.
+// A failed read returns nil, which only makes the wait last until its timeout.
+func (s *session) listDistantDepots(ctx context.Context, ruleID string, instant time.Time) map[string]bool {
 	rule, ruleErr := s.api.GetRule(ctx, ruleID)
-	depot, _, depotErr := s.api.GetDepot(ctx, depotID)
-	if ruleErr != nil || depotErr != nil {
-		return false
+	fleet, _, fleetErr := s.api.GetTopology(ctx)
+	if ruleErr != nil || fleetErr != nil {
+		return nil
 	}
-	location, err := topology.LoadLocation(depot.TimeZone)
-	if err != nil {
-		return false
+	schedule, isDistant := rule.GetSchedule(), map[string]bool{}
+	for _, depot := range fleet.Depots {
+		if location, err := topology.LoadLocation(depot.TimeZone); err == nil {
+			start, _ := schedule.FindFirstActiveInstant(time.Now(), location)
+			isDistant[depot.ID] = start.After(instant)
+		}
 	}
-	start, _ := rule.GetSchedule().FindFirstActiveInstant(time.Now(), location)
-	return start.After(instant)
+	return isDistant
+}
+
+// hasOnlyDistantStarts reports whether all that is not secured cannot be secured yet.
+func (s *session) hasOnlyDistantStarts(status *client.RuleStatus) bool {
+	isNear := func(depot client.UnsecuredDepot) bool { return !s.isDistantDepot[depot.ID] }
+	return len(status.UnsecuredDepots) > 0 && !slices.ContainsFunc(status.UnsecuredDepots, isNear)
 }
 
 func isSecured(status *client.RuleStatus) bool {
 	return status.Status == client.RuleScheduled && status.Secured != nil && *status.Secured
 }
 
-func isPending(status *client.RuleStatus) bool {
-	return status.Status == client.RuleSaved || status.Status == client.RuleBlocked || status.Status == client.RuleScheduled && !isSecured(status)
+// isPending also holds for a rule that is enforced in one time zone, and not secured in another.
+func (s *session) isPending(status *client.RuleStatus) bool {
+	isUnsecured := status.Secured != nil && !*status.Secured
+	return status.Status == client.RuleSaved || status.Status == client.RuleBlocked || isUnsecured && !s.hasOnlyDistantStarts(status)
 }
 
 // isSettling reports whether a charger that blocks the rule has accepted its cut.
@@ -110,8 +115,10 @@ func isSettling(status *client.RuleStatus) bool {
 // checkWaitResult returns an error if --wait has ended with a rule that is neither enforced nor secured.
 func (s *session) checkWaitResult(status *client.RuleStatus) error {
 	switch {
-	case !s.shouldWait || status.Status == client.RuleEnforced || isSecured(status):
+	case !s.shouldWait || status.Status == client.RuleEnforced && !s.isPending(status) || isSecured(status):
 		return nil
+	case status.Status == client.RuleEnforced:
+		return newExitError(ExitNotEnforced, "rule %q is enforced where it is active, but its start in other depots is not secured", status.ID)
 	case status.Status == client.RuleScheduled:
 		return newExitError(ExitNotEnforced, "rule %q is scheduled, but its start is not secured", status.ID)
 	}

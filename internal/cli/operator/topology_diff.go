@@ -54,7 +54,7 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 	for _, depot := range fleet.Depots {
 		elements[elementKey{kind: kindDepot, id: depot.ID}] = element{depot: depot.ID, settings: []attribute{
 			{"time_zone", cmp.Or(depot.TimeZone, "UTC")}, {"labels", quoteLabels(depot.Labels)}, {"reserve_standby", depot.ReserveStandby},
-			{"voltage", depot.GetVoltage()},
+			{"voltage", formatVoltage(depot.Voltage)},
 		}}
 		parents := map[string]string{}
 		for _, circuit := range depot.Circuits {
@@ -87,6 +87,14 @@ func indexElements(fleet *client.Fleet) map[elementKey]element {
 		}
 	}
 	return elements
+}
+
+// formatVoltage distinguishes a stated 230 V, whose change needs a confirmation, from the default.
+func formatVoltage(voltage *int32) string {
+	if voltage == nil {
+		return fmt.Sprint(topology.DefaultVoltage, " (default)")
+	}
+	return strconv.Itoa(int(*voltage))
 }
 
 // formatOCPPModel lists the fields that differ from their defaults, by their names in a file.
@@ -138,7 +146,7 @@ func diffTopology(stored, requested *client.Fleet) []topologyChange {
 
 // unremarkableValues are defaults that the description of an added or removed element omits.
 var unremarkableValues = map[string]any{
-	"voltage": int32(topology.DefaultVoltage), "max_base_load_amps": int32(0),
+	"voltage": formatVoltage(nil), "max_base_load_amps": int32(0),
 	"protocol": topology.ProtocolNative, "settle_seconds": int32(0), "min_pause_seconds": int32(0),
 	"hardware_max_amps": int32(0), "ocpp": "{}",
 }

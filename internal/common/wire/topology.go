@@ -7,7 +7,7 @@ import (
 )
 
 // EncodeDepot converts a valid depot. Depots that mean the same get equal encodings,
-// whichever defaults they spell out.
+// whichever defaults they spell out, except for the voltage: only the change of a stated one needs a confirmation.
 func EncodeDepot(depot *topology.Depot) *Depot {
 	encoded := &Depot{
 		Id:             depot.ID,
@@ -15,8 +15,8 @@ func EncodeDepot(depot *topology.Depot) *Depot {
 		Labels:         depot.Labels,
 		ReserveStandby: depot.ReserveStandby,
 	}
-	if voltage := depot.GetVoltage(); voltage != topology.DefaultVoltage {
-		encoded.Voltage = voltage
+	if depot.Voltage != nil {
+		encoded.Voltage = *depot.Voltage
 	}
 	for _, circuit := range depot.Circuits {
 		encoded.Circuits = append(encoded.Circuits,

@@ -20,7 +20,7 @@ func TestSpelledOutDefaultsEqualADepotStoredWithoutThem(t *testing.T) {
 		Id: "d", Circuits: []*Circuit{{Id: "root", RatingAmps: 63}},
 		Chargers: []*Charger{{Id: "a", Circuit: "root", MaxAmps: 32, MinAmps: 6, PhaseMask: 7}},
 	}
-	encoded := encodeDepotText(t, `{id: d, voltage: 230, circuits: [{id: root, rating_amps: 63, max_base_load_amps: 0}],
+	encoded := encodeDepotText(t, `{id: d, circuits: [{id: root, rating_amps: 63, max_base_load_amps: 0}],
   chargers: [{id: a, circuit: root, max_amps: 32, protocol: native, settle_seconds: 0, min_pause_seconds: 0}]}`)
 	if !encoded.EqualVT(stored) {
 		t.Errorf("encoded %v, expected %v", encoded, stored)
