@@ -96,6 +96,9 @@ func (p HistoryParameters) parsePeriod(now time.Time) (from, until time.Time, er
 	if from, err = parseTimeParameter("from", p.From, until.Add(-defaultHistoryPeriod)); err != nil {
 		return from, until, err
 	}
+	if from.Before(time.Time{}) {
+		from = time.Time{} // An earlier year may not be encodable.
+	}
 	if !from.Before(until) {
 		return from, until, newFieldProblem(http.StatusUnprocessableEntity, "from", p.From, "must be in the past and before until, %s", until.Format(time.RFC3339))
 	}

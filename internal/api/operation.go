@@ -17,6 +17,7 @@ import (
 
 	"github.com/veltra-depots/ampgrant/internal/common/token"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
 // Limits on request bodies.
@@ -171,6 +172,7 @@ func (s *server) newMiddleware(op operation) func(huma.Context, func(huma.Contex
 	return func(ctx huma.Context, next func(huma.Context)) {
 		startTime := time.Now()
 		request, w := humago.Unwrap(ctx)
+		w.Header().Set(client.OriginHeader, "api")
 		if s.admission.isNearConnectionLimit() {
 			w.Header().Set("Connection", "close")
 		}

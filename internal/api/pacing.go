@@ -153,8 +153,11 @@ func runPaced[Output any](ctx context.Context, handle func() (*Output, error)) (
 	result, err := handle()
 	paced.endCodec()
 	if err == nil && paced.querySlots != nil {
-		// The wait is short, since the token has few queries in progress.
-		paced.releaseCodec, _ = paced.pacer.codecs.Acquire(ctx, paced.caller.Id)
+		ctx, cancel := context.WithTimeout(ctx, pacingTimeout)
+		defer cancel()
+		if paced.releaseCodec, err = paced.pacer.codecs.Acquire(ctx, paced.caller.Id); err != nil {
+			return nil, newPacingProblem(paced.caller)
+		}
 	}
 	return result, err
 }

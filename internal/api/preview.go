@@ -16,7 +16,8 @@ import (
 
 // describeDryRun returns the response to a dry run of rules or of a reading that the store has accepted.
 func (s *server) describeDryRun(ctx context.Context, caller *wire.Token, dryRun *wire.WriteResult) (client.WriteResult, error) {
-	effect, err := s.previewTargets(ctx, caller, dryRun.Preview)
+	// The repetition of a reading changes nothing, and has no preview.
+	effect, err := s.previewTargets(ctx, caller, cmp.Or(dryRun.Preview, &wire.Preview{}))
 	if err != nil {
 		return client.WriteResult{}, err
 	}
@@ -48,9 +49,10 @@ func findActivity(rule *wire.Rule, now time.Time) *client.Activity {
 		return &client.Activity{State: client.ActivityEnded}
 	}
 	if start.After(now) {
-		activity.State, activity.StartTime = client.ActivityScheduled, start
+		activity.State, activity.StartTime = client.ActivityScheduled, clampTime(start)
 	}
-	activity.EndTime, _ = schedule.FindNextChange(start, now.Location())
+	end, _ := schedule.FindNextChange(start, now.Location())
+	activity.EndTime = clampTime(end)
 	return activity
 }
 

@@ -107,16 +107,8 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 	goroutines.Go(func() { backlog.receiveProbes(watchCtx) })
 	goroutines.Go(func() { s.pauses.run(watchCtx) })
 
-	httpServer := &http.Server{
-		Handler:           s.newHandler(),
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       largeBodyTimeout,
-		WriteTimeout:      responseTimeout,
-		IdleTimeout:       idleTimeout,
-		ConnState:         s.admission.trackConnection,
-		ErrorLog:          localNode.NewHTTPErrorLog(),
-	}
+	httpServer := newHTTPServer(s.newHandler(), responseTimeout)
+	httpServer.ConnState, httpServer.ErrorLog = s.admission.trackConnection, localNode.NewHTTPErrorLog()
 	defer httpServer.Close()
 	serveErrors := make(chan error, 1)
 	goroutines.Go(func() { serveErrors <- httpServer.Serve(listener) })
@@ -133,4 +125,17 @@ func serve(ctx context.Context, localNode *node.Node, store storeClient, listene
 		localNode.Logger.Warn("closing connections that did not finish", "drain_timeout", drainTimeout.String())
 	}
 	return nil
+}
+
+func newHTTPServer(handler http.Handler, writeTimeout time.Duration) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       largeBodyTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		// With HTTP/2, WriteTimeout only queues a RST_STREAM frame behind the connection's blocked write.
+		HTTP2: &http.HTTP2Config{WriteByteTimeout: writeTimeout},
+	}
 }

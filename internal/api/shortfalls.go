@@ -59,7 +59,7 @@ func findNight(depot *wire.DepotShortfalls, date string, now time.Time) (client.
 	night := client.DepotNight{Depot: depot.DepotId, Night: cmp.Or(date, caphistory.GetLastNight(now.In(location)))}
 	day, _ := time.Parse(time.DateOnly, night.Night) // The caller has checked it.
 	night.Start = time.Date(day.Year(), day.Month(), day.Day(), caphistory.NightStartHour, 0, 0, 0, location)
-	night.End = time.Date(day.Year(), day.Month(), day.Day()+1, caphistory.NightEndHour, 0, 0, 0, location)
+	night.End = clampTime(time.Date(day.Year(), day.Month(), day.Day()+1, caphistory.NightEndHour, 0, 0, 0, location))
 	var sum *wire.ShortfallList
 	for _, totals := range depot.Nights {
 		if totals.Date == night.Night {

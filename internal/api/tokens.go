@@ -110,7 +110,7 @@ func convertToken(record *wire.Token) client.Token {
 		converted.CreatedAt = time.UnixMicro(record.CreatedUnixMicros).UTC()
 	}
 	if record.ExpiresUnixMicros != 0 {
-		converted.ExpiresAt = new(time.UnixMicro(record.ExpiresUnixMicros).UTC())
+		converted.ExpiresAt = new(clampTime(time.UnixMicro(record.ExpiresUnixMicros).UTC()))
 	}
 	return converted
 }

@@ -38,7 +38,7 @@ type Client struct {
 	HedgeDelay time.Duration
 	// Token is the bearer token.
 	Token string
-	// HTTPClient is nil for http.DefaultClient. Whatever its settings, a redirect is
+	// HTTPClient is nil for WithHealthChecks(http.DefaultClient). Whatever its settings, a redirect is
 	// followed only if it keeps the method, the host and HTTPS.
 	HTTPClient *http.Client
 	// MaxAttempts applies to each node. It is 0 for DefaultMaxAttempts, and 1 for no retries.

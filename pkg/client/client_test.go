@@ -27,6 +27,7 @@ type scriptedServer struct {
 func (s *scriptedServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	w.Header().Set(client.OriginHeader, "api")
 	w.WriteHeader(s.statuses[len(s.idempotencyKeys)])
 	s.idempotencyKeys = append(s.idempotencyKeys, r.Header.Get("Idempotency-Key"))
 	fmt.Fprint(w, `{"version": 7, "detail": "scripted"}`)
@@ -71,15 +72,16 @@ func TestCreateTokenIsNotRetried(t *testing.T) {
 	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
 
-func TestContextEndsTheWaitForRetryAfter(t *testing.T) {
+func TestLongRetryAfterIsReturnedWithoutAWait(t *testing.T) {
 	c := newTestClient(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Retry-After", "3600")
 		http.Error(w, "<html>a proxy's page</html>", http.StatusTooManyRequests)
 	}))
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	_, err := c.ListDepots(ctx)
 	var problem *client.Problem
 	require.ErrorAs(t, err, &problem)
 	assert.Equal(t, time.Hour, problem.RetryAfter)
+	assert.NoError(t, ctx.Err())
 }

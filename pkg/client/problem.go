@@ -37,7 +37,8 @@ type Problem struct {
 	RetryAfter time.Duration `json:"-"`
 
 	// isFromProxy is set if the response is not a problem document.
-	isFromProxy bool
+	isFromProxy     bool
+	hasOriginHeader bool
 }
 
 // FieldError is one of the errors of a request.
@@ -52,10 +53,11 @@ func (p *Problem) Error() string {
 	return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title)
 }
 
-// HasStatus reports whether err is a *Problem with the HTTP status.
+// HasStatus reports whether err is a *Problem with the HTTP status. A proxy's 404 page does not
+// count, since it says nothing about the requested item.
 func HasStatus(err error, status int) bool {
 	problem, ok := errors.AsType[*Problem](err)
-	return ok && problem.Status == status
+	return ok && problem.Status == status && (status != http.StatusNotFound || !problem.isFromProxy)
 }
 
 func readProblem(response *http.Response) *Problem {
@@ -69,6 +71,7 @@ func readProblem(response *http.Response) *Problem {
 			response.Request.Method, location.Redacted())
 	}
 	problem.Status, problem.Title = response.StatusCode, http.StatusText(response.StatusCode)
+	problem.hasOriginHeader = response.Header.Get(OriginHeader) != ""
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second
 	}
@@ -77,16 +80,19 @@ func readProblem(response *http.Response) *Problem {
 
 func isRetryable(err error) bool {
 	if problem, ok := errors.AsType[*Problem](err); ok {
-		return problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError
+		return problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError || !problem.isNotSaved()
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return !isUntrusted
 }
 
 // isNotSaved reports whether the transmission that got this response saved nothing.
-// A proxy also answers 503 when it loses its connection after it has sent a request.
+// A proxy also answers 408 or 503 when it gets no response after it has sent a request.
 func (p *Problem) isNotSaved() bool {
-	return p.Status < http.StatusInternalServerError || p.Status == http.StatusServiceUnavailable && !p.isFromProxy
+	if p.Status == http.StatusRequestTimeout || p.Status == http.StatusServiceUnavailable {
+		return p.hasOriginHeader
+	}
+	return p.Status < http.StatusInternalServerError
 }
 
 // isRefusal reports whether err is an answer that every api node would give.

@@ -22,7 +22,12 @@ import (
 // controller, or that ended a wait because it is stopping. Another node may know more.
 const DegradedHeader = "Ampgrant-Degraded"
 
+// OriginHeader marks a response as an api node's own. A proxy's 408 or 503 may follow a saved write.
+const OriginHeader = "Ampgrant-Origin"
+
 const (
+	// maxRetryAfter is the longest Retry-After that a call waits for. A write must not be saved an hour late.
+	maxRetryAfter        = 10 * time.Second
 	initialRetryInterval = 200 * time.Millisecond
 	maxRedirectCount     = 10
 	// hedgeBytesPerSecond extends the hedge delay of a large write, which is slow on
@@ -266,7 +271,7 @@ func (c *call) sendOnce(ctx context.Context, baseURL string) (*http.Response, er
 	if c.encodedBody != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	response, err := restrictRedirects(cmp.Or(c.client.HTTPClient, http.DefaultClient)).Do(httpRequest)
+	response, err := restrictRedirects(cmp.Or(c.client.HTTPClient, getDefaultHTTPClient())).Do(httpRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -334,9 +339,12 @@ func (t *transmissionTrace) mayHaveApplied(err error) bool {
 	return t.connectionCount.Load() > t.responseCount.Load() || !problem.isNotSaved()
 }
 
-// sleepBeforeRetry returns false if ctx ends first.
+// sleepBeforeRetry returns false if ctx ends first, or if cause asks for too long a wait.
 func sleepBeforeRetry(ctx context.Context, cause error, interval time.Duration) bool {
 	if problem, ok := errors.AsType[*Problem](cause); ok {
+		if problem.RetryAfter > maxRetryAfter {
+			return false
+		}
 		interval = max(interval, problem.RetryAfter)
 	}
 	select {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,8 +18,12 @@ import (
 	"github.com/veltra-depots/ampgrant/pkg/client"
 )
 
+// respond marks a body with the detail "scripted" as an api node's own.
 func respond(status int, body string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
+		if strings.Contains(body, "scripted") {
+			w.Header().Set(client.OriginHeader, "api")
+		}
 		w.WriteHeader(status)
 		fmt.Fprint(w, body)
 	}
@@ -91,10 +96,14 @@ func TestWriteThatNetHTTPReplaysHasAnUnknownOutcome(t *testing.T) {
 }
 
 func TestResponseOfAProxyDoesNotResolveAWrite(t *testing.T) {
-	for _, status := range []int{200, 502, 503} {
+	for _, status := range []int{200, 408, 502, 503} {
 		_, err := newTestClient(t, respond(status, "<html>")).DeleteRule(t.Context(), "cut", client.WriteOptions{})
 		assert.ErrorIs(t, err, client.ErrOutcomeUnknown, "status %d", status)
 	}
+	_, err := newTestClient(t, respond(503, `{"detail": "upstream connection reset"}`)).DeleteRule(t.Context(), "cut", client.WriteOptions{})
+	assert.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, err = newTestClient(t, respond(404, "<html>")).GetRule(t.Context(), "cut")
+	assert.False(t, client.HasStatus(err, http.StatusNotFound))
 }
 
 func TestWriteGetsPastAFrozenNodeWithTheSameKey(t *testing.T) {

@@ -173,7 +173,7 @@ func (s *session) replaceMember(ctx context.Context, oldName string, member clie
 		return err
 	}
 	if err := s.api.AddMember(ctx, member); err != nil {
-		return fmt.Errorf("removed %s, but adding %s failed; finish with 'cluster add': %w", oldName, member.Name, err)
+		return markPartialChange(fmt.Errorf("removed %s, but adding %s failed; finish with 'cluster add': %w", oldName, member.Name, err))
 	}
 	return s.printMessage(membershipChange{Removed: oldName, Added: &member}, "Removed %s and added %s. %s", oldName, member.Name, startMemberHint)
 }

@@ -66,7 +66,7 @@ func (o *connectionOptions) newClient(waitTimeout time.Duration) (*client.Client
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}
 	api := client.New(apiURLs[0], bearer, apiURLs[1:]...)
-	api.HTTPClient = &http.Client{Transport: transport, Timeout: o.requestTimeout + waitTimeout}
+	api.HTTPClient = client.WithHealthChecks(&http.Client{Transport: transport, Timeout: o.requestTimeout + waitTimeout})
 	return api, nil
 }
 

@@ -58,3 +58,11 @@ func classifyError(err error) int {
 		return GetExitCode(err)
 	}
 }
+
+// markPartialChange keeps the refusal of a later step from exiting with ExitRefused, which means that nothing changed.
+func markPartialChange(err error) error {
+	if classifyError(err) == ExitRefused {
+		return newExitError(ExitFailure, "%s", err.Error())
+	}
+	return err
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 
@@ -75,6 +76,13 @@ func printDocument[Item any](p *printer, items []Item, chunkLength int, newDocum
 	return err
 }
 
+// yamlSpecialPattern matches the characters that YAML refuses or reads as a line break unless they are escaped.
+var yamlSpecialPattern = regexp.MustCompile(`[\x7f-\x{9f}\x{2028}\x{2029}\x{feff}\x{fffe}\x{ffff}]`)
+
+func escapeRune(encoded []byte) []byte {
+	return fmt.Appendf(nil, `\u%04x`, bytes.Runes(encoded)[0])
+}
+
 func encodeYAML(content any) ([]byte, error) {
 	// The conversion through JSON applies the json tags and keeps the fields' order.
 	encoded, err := json.Marshal(content)
@@ -82,7 +90,7 @@ func encodeYAML(content any) ([]byte, error) {
 		return nil, err
 	}
 	var root yaml.Node
-	if err := yaml.Unmarshal(encoded, &root); err != nil {
+	if err := yaml.Unmarshal(yamlSpecialPattern.ReplaceAllFunc(encoded, escapeRune), &root); err != nil {
 		return nil, err
 	}
 	setYAMLStyle(&root)
@@ -98,7 +106,7 @@ func setYAMLStyle(node *yaml.Node) (isBlock bool) {
 			isBlock = true
 		}
 	}
-	if isBlock || node.Kind == yaml.ScalarNode {
+	if isBlock || node.Kind == yaml.ScalarNode && !yamlSpecialPattern.MatchString(node.Value) {
 		node.Style = 0
 	}
 	return isBlock

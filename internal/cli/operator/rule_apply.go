@@ -53,7 +53,7 @@ rule which --replace-rule does not name, or if an affected rule changes meanwhil
 	flags.StringVar(&options.filter.IDPrefix, "prefix", "", "limit the file and --prune to ids with this `prefix`")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "show the differences and the targets that would change, and save nothing")
 	flags.BoolVar(&options.shouldPrune, "prune", false, "delete stored rules that the file lacks")
-	flags.BoolVar(&options.skipsEnded, "skip-ended", false, "do not add the rules whose end_time has passed, instead of refusing the file")
+	flags.BoolVar(&options.skipsEnded, "skip-ended", false, "do not add the rules whose end_time has passed, or operator rules whose target is gone, instead of refusing the file")
 	flags.StringSliceVar(&options.loosenedRuleIDs, "loosen-safety-rule", nil, "`ids` of safety rules that this may loosen or delete")
 	flags.StringSliceVar(&options.replacedRuleIDs, "replace-rule", nil, "`ids` of rules that this may give another scope or tier")
 	setFlagCompletion(command, "replace-rule", s.completeIDs(listRuleIDs))
@@ -105,9 +105,40 @@ func (s *session) planRuleChanges(ctx context.Context, file *rules.File, options
 	}
 	changes := diffRules(stored, file.Rules, options.shouldPrune)
 	if options.skipsEnded {
-		changes = slices.DeleteFunc(changes, addsEndedRule)
+		return s.skipOrphanedRules(ctx, slices.DeleteFunc(changes, addsEndedRule))
 	}
 	return changes, nil
+}
+
+// skipOrphanedRules drops the additions of operator rules whose scope matches nothing. An export has those,
+// because the removal of their target needs no confirmation. A cap of a higher tier is never skipped.
+func (s *session) skipOrphanedRules(ctx context.Context, changes []ruleChange) ([]ruleChange, error) {
+	fleet, _, err := s.api.GetTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	elements := indexElements(fleet)
+	return slices.DeleteFunc(changes, func(change ruleChange) bool {
+		if change.Old != nil || change.New.Tier != client.TierOperator || hasTarget(&change.New.Scope, fleet, elements) {
+			return false
+		}
+		printNotices(s.command, fmt.Sprintf("skipped rule %s, whose scope matches nothing: %s", change.ID, formatRule(change.New)))
+		return true
+	}), nil
+}
+
+func hasTarget(scope *client.Scope, fleet *client.Fleet, elements map[elementKey]element) bool {
+	key := elementKey{kind: kindDepot, id: scope.Depot}
+	switch {
+	case scope.Charger != "":
+		key = elementKey{kind: kindCharger, id: scope.Charger}
+	case scope.Circuit != "":
+		key = elementKey{kindCircuit, scope.Depot, scope.Circuit}
+	case scope.Depot == "":
+		return scope.Fleet || slices.ContainsFunc(fleet.Depots, func(depot client.Depot) bool { return scope.MatchesLabels(depot.Labels) })
+	}
+	_, exists := elements[key]
+	return exists
 }
 
 func addsEndedRule(change ruleChange) bool {

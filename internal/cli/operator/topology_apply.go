@@ -230,7 +230,7 @@ func (s *session) saveTopology(ctx context.Context, plan *topologyPlan, options 
 	for index, patch := range patches {
 		result, err := sendPatch(patch, false)
 		if err != nil && index > 0 {
-			err = fmt.Errorf("saved %d of %d parts; run the command again for the rest: %w", index, len(patches), err)
+			err = markPartialChange(fmt.Errorf("saved %d of %d parts; run the command again for the rest: %w", index, len(patches), err))
 		}
 		if err != nil {
 			return nil, err

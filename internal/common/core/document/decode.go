@@ -99,7 +99,7 @@ func (d *decoder) decodeValue(node *Node, target reflect.Value, rounding Roundin
 }
 
 func (d *decoder) countValue(node *Node) error {
-	if d.remainingValues--; d.remainingValues < 0 {
+	if d.remainingValues -= 1 + (len(node.Key)+len(node.Value))/bytesPerCountedValue; d.remainingValues < 0 {
 		return newError(node, "aliases add more than %d values to the document", maxAliasedValues)
 	}
 	return nil

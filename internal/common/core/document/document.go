@@ -32,6 +32,8 @@ const (
 	MaxNesting = 16
 	// maxAliasedValues is how many values YAML aliases may add to a document.
 	maxAliasedValues = 1_000_000
+	// bytesPerCountedValue makes a long text count as several values, since each alias of it is scanned.
+	bytesPerCountedValue = 2 << 10
 	// maxPooledBytes keeps the trees of large documents out of jsonReaders.
 	maxPooledBytes = 256 << 10
 )

@@ -13,6 +13,7 @@ import (
 
 type sample struct {
 	Name    string    `json:"name,omitempty"`
+	Names   []string  `json:"names,omitempty"`
 	Numbers [][][]int `json:"numbers,omitempty"`
 }
 
@@ -40,6 +41,8 @@ func TestParseRefusesMalformedDocuments(t *testing.T) {
 		{"duplicate JSON key", "{\n\"name\": \"a\",\n\"name\": \"b\"}", "duplicate key", 3},
 		{"quoted number", `{"numbers": [[["1"]]]}`, "without quotes", 1},
 		{"alias bomb", aliasBomb, "aliases add more than", 1},
+		{"long number", "numbers: [[[32." + strings.Repeat("0", 100) + "]]]", "longer than 100", 1},
+		{"aliases of a long text", "names: [&a " + strings.Repeat("a", 1<<20) + strings.Repeat(",*a", 2_000) + "]", "aliases add more than", 1},
 		{"merge cycle", "&a {<<: [*a, *a]}", "merges are nested", 1},
 		{"deep JSON", strings.Repeat("[", 100) + strings.Repeat("]", 100), "nested more than", 1},
 		{"dense JSON", "[" + strings.Repeat("0,", 100_000) + "0]", "too many values", 1},

@@ -25,6 +25,9 @@ const (
 // maxExactInteger is the limit below which a float64 holds every integer.
 const maxExactInteger = 1 << 53
 
+// MaxScalarBytes bounds the text of a number or a time, which regular expressions scan once for each alias.
+const MaxScalarBytes = 100
+
 var (
 	decimalPattern = regexp.MustCompile(`^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
 	// groupedPattern matches 2.000, which is 2000 in much of Europe.
@@ -50,6 +53,9 @@ func ParseInteger(text string, bitCount int, rounding Rounding) (value int64, no
 
 // parseJSONInteger is ParseInteger for a format in which a point has one meaning.
 func parseJSONInteger(text string, bitCount int, rounding Rounding) (value int64, notice string, err error) {
+	if len(text) > MaxScalarBytes {
+		return 0, "", fmt.Errorf("is longer than %d characters", MaxScalarBytes)
+	}
 	if value, err := strconv.ParseInt(text, 10, bitCount); err == nil {
 		return value, "", nil
 	}
@@ -78,6 +84,9 @@ func parseJSONInteger(text string, bitCount int, rounding Rounding) (value int64
 // in ISO 8601, the seconds may be absent and the offset may be +0100 or +01.
 // time.Parse alone refuses these, and accepts offsets up to +24:60.
 func ParseTime(text string) (time.Time, error) {
+	if len(text) > MaxScalarBytes {
+		return time.Time{}, errNotTime
+	}
 	groups := timePattern.FindStringSubmatch(strings.ToUpper(strings.TrimSpace(text)))
 	if groups == nil {
 		return time.Time{}, errNotTime

@@ -34,7 +34,7 @@ func (e *Error) ListAll() []*Error {
 
 // Errorf returns an *Error for field and value with a formatted message.
 func Errorf(field string, value any, format string, arguments ...any) *Error {
-	return &Error{Field: shorten(field), Value: shorten(fmt.Sprint(value)), Message: fmt.Sprintf(format, arguments...)}
+	return &Error{Field: Shorten(field), Value: Shorten(fmt.Sprint(value)), Message: fmt.Sprintf(format, arguments...)}
 }
 
 // Error returns one line for each error of the input.
@@ -76,7 +76,7 @@ func PrefixField(parent string, err error) error {
 		if each.Field != "" && each.Field[0] != '[' {
 			each.Field = "." + each.Field
 		}
-		each.Field = shorten(parent) + each.Field
+		each.Field = Shorten(parent) + each.Field
 	}
 	return err
 }
@@ -97,7 +97,8 @@ func CheckRange(field string, value, minimum, maximum int32) error {
 	return nil
 }
 
-func shorten(text string) string {
+// Shorten bounds a text of the input. A message needs it for each id that may itself be invalid.
+func Shorten(text string) string {
 	if len(text) > maxValueBytes {
 		text = text[:maxValueBytes] + "..."
 	}

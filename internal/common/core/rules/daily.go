@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/document"
 )
 
 // DailyWindow is the interval from Start up to End, as "HH:MM" in each depot's
@@ -129,6 +131,9 @@ func parseMinuteOfDay(text string) int {
 }
 
 func matchTimeOfDay(text string) (groups []string) {
+	if len(text) > document.MaxScalarBytes {
+		return nil
+	}
 	return timeOfDayPattern.FindStringSubmatch(strings.Join(strings.Fields(strings.ToLower(text)), ""))
 }
 

@@ -154,7 +154,7 @@ func (c *Charger) getUnleasedAmps() int32 {
 func (d *Depot) describeUncontrolled() string {
 	for index := range d.Chargers {
 		if charger := &d.Chargers[index]; charger.isUncontrolled() {
-			return fmt.Sprintf("; an OCPP charger without ocpp.trust, such as %s, is uncontrolled and counts at its hardware_max_amps", charger.ID)
+			return fmt.Sprintf("; an OCPP charger without ocpp.trust, such as %s, is uncontrolled and counts at its hardware_max_amps", invalid.Shorten(charger.ID))
 		}
 	}
 	return ""

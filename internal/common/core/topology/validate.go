@@ -118,10 +118,10 @@ func (d *Depot) resolveParents(circuitIndexes map[string]int) ([]int, error) {
 		case exists:
 			parents[index] = parent
 		case circuit.Parent != "":
-			errs.AddElement("circuits", index, invalid.Errorf("parent", circuit.Parent, "depot %s has no such circuit", d.ID))
+			errs.AddElement("circuits", index, invalid.Errorf("parent", circuit.Parent, "depot %s has no such circuit", invalid.Shorten(d.ID)))
 		case rootID != "":
 			errs.AddElement("circuits", index,
-				invalid.Errorf("id", circuit.ID, "has no parent, but a depot has one root and that is circuit %s", rootID))
+				invalid.Errorf("id", circuit.ID, "has no parent, but a depot has one root and that is circuit %s", invalid.Shorten(rootID)))
 		default:
 			rootID, parents[index] = circuit.ID, noParent
 		}
@@ -143,7 +143,7 @@ func (d *Depot) validateDepth(parents []int) error {
 		if member := findCycle(parents, index); member != noParent {
 			circuit := d.Circuits[member]
 			return invalid.PrefixElement("circuits", member,
-				invalid.Errorf("parent", circuit.Parent, "forms a cycle: circuit %s is its own ancestor", circuit.ID))
+				invalid.Errorf("parent", circuit.Parent, "forms a cycle: circuit %s is its own ancestor", invalid.Shorten(circuit.ID)))
 		}
 		return invalid.PrefixElement("circuits", index,
 			invalid.Errorf("parent", d.Circuits[index].Parent, "exceeds the depth limit of %d circuits", MaxDepth))
@@ -168,12 +168,12 @@ func (d *Depot) validateChargers(circuitIndexes map[string]int, depotByCharger m
 	for index := range d.Chargers {
 		charger := &d.Chargers[index]
 		if otherDepotID, exists := depotByCharger[charger.ID]; exists {
-			errs.AddElement("chargers", index, invalid.Errorf("id", charger.ID, "duplicate charger id; it is already in depot %s", otherDepotID))
+			errs.AddElement("chargers", index, invalid.Errorf("id", charger.ID, "duplicate charger id; it is already in depot %s", invalid.Shorten(otherDepotID)))
 		} else {
 			depotByCharger[charger.ID] = d.ID
 		}
 		if _, exists := circuitIndexes[charger.Circuit]; !exists {
-			errs.AddElement("chargers", index, invalid.Errorf("circuit", charger.Circuit, "depot %s has no such circuit", d.ID))
+			errs.AddElement("chargers", index, invalid.Errorf("circuit", charger.Circuit, "depot %s has no such circuit", invalid.Shorten(d.ID)))
 		}
 		errs.AddElement("chargers", index, charger.validate())
 	}
@@ -278,15 +278,15 @@ func (d *Depot) validateFallbackSum(c *Circuit, sums [PhaseCount]int32, baseLoad
 	phase := slices.Index(sums[:], sum) + 1
 	if sum > c.RatingAmps {
 		return invalid.Errorf("rating_amps", c.RatingAmps, "is below the sum of fallback_amps under circuit %s, which is %d A on phase %d%s",
-			c.ID, sum, phase, d.describeUncontrolled())
+			invalid.Shorten(c.ID), sum, phase, d.describeUncontrolled())
 	}
 	if sum+c.MaxBaseLoadAmps > c.RatingAmps {
 		return invalid.Errorf("max_base_load_amps", c.MaxBaseLoadAmps, "leaves %d A of rating_amps, but the sum of fallback_amps under circuit %s is %d A on phase %d%s",
-			c.RatingAmps-c.MaxBaseLoadAmps, c.ID, sum, phase, d.describeUncontrolled())
+			c.RatingAmps-c.MaxBaseLoadAmps, invalid.Shorten(c.ID), sum, phase, d.describeUncontrolled())
 	}
 	if sum+baseLoadAmps > c.RatingAmps {
 		return invalid.Errorf("rating_amps", c.RatingAmps, "is below the %d A of max_base_load_amps and %d A of fallback_amps under circuit %s on phase %d%s",
-			baseLoadAmps, sum, c.ID, phase, d.describeUncontrolled())
+			baseLoadAmps, sum, invalid.Shorten(c.ID), phase, d.describeUncontrolled())
 	}
 	return nil
 }
