@@ -45,7 +45,8 @@ func convertDepotReport(report *wire.DepotReport, owner string) client.DepotStat
 		Chargers: convertAll(report.Chargers, func(charger *wire.ChargerReport) client.ChargerStatus {
 			return convertChargerReport(charger, report.Summary.DepotId)
 		}),
-		ActiveRules: convertAll(report.ActiveRules, convertRule),
+		ActiveRules:      convertAll(report.ActiveRules, convertRule),
+		OmittedRuleCount: int(report.OmittedRuleCount),
 		Samples: convertAll(report.Samples, func(sample *wire.ExposureSample) client.ExposureSample {
 			return client.ExposureSample{AgeMS: sample.AgeMs, CapAmps: sample.CapAmps, ExposureAmps: sample.ExposureAmps}
 		}),

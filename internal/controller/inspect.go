@@ -98,6 +98,7 @@ func (c *Controller) GetDepot(ctx context.Context, request *wire.GetDepotRequest
 		return nil, errDepotFailed
 	}
 	report := snapshot.Report(request.ChargerId)
+	limitActiveRules(report)
 	if request.ChargerId == "" {
 		now := c.readClock()
 		for _, s := range samples {

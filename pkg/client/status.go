@@ -110,6 +110,8 @@ type DepotStatus struct {
 	Circuits    []CircuitStatus `json:"circuits"`
 	Chargers    []ChargerStatus `json:"chargers"`
 	ActiveRules []RuleEntry     `json:"active_rules"`
+	// OmittedRuleCount counts the active rules beyond the 10,000 of the highest tiers.
+	OmittedRuleCount int `json:"omitted_rule_count,omitempty"`
 	// Samples has the root circuit once a second, oldest first.
 	Samples []ExposureSample `json:"samples"`
 }

@@ -136,6 +136,9 @@ func (r *report) addDepotStatus(status *client.DepotStatus) {
 	if len(status.ActiveRules) > 0 {
 		r.addRules(status.ActiveRules)
 	}
+	if status.OmittedRuleCount > 0 {
+		r.addLine("%d more rules are active; 'rule list --depot %s' lists all.", status.OmittedRuleCount, status.ID)
+	}
 	r.startTable("CHARGER", "CIRCUIT", "STATE", "DEMAND", "TARGET", "LIMIT", "FALLBACK", "BOUND BY")
 	for _, charger := range status.Chargers {
 		r.addRow(charger.ID, charger.Circuit, formatChargerState(&charger), formatAmps(charger.DemandMaxAmps), formatAmps(charger.TargetAmps),

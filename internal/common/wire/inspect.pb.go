@@ -421,6 +421,8 @@ type DepotReport struct {
 	Circuits    []*CircuitReport       `protobuf:"bytes,2,rep,name=circuits,proto3" json:"circuits,omitempty"`
 	Chargers    []*ChargerReport       `protobuf:"bytes,3,rep,name=chargers,proto3" json:"chargers,omitempty"`
 	ActiveRules []*Rule                `protobuf:"bytes,4,rep,name=active_rules,json=activeRules,proto3" json:"active_rules,omitempty"`
+	// The active rules that exceed the limit of active_rules.
+	OmittedRuleCount uint32 `protobuf:"varint,20,opt,name=omitted_rule_count,json=omittedRuleCount,proto3" json:"omitted_rule_count,omitempty"`
 	// The root circuit once a second, oldest first, for up to five minutes.
 	Samples       []*ExposureSample `protobuf:"bytes,5,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -483,6 +485,13 @@ func (x *DepotReport) GetActiveRules() []*Rule {
 		return x.ActiveRules
 	}
 	return nil
+}
+
+func (x *DepotReport) GetOmittedRuleCount() uint32 {
+	if x != nil {
+		return x.OmittedRuleCount
+	}
+	return 0
 }
 
 func (x *DepotReport) GetSamples() []*ExposureSample {
@@ -1835,12 +1844,13 @@ const file_ampgrant_wire_v1_inspect_proto_rawDesc = "" +
 	"\x0fGetDepotRequest\x12\x19\n" +
 	"\bdepot_id\x18\x01 \x01(\tR\adepotId\x12\x1d\n" +
 	"\n" +
-	"charger_id\x18\x02 \x01(\tR\tchargerId\"\xb8\x02\n" +
+	"charger_id\x18\x02 \x01(\tR\tchargerId\"\xe6\x02\n" +
 	"\vDepotReport\x128\n" +
 	"\asummary\x18\x01 \x01(\v2\x1e.ampgrant.wire.v1.DepotSummaryR\asummary\x12;\n" +
 	"\bcircuits\x18\x02 \x03(\v2\x1f.ampgrant.wire.v1.CircuitReportR\bcircuits\x12;\n" +
 	"\bchargers\x18\x03 \x03(\v2\x1f.ampgrant.wire.v1.ChargerReportR\bchargers\x129\n" +
-	"\factive_rules\x18\x04 \x03(\v2\x16.ampgrant.wire.v1.RuleR\vactiveRules\x12:\n" +
+	"\factive_rules\x18\x04 \x03(\v2\x16.ampgrant.wire.v1.RuleR\vactiveRules\x12,\n" +
+	"\x12omitted_rule_count\x18\x14 \x01(\rR\x10omittedRuleCount\x12:\n" +
 	"\asamples\x18\x05 \x03(\v2 .ampgrant.wire.v1.ExposureSampleR\asamples\"g\n" +
 	"\x0eExposureSample\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x19\n" +

@@ -130,6 +130,7 @@ func (m *DepotReport) CloneVT() *DepotReport {
 	}
 	r := new(DepotReport)
 	r.Summary = m.Summary.CloneVT()
+	r.OmittedRuleCount = m.OmittedRuleCount
 	if rhs := m.Circuits; rhs != nil {
 		tmpContainer := make([]*CircuitReport, len(rhs))
 		for k, v := range rhs {
@@ -815,6 +816,9 @@ func (this *DepotReport) EqualVT(that *DepotReport) bool {
 				return false
 			}
 		}
+	}
+	if this.OmittedRuleCount != that.OmittedRuleCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1812,6 +1816,13 @@ func (m *DepotReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedRuleCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedRuleCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Samples) > 0 {
 		for iNdEx := len(m.Samples) - 1; iNdEx >= 0; iNdEx-- {
@@ -3249,6 +3260,9 @@ func (m *DepotReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OmittedRuleCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedRuleCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4869,6 +4883,25 @@ func (m *DepotReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedRuleCount", wireType)
+			}
+			m.OmittedRuleCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedRuleCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
