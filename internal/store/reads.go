@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/veltra-depots/ampgrant/internal/common/fair"
+	"github.com/veltra-depots/ampgrant/internal/common/node"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 	"github.com/veltra-depots/ampgrant/internal/store/core/state"
 )
@@ -64,6 +65,10 @@ func (s *server) Read(ctx context.Context, read *wire.Read) (*wire.ReadResult, e
 	result := view.Read(func() bool { return ctx.Err() != nil })
 	if result == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	// The wait keeps the limiter's slot, so that tokens share the memory as fairly as the processors.
+	if node.ReserveResponse(ctx, result.SizeVT()) != nil {
+		return nil, errTooManyQueries
 	}
 	return result, nil
 }

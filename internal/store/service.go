@@ -69,16 +69,21 @@ func (s *server) WatchDirectory(_ *wire.WatchDirectoryRequest, stream rpc.Store_
 	includeTokens := node.RequireRole(stream.Context(), pki.RoleAPI) == nil
 	ctx, _ := term.bindContext(stream.Context())
 	var changed <-chan struct{}
+	var encoder directoryEncoder
 	for {
 		if err := term.confirmLeadership(ctx); err != nil {
 			return err
 		}
-		update := &wire.DirectoryUpdate{}
+		updates := []*wire.DirectoryUpdate{{}}
 		if changed == nil {
-			update.Directory, changed = s.machine.getDirectory(includeTokens)
+			var directory *wire.Directory
+			directory, changed = s.machine.getDirectory(includeTokens)
+			updates = encoder.buildUpdates(directory)
 		}
-		if err := stream.Send(update); err != nil {
-			return err
+		for _, update := range updates {
+			if err := stream.Send(update); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-changed:

@@ -35,6 +35,9 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
 	pool := mem.DefaultBufferPool()
+	if reserved, isReserved := value.(*reservedResponse); isReserved {
+		pool = reserved
+	}
 	buffer := pool.Get(size)
 	if _, err := message.MarshalToSizedBufferVT(*buffer); err != nil {
 		pool.Put(buffer)

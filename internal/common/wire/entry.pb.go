@@ -560,7 +560,7 @@ type Fragment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each lane has at most one incomplete entry.
 	Lane uint32 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
-	// 0 discards the lane's incomplete entry, which an earlier leader has left.
+	// 0 starts an entry, also if an earlier leader has left an incomplete one.
 	Index  uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	IsLast bool   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`

@@ -60,6 +60,7 @@ func (*WatchMemberRequest) Descriptor() ([]byte, []int) {
 }
 
 // MemberStatus is sent on every change of leadership and at least every 500 ms.
+// An empty one is only a heartbeat.
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -698,10 +699,13 @@ func (*WatchDirectoryRequest) Descriptor() ([]byte, []int) {
 // DirectoryUpdate is sent on every change and at least every 500 ms.
 type DirectoryUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if unchanged.
-	Directory     *Directory `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Absent if unchanged. Its tokens are left out, and are those that the stream has put so far.
+	Directory *Directory `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Changes of the tokens, which take effect with the next directory.
+	PutTokens       []*Token `protobuf:"bytes,2,rep,name=put_tokens,json=putTokens,proto3" json:"put_tokens,omitempty"`
+	DeletedTokenIds []string `protobuf:"bytes,3,rep,name=deleted_token_ids,json=deletedTokenIds,proto3" json:"deleted_token_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DirectoryUpdate) Reset() {
@@ -737,6 +741,20 @@ func (*DirectoryUpdate) Descriptor() ([]byte, []int) {
 func (x *DirectoryUpdate) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetPutTokens() []*Token {
+	if x != nil {
+		return x.PutTokens
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetDeletedTokenIds() []string {
+	if x != nil {
+		return x.DeletedTokenIds
 	}
 	return nil
 }
@@ -1366,9 +1384,12 @@ const file_ampgrant_wire_v1_store_service_proto_rawDesc = "" +
 	" \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\v \x01(\x04R\tlastIndex\"\x17\n" +
-	"\x15WatchDirectoryRequest\"L\n" +
+	"\x15WatchDirectoryRequest\"\xb0\x01\n" +
 	"\x0fDirectoryUpdate\x129\n" +
-	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\"\xa0\x01\n" +
+	"\tdirectory\x18\x01 \x01(\v2\x1b.ampgrant.wire.v1.DirectoryR\tdirectory\x126\n" +
+	"\n" +
+	"put_tokens\x18\x02 \x03(\v2\x17.ampgrant.wire.v1.TokenR\tputTokens\x12*\n" +
+	"\x11deleted_token_ids\x18\x03 \x03(\tR\x0fdeletedTokenIds\"\xa0\x01\n" +
 	"\rWriteRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x04R\bclientId\x126\n" +
 	"\x17oldest_pending_sequence\x18\x02 \x01(\x04R\x15oldestPendingSequence\x12:\n" +
@@ -1439,8 +1460,9 @@ var file_ampgrant_wire_v1_store_service_proto_goTypes = []any{
 	(*BackupChunk)(nil),           // 23: ampgrant.wire.v1.BackupChunk
 	(*Caller)(nil),                // 24: ampgrant.wire.v1.Caller
 	(*Directory)(nil),             // 25: ampgrant.wire.v1.Directory
-	(*Write)(nil),                 // 26: ampgrant.wire.v1.Write
-	(*WriteResult)(nil),           // 27: ampgrant.wire.v1.WriteResult
+	(*Token)(nil),                 // 26: ampgrant.wire.v1.Token
+	(*Write)(nil),                 // 27: ampgrant.wire.v1.Write
+	(*WriteResult)(nil),           // 28: ampgrant.wire.v1.WriteResult
 }
 var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	9,  // 0: ampgrant.wire.v1.MemberStatus.members:type_name -> ampgrant.wire.v1.Member
@@ -1449,19 +1471,20 @@ var file_ampgrant_wire_v1_store_service_proto_depIdxs = []int32{
 	2,  // 3: ampgrant.wire.v1.NodeReport.generation:type_name -> ampgrant.wire.v1.Generation
 	24, // 4: ampgrant.wire.v1.ForgetNodeRequest.caller:type_name -> ampgrant.wire.v1.Caller
 	25, // 5: ampgrant.wire.v1.DirectoryUpdate.directory:type_name -> ampgrant.wire.v1.Directory
-	13, // 6: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
-	26, // 7: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
-	15, // 8: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
-	27, // 9: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
-	9,  // 10: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
-	24, // 11: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 12: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	24, // 13: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 6: ampgrant.wire.v1.DirectoryUpdate.put_tokens:type_name -> ampgrant.wire.v1.Token
+	13, // 7: ampgrant.wire.v1.WriteRequests.requests:type_name -> ampgrant.wire.v1.WriteRequest
+	27, // 8: ampgrant.wire.v1.WriteRequest.write:type_name -> ampgrant.wire.v1.Write
+	15, // 9: ampgrant.wire.v1.WriteReplies.replies:type_name -> ampgrant.wire.v1.WriteReply
+	28, // 10: ampgrant.wire.v1.WriteReply.result:type_name -> ampgrant.wire.v1.WriteResult
+	9,  // 11: ampgrant.wire.v1.ListMembersResponse.members:type_name -> ampgrant.wire.v1.Member
+	24, // 12: ampgrant.wire.v1.AddMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 13: ampgrant.wire.v1.RemoveMemberRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	24, // 14: ampgrant.wire.v1.BackupRequest.caller:type_name -> ampgrant.wire.v1.Caller
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ampgrant_wire_v1_store_service_proto_init() }

@@ -253,6 +253,18 @@ func (m *DirectoryUpdate) CloneVT() *DirectoryUpdate {
 	}
 	r := new(DirectoryUpdate)
 	r.Directory = m.Directory.CloneVT()
+	if rhs := m.PutTokens; rhs != nil {
+		tmpContainer := make([]*Token, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PutTokens = tmpContainer
+	}
+	if rhs := m.DeletedTokenIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DeletedTokenIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -808,6 +820,32 @@ func (this *DirectoryUpdate) EqualVT(that *DirectoryUpdate) bool {
 	}
 	if !this.Directory.EqualVT(that.Directory) {
 		return false
+	}
+	if len(this.PutTokens) != len(that.PutTokens) {
+		return false
+	}
+	for i, vx := range this.PutTokens {
+		vy := that.PutTokens[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Token{}
+			}
+			if q == nil {
+				q = &Token{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.DeletedTokenIds) != len(that.DeletedTokenIds) {
+		return false
+	}
+	for i, vx := range this.DeletedTokenIds {
+		vy := that.DeletedTokenIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1740,6 +1778,27 @@ func (m *DirectoryUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeletedTokenIds) > 0 {
+		for iNdEx := len(m.DeletedTokenIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeletedTokenIds[iNdEx])
+			copy(dAtA[i:], m.DeletedTokenIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedTokenIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.PutTokens) > 0 {
+		for iNdEx := len(m.PutTokens) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PutTokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if m.Directory != nil {
 		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2522,6 +2581,18 @@ func (m *DirectoryUpdate) SizeVT() (n int) {
 	if m.Directory != nil {
 		l = m.Directory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PutTokens) > 0 {
+		for _, e := range m.PutTokens {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DeletedTokenIds) > 0 {
+		for _, s := range m.DeletedTokenIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4201,6 +4272,72 @@ func (m *DirectoryUpdate) UnmarshalVT(dAtA []byte) error {
 			if err := m.Directory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutTokens", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PutTokens = append(m.PutTokens, &Token{})
+			if err := m.PutTokens[len(m.PutTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedTokenIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedTokenIds = append(m.DeletedTokenIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2,6 +2,8 @@ package storeclient
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -31,12 +33,25 @@ func (c *Client) receiveDirectories(ctx context.Context, store rpc.StoreClient, 
 	if err != nil {
 		return err
 	}
+	tokens := map[string]*wire.Token{}
 	for {
 		update, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		for _, token := range update.PutTokens {
+			tokens[token.Id] = token
+		}
+		for _, id := range update.DeletedTokenIds {
+			delete(tokens, id)
+		}
+		if update.Directory == nil && len(update.PutTokens) > 0 {
+			continue
+		}
 		if update.Directory != nil {
+			for _, id := range slices.Sorted(maps.Keys(tokens)) {
+				update.Directory.Tokens = append(update.Directory.Tokens, tokens[id])
+			}
 			c.tracker.mutex.Lock()
 			c.tracker.setRevokedKeysLocked(update.Directory.Revision, update.Directory.RevokedKeyIds)
 			c.tracker.mutex.Unlock()

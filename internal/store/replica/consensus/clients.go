@@ -13,8 +13,9 @@ const (
 	// maxClientBackoffExponent keeps the delay of a transfer at 4 s with the default
 	// election timeout, well below a lease.
 	maxClientBackoffExponent = 5
-	// clientBackoffTimeouts is how long, in election timeouts, a transfer doubles the delay of the next.
-	clientBackoffTimeouts = 120
+	// clientBackoffTimeouts is how long, in election timeouts, a node must lead with its clients
+	// for its next loss of them to count as a new fault. Until then each transfer doubles the delay.
+	clientBackoffTimeouts = 8
 )
 
 // ClientCounts has one element for each role of clients, the most important role first.
@@ -28,8 +29,9 @@ type ClientCounts struct {
 type clientState struct {
 	counts ClientCounts
 	// adequateTime is when this node last did not lead, or had no better successor.
-	adequateTime    time.Duration
-	transferTime    time.Duration
+	adequateTime time.Duration
+	// startTime is when it last did not lead, or started a transfer.
+	startTime       time.Duration
 	backoffExponent int
 }
 
@@ -64,18 +66,18 @@ func getCount(counts []uint32, role int) uint32 {
 // transferIfCutOff hands over to a voter that has had a lower client deficit for some time.
 func (n *Node) transferIfCutOff() {
 	c := &n.clients
-	if n.now-c.transferTime > clientBackoffTimeouts*n.config.ElectionTimeout {
-		c.backoffExponent = 0
-	}
 	deficit := n.getClientDeficit(c.counts.Reachable)
 	successor := n.findSuccessorAmong(func(candidate *replicapb.PeerStatus) bool {
 		return n.getClientDeficit(candidate.GetStableClientCounts()) < deficit && getWriteLatency(candidate) < n.config.ElectionTimeout
 	})
 	if successor == nil {
 		c.adequateTime = n.now
+		if n.now-c.startTime >= clientBackoffTimeouts*n.config.ElectionTimeout {
+			c.backoffExponent = 0
+		}
 	} else if n.now-c.adequateTime >= n.config.ElectionTimeout/2<<c.backoffExponent {
 		n.config.Logger.Warningf("this member reaches %v clients of each role, and another %v", c.counts.Reachable, successor.GetStableClientCounts())
-		c.adequateTime, c.transferTime, c.backoffExponent = n.now, n.now, min(c.backoffExponent+1, maxClientBackoffExponent)
+		c.adequateTime, c.startTime, c.backoffExponent = n.now, n.now, min(c.backoffExponent+1, maxClientBackoffExponent)
 		n.transferLeadership(successor)
 	}
 }

@@ -75,7 +75,8 @@ func (n *Node) tickElection() {
 		n.tickLeader()
 		return
 	}
-	e.isTransferring, e.transfereeID, n.clients.adequateTime = false, raft.None, n.now
+	e.isTransferring, e.transfereeID = false, raft.None
+	n.clients.adequateTime, n.clients.startTime = n.now, n.now
 	if n.leaderID != raft.None && n.now-e.leaderContactTime >= e.leaderTimeout {
 		n.forgetLeader()
 	}

@@ -1,0 +1,37 @@
+package store
+
+import "github.com/veltra-depots/ampgrant/internal/common/wire"
+
+// maxTokenBatchBytes ends a message of tokens. All of them may have over 300 MB.
+const maxTokenBatchBytes = 1 << 20
+
+// directoryEncoder belongs to one stream, and sends each token only once.
+type directoryEncoder struct {
+	// sentTokens is compared by pointer, since the state never modifies a token.
+	sentTokens map[string]*wire.Token
+}
+
+// buildUpdates takes ownership of directory, which only the last update has.
+func (e *directoryEncoder) buildUpdates(directory *wire.Directory) (updates []*wire.DirectoryUpdate) {
+	current := make(map[string]*wire.Token, len(directory.Tokens))
+	update, sizeBytes := &wire.DirectoryUpdate{}, 0
+	for _, token := range directory.Tokens {
+		current[token.Id] = token
+		if e.sentTokens[token.Id] == token {
+			continue
+		}
+		if sizeBytes >= maxTokenBatchBytes {
+			updates = append(updates, update)
+			update, sizeBytes = &wire.DirectoryUpdate{}, 0
+		}
+		update.PutTokens = append(update.PutTokens, token)
+		sizeBytes += token.SizeVT()
+	}
+	for id := range e.sentTokens {
+		if current[id] == nil {
+			update.DeletedTokenIds = append(update.DeletedTokenIds, id)
+		}
+	}
+	e.sentTokens, directory.Tokens, update.Directory = current, nil, directory
+	return append(updates, update)
+}
