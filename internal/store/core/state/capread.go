@@ -89,7 +89,7 @@ func (q *capQuery) scanLogs(classes []wire.CapRecordClass, texts ...string) iter
 	}
 }
 
-// selectDepots judges a removed depot by its id alone, since it has no labels any more.
+// selectDepots judges a depot that has drained by its id alone, since it has no labels any more.
 func (q *capQuery) selectDepots() {
 	addSpan := func(depotID string, span *wire.DepotSpan) {
 		if (q.filter.DepotId == "" || q.filter.DepotId == depotID) && q.state.canAccessDepot(q.caller, depotID) {

@@ -72,6 +72,11 @@ func replaceNight(nights []*wire.NightTotals, reported *wire.NightTotals, epoch 
 	return nights
 }
 
+// invalidateDepotSpans follows a change of a depot's lastSummary that leaves the topology's revision unchanged.
+func (h *capHistory) invalidateDepotSpans() {
+	h.topologyRevision = 0
+}
+
 // updateDepotSpans follows a change of the topology. Without the spans, a label rule
 // would seem to have been enforced in a depot before that depot had the label.
 func (s *State) updateDepotSpans() {
@@ -82,7 +87,7 @@ func (s *State) updateDepotSpans() {
 	h.topologyRevision = s.topologyRevision
 	var removedIDs []string
 	for id := range h.depots {
-		if s.getSummary(id) == nil {
+		if s.getLastSummary(id) == nil {
 			removedIDs = append(removedIDs, id)
 		}
 	}
@@ -94,7 +99,7 @@ func (s *State) updateDepotSpans() {
 		delete(h.depots, id)
 	}
 	for _, depot := range s.sortedDepots {
-		summary, stored := depot.summary, h.depots[depot.id]
+		summary, stored := depot.lastSummary, h.depots[depot.id]
 		if summary == nil {
 			continue
 		}

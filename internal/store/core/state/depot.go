@@ -12,7 +12,10 @@ type depot struct {
 	index uint32
 	// summary is nil if the depot was removed and its chargers are still draining.
 	summary *configSummary
-	layout  encodedLayout
+	// lastSummary is summary, or that of a removed depot's last config. Rules, totals, tokens and the cap
+	// history select the depot by it. It is nil for a depot that was removed before Version4.
+	lastSummary *configSummary
+	layout      encodedLayout
 	// departedChargerIDs lists the chargers that have left the config while others
 	// drain. A depot that gains one of them may be this depot under another id.
 	departedChargerIDs []string

@@ -49,7 +49,8 @@ func parseChange(text string) *wire.Write {
 // listCountedCircuits returns, as DEPOT/CIRCUIT, the existing circuits on which a draining charger counts.
 func (h *harness) listCountedCircuits(chargerID string) string {
 	var names []string
-	for depotID, depot := range h.controllers["a"].depots {
+	for _, config := range h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Topology{}}).Decode().Depots {
+		depotID, depot := config.Id, h.getDepot(config.Id)
 		for _, draining := range depot.assignment.Draining {
 			for _, circuit := range depot.assignment.Depot.Circuits {
 				isCounted := circuit.Parent == "" || slices.Contains(draining.CircuitIds, circuit.Id)

@@ -68,6 +68,7 @@ func (s *State) rebuildDepots(changed *layoutSet) {
 			s.revokeDepot(layout.depot)
 			s.chargers.removeDepot(layout.depot)
 			delete(s.depots, layout.depot.id)
+			s.capHistory.invalidateDepotSpans()
 		} else {
 			remaining = append(remaining, layout)
 		}

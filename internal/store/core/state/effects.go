@@ -132,7 +132,7 @@ func (s *State) BuildDirectory(includeTokens bool) *wire.Directory {
 	directory := &wire.Directory{Revision: s.revision, Controllers: s.ListControllers(), RevokedKeyIds: s.revokedKeyIDs}
 	for _, depot := range s.sortedDepots {
 		directory.Depots = append(directory.Depots, &wire.DepotEntry{
-			Id: depot.id, Owner: depot.owner.getName(), Epoch: depot.epoch, Labels: depot.summary.getLabels(),
+			Id: depot.id, Owner: depot.owner.getName(), Epoch: depot.epoch, Labels: depot.lastSummary.getLabels(),
 		})
 	}
 	if includeTokens {

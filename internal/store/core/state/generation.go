@@ -29,6 +29,12 @@ const (
 //     ceiling to its configured fallback.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
 func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
+	return s.StartGenerationAfter(s.clock.unixMicros, unixMicros, adminToken)
+}
+
+// StartGenerationAfter is StartGeneration for a state that is known to have every acknowledged write
+// only up to completeUnixMicros. The last entries of an override's log may be later, and uncommitted.
+func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, adminToken *wire.Token) error {
 	if earliest := max(int64(s.revision)+1, minRestoreUnixMicros); unixMicros < earliest || unixMicros > maxRestoreUnixMicros {
 		return fmt.Errorf("the wall clock shows %d µs since 1970, expected %d to %d; correct the clock",
 			unixMicros, earliest, int64(maxRestoreUnixMicros))
@@ -36,9 +42,8 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	s.effects = &Effects{}
 	defer func() { s.effects = nil }()
 	s.raiseClusterVersion(FormatVersion)
-	gapStartMicros := s.clock.unixMicros
 	// The writes that an unconfirmed restore has lost may still be missing.
-	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: gapStartMicros})
+	lossStart := cmp.Or(s.recovery, &wire.Recovery{RecoveredRevision: s.revision, RecoveredUnixMicros: completeUnixMicros})
 	s.recovery = &wire.Recovery{TokenId: adminToken.Id, RecoveredRevision: lossStart.RecoveredRevision, RecoveredUnixMicros: lossStart.RecoveredUnixMicros}
 	s.tokens[adminToken.Id] = adminToken
 	s.advanceClock(unixMicros, nil)
@@ -58,6 +63,6 @@ func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error 
 	s.totals.forgetReports()
 	s.updateTotals(unixMicros)
 	s.releaseRuleUpdates()
-	s.recordRestoreGap(gapStartMicros)
+	s.recordRestoreGap(completeUnixMicros)
 	return nil
 }

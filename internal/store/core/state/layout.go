@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -13,6 +14,8 @@ type depotLayout struct {
 	depot *depot
 	// config is nil if the depot was removed and its chargers are still draining.
 	config *wire.Depot
+	// removedConfig is as in a wire.StoredDepot.
+	removedConfig *wire.Depot
 	// circuitPaths maps each circuit of config to itself and its ancestors.
 	circuitPaths map[string][]string
 	// slots lists the chargers that count in the depot: the active ones in the
@@ -56,6 +59,7 @@ func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 	layout := &depotLayout{depot: depot, slots: make([]slot, 0, len(stored.ActiveIndexes)+len(stored.Draining))}
 	layout.departedChargerIDs, layout.mayHaveChangedSite = stored.DepartedChargerIds, stored.MayHaveChangedSite
 	layout.setConfig(stored.Config)
+	layout.removedConfig = stored.RemovedConfig
 	for _, index := range stored.ActiveIndexes {
 		layout.addActiveSlot(stored.Config.Chargers[index])
 	}
@@ -75,7 +79,7 @@ func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 
 // setConfig leaves the slots as they are.
 func (l *depotLayout) setConfig(config *wire.Depot) {
-	l.config = config
+	l.config, l.removedConfig = config, nil
 	parents := make(map[string]string, len(config.GetCircuits()))
 	for _, circuit := range config.GetCircuits() {
 		parents[circuit.Id] = circuit.Parent
@@ -88,6 +92,11 @@ func (l *depotLayout) setConfig(config *wire.Depot) {
 	}
 }
 
+// getLastConfig returns the circuits and settings by which the slots count. See depot.lastSummary.
+func (l *depotLayout) getLastConfig() *wire.Depot {
+	return cmp.Or(l.config, l.removedConfig)
+}
+
 func (l *depotLayout) addActiveSlot(charger *wire.Charger) {
 	l.slots = append(l.slots, slot{charger: charger, circuitPath: l.circuitPaths[charger.Circuit]})
 }
@@ -98,7 +107,7 @@ func (l *depotLayout) findSlot(chargerID string) int {
 
 // saveLayout replaces the depot's layout by l, whose active slots must match its config.
 func (l *depotLayout) saveLayout() {
-	stored := &wire.StoredDepot{Config: l.config}
+	stored := &wire.StoredDepot{Config: l.config, RemovedConfig: l.removedConfig}
 	configIndex := 0
 	for _, slot := range l.slots {
 		if slot.isRetiring {
@@ -119,6 +128,7 @@ func (l *depotLayout) saveLayout() {
 	l.depot.departedChargerIDs, l.depot.mayHaveChangedSite = stored.DepartedChargerIds, stored.MayHaveChangedSite
 	l.depot.layout, l.depot.activeCount = appendMessage(nil, stored), len(stored.ActiveIndexes)
 	l.depot.summary, l.depot.loads = summarizeConfig(l.config), l.summarizeLoads()
+	l.depot.lastSummary = cmp.Or(l.depot.summary, summarizeConfig(l.removedConfig))
 }
 
 // encodeDraining makes the owner count the charger wherever it may be wired.
@@ -133,14 +143,15 @@ func (s *slot) encodeDraining() *wire.DrainingCharger {
 }
 
 func (l *depotLayout) buildAssignment() *wire.Assignment {
+	config := l.getLastConfig()
 	assignment := &wire.Assignment{
 		Depot: &wire.Depot{
 			Id:             l.depot.id,
-			TimeZone:       l.config.GetTimeZone(),
-			Labels:         l.config.GetLabels(),
-			ReserveStandby: l.config.GetReserveStandby(),
-			Voltage:        l.config.GetVoltage(),
-			Circuits:       l.config.GetCircuits(),
+			TimeZone:       config.GetTimeZone(),
+			Labels:         config.GetLabels(),
+			ReserveStandby: config.GetReserveStandby(),
+			Voltage:        config.GetVoltage(),
+			Circuits:       config.GetCircuits(),
 		},
 		Records:                l.depot.encodeRecords(),
 		EditRevision:           l.depot.editRevision,

@@ -61,7 +61,7 @@ func (c *scopeCache) findTargets(resolved resolvedRule) *scopeTargets {
 func (s *State) findTargets(resolved resolvedRule) *scopeTargets {
 	targets := &scopeTargets{depots: s.appendTargetDepots(nil, resolved)}
 	for _, depot := range targets.depots {
-		zone := wire.ResolveTimeZone(depot.summary.timeZone)
+		zone := wire.ResolveTimeZone(depot.lastSummary.timeZone)
 		if index, exists := slices.BinarySearch(targets.timeZones, zone); !exists {
 			targets.timeZones = slices.Insert(targets.timeZones, index, zone)
 		}

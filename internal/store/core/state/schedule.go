@@ -36,7 +36,7 @@ func (c *clock) hasRuleEnded(rule *wire.Rule) bool {
 }
 
 func (c *clock) isRuleActive(rule *wire.Rule, depot *depot) bool {
-	return !hasSchedule(rule) || rule.GetSchedule().IsActive(c.unixMicros, c.offsetSeconds[depot.summary.timeZone])
+	return !hasSchedule(rule) || rule.GetSchedule().IsActive(c.unixMicros, c.offsetSeconds[depot.lastSummary.timeZone])
 }
 
 // rulePhase is what a depot's owner must know of a rule.
@@ -63,7 +63,7 @@ func (c *clock) getRulePhase(rule *wire.Rule, depot *depot) rulePhase {
 
 // getNextWindowBoundary assumes that the depot's UTC offset does not change.
 func (c *clock) getNextWindowBoundary(rule *wire.Rule, depot *depot) int64 {
-	return rule.GetSchedule().FindNextBoundary(c.unixMicros, c.offsetSeconds[depot.summary.timeZone])
+	return rule.GetSchedule().FindNextBoundary(c.unixMicros, c.offsetSeconds[depot.lastSummary.timeZone])
 }
 
 func hasSchedule(rule *wire.Rule) bool {

@@ -48,16 +48,16 @@ func (s *State) appendTargetDepots(depots []*depot, resolved resolvedRule) []*de
 	switch rule := resolved.rule; {
 	case rule == nil:
 	case rule.Scope.Charger != "":
-		if depot := resolved.charger.countingDepot; depot != nil && depot.summary != nil {
+		if depot := resolved.charger.countingDepot; depot != nil && depot.lastSummary != nil {
 			depots = append(depots, depot)
 		}
 	case rule.Scope.Depot != "":
-		if depot := s.depots[rule.Scope.Depot]; depot != nil && depot.summary.isInScope(rule.Scope) {
+		if depot := s.depots[rule.Scope.Depot]; depot != nil && depot.lastSummary.isInScope(rule.Scope) {
 			depots = append(depots, depot)
 		}
 	default:
 		for _, depot := range s.sortedDepots {
-			if depot.summary.isInScope(rule.Scope) {
+			if depot.lastSummary.isInScope(rule.Scope) {
 				depots = append(depots, depot)
 			}
 		}
@@ -86,15 +86,15 @@ func (s *State) appendInformedDepots(depots []*depot, resolved resolvedRule) []*
 
 // listDepotRules is the inverse of appendTargetDepots, in rule id order.
 func (s *State) listDepotRules(layout *depotLayout) []*wire.Rule {
-	return wire.SortRules(s.appendWideRules(s.listOwnRules(layout, classAny), layout.depot.summary))
+	return wire.SortRules(s.appendWideRules(s.listOwnRules(layout, classAny), layout.depot.lastSummary))
 }
 
 // listOwnRules returns a depot's rules of a class, without the wide ones.
 func (s *State) listOwnRules(layout *depotLayout, class ruleClass) []*wire.Rule {
-	if layout.config == nil {
+	if layout.depot.lastSummary == nil {
 		return nil
 	}
-	list := s.listDepotScopeRules(layout.depot.summary, class)
+	list := s.listDepotScopeRules(layout.depot.lastSummary, class)
 	for _, slot := range layout.slots {
 		list = s.rules.appendTargetRules(list, getChargerTarget(slot.charger.Id), class)
 	}

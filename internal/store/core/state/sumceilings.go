@@ -17,6 +17,7 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 		return true
 	}
 	old := d.decodeLayout()
+	old.setConfig(old.getLastConfig())
 	valueCount := len(d.sumCeilings) / len(old.config.Circuits)
 	byCircuit := make(map[string][]int32, len(old.config.Circuits))
 	oldRatings := make(map[string]int32, len(old.config.Circuits))
@@ -41,7 +42,7 @@ func (l *depotLayout) moveSumCeilings(records []boundRecord, unixMicros int64) (
 		hasAddedCurrent = true
 	}
 	d.sumCeilings = nil
-	for _, circuit := range l.config.GetCircuits() {
+	for _, circuit := range l.getLastConfig().GetCircuits() {
 		values := byCircuit[circuit.Id]
 		if hasPassedStep && circuit.RatingAmps < oldRatings[circuit.Id] {
 			values = nil

@@ -52,7 +52,7 @@ func (s *State) AuthorizeMembershipChange(request *wire.Caller) *wire.Refusal {
 }
 
 func (s *State) canAccessDepot(caller *wire.Token, depotID string) bool {
-	return caller.CanAccessDepot(depotID, s.getSummary(depotID).getLabels())
+	return caller.CanAccessDepot(depotID, s.getLastSummary(depotID).getLabels())
 }
 
 // coversScope reports whether the token's limits include every depot that scope

@@ -57,6 +57,9 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 		}
 	}
 	for _, edit := range plan.edits {
+		if edit.newConfig == nil && s.IsVersionAtLeast(Version4) {
+			edit.layout.removedConfig = cloneWithoutChargers(edit.oldConfig)
+		}
 		s.configureDepot(edit.layout.depot, edit.newConfig, edit.oldChargers)
 		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)
 	}
@@ -82,6 +85,14 @@ func (s *State) configureDepot(depot *depot, config *wire.Depot, previous map[st
 func (s *State) getSummary(depotID string) *configSummary {
 	if depot := s.depots[depotID]; depot != nil {
 		return depot.summary
+	}
+	return nil
+}
+
+// getLastSummary returns nil for a depot that does not exist or has drained.
+func (s *State) getLastSummary(depotID string) *configSummary {
+	if depot := s.depots[depotID]; depot != nil {
+		return depot.lastSummary
 	}
 	return nil
 }

@@ -137,8 +137,8 @@ func (s *State) buildTotal(rule *wire.Rule, previous *total) *total {
 	built, schedule := &total{rule: rule}, rule.GetSchedule()
 	for _, depot := range s.sortedDepots {
 		old := previous.findBudget(depot.id)
-		// The chargers of a removed depot draw current until they have drained.
-		if isDraining := depot.summary == nil && old != nil; !isDraining && !depot.summary.isInScope(rule.Scope) {
+		// The chargers of a removed depot draw current until they have drained, also if its labels are not known.
+		if keepsBudget := depot.lastSummary == nil && old != nil; !keepsBudget && !depot.lastSummary.isInScope(rule.Scope) {
 			continue
 		}
 		isActive := schedule.IsActive(s.clock.unixMicros, s.getUTCOffset(depot))
@@ -174,10 +174,10 @@ func (s *State) continuesBudget(old *wire.Budget, isActive, hasSameSchedule bool
 }
 
 func (s *State) getUTCOffset(depot *depot) int32 {
-	if depot.summary == nil {
+	if depot.lastSummary == nil {
 		return 0
 	}
-	return s.clock.offsetSeconds[depot.summary.timeZone]
+	return s.clock.offsetSeconds[depot.lastSummary.timeZone]
 }
 
 func (s *State) markDepotsWithBudgets() {
@@ -200,7 +200,7 @@ func (s *State) forgetUnusedDemands() {
 	}
 }
 
-// sendBudget skips a removed depot, which has no rules.
+// sendBudget skips a removed depot, which counts at its ceilings.
 func (s *State) sendBudget(revision uint64, total *total, budget *wire.Budget, phase rulePhase) {
 	s.revision = revision
 	if depot := s.depots[budget.DepotId]; depot != nil && depot.summary != nil {

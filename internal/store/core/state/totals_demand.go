@@ -25,7 +25,7 @@ type slotLoad struct {
 }
 
 func (l *depotLayout) summarizeLoads() depotLoads {
-	loads := depotLoads{voltage: l.config.ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
+	loads := depotLoads{voltage: l.getLastConfig().ResolveVoltage(), slots: make([]slotLoad, len(l.slots))}
 	children := map[string][]*wire.Circuit{}
 	for _, circuit := range l.config.GetCircuits() {
 		children[circuit.Parent] = append(children[circuit.Parent], circuit)

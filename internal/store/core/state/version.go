@@ -38,6 +38,9 @@ func (s *State) IsVersionAtLeast(version uint32) bool {
 // raiseClusterVersion runs before anything else of an entry is applied. A migration
 // of the stored state belongs here.
 func (s *State) raiseClusterVersion(version uint32) {
+	if s.clusterVersion < Version4 && version >= Version4 {
+		s.recoverRemovedConfigs()
+	}
 	s.clusterVersion = max(s.clusterVersion, version)
 }
 

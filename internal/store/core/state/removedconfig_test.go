@@ -1,0 +1,82 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+var eastLabelScope = &wire.Scope{Labels: map[string]string{"region": "east"}}
+
+// newRemovedDepotHarness has the removed depot south, at 277 V and 17:30 local time, whose charger holds 16 A.
+// North has the same label, at 230 V and 12:00.
+func newRemovedDepotHarness(t *testing.T) *harness {
+	h := newFleetHarness(t)
+	north, south := newDepot("north", "n1", "n2"), newDepot("south", "s1")
+	north.Labels, south.Labels, south.Voltage, south.TimeZone = eastLabelScope.Labels, eastLabelScope.Labels, 277, "Asia/Kolkata"
+	h.putDepots(north, south)
+	require.True(t, h.writeCeilings("south", "s1", 16, 16, ""))
+	h.requireSaved(newTopologyWrite([]string{"south"}))
+	return h
+}
+
+func (h *harness) readActiveDepotIDs(tokenID, ruleID string) []string {
+	return h.state.Read(&wire.Read{TokenId: tokenID, Query: &wire.Read_RuleId{RuleId: ruleID}}).Decode().ActiveDepotIds
+}
+
+func requireTotalCountsRemovedDepot(t *testing.T, h *harness) {
+	const heldWatts = 16 * 3 * 277
+	for _, watts := range []int32{heldWatts - 1, heldWatts} {
+		rule := &wire.Rule{Tier: "safety", Scope: eastLabelScope, TotalMaxWatts: &watts, Daily: &wire.DailyWindow{Start: "17:00", End: "18:00"}}
+		h.requireSaved(newRuleWrite("safety", "feeder", rule))
+		require.Equal(t, []string{"south"}, h.readActiveDepotIDs("viewer", "feeder"))
+		require.Equal(t, watts == heldWatts, h.readTotal().IsEnforced, "%d W", watts)
+	}
+}
+
+func TestNewTotalCountsARemovedDepotByItsLabelsVoltageAndTimeZone(t *testing.T) {
+	requireTotalCountsRemovedDepot(t, newRemovedDepotHarness(t))
+}
+
+func TestUpgradeRecoversTheConfigOfARemovedDepot(t *testing.T) {
+	h := newRemovedDepotHarness(t)
+	snapshot := decodeSnapshot(t, h.state.TakeSnapshot())
+	snapshot.FormatVersion, snapshot.Depots[1].RemovedConfig = state.Version3, nil
+	// Version3 ends the depot's span at its removal.
+	span := snapshot.CapHistory.Depots[1].Span
+	snapshot.CapHistory.Depots = snapshot.CapHistory.Depots[:1]
+	snapshot.CapRecords = append(snapshot.CapRecords, &wire.CapRecord{DepotId: "south", Class: wire.CapRecordClass_CAP_RECORD_CLASS_SPAN, Span: span})
+	var err error
+	h.state, err = state.Restore(snapshot)
+	require.NoError(t, err)
+	h.connectController("a", 2)
+
+	requireTotalCountsRemovedDepot(t, h)
+}
+
+func TestRulesApplyToARemovedDepotUntilItHasDrained(t *testing.T) {
+	h := newRemovedDepotHarness(t)
+	limited := newToken("east", "safety")
+	limited.Labels = eastLabelScope.Labels
+	h.requireSaved(newTokenWrite(limited))
+	h.requireSaved(allowLoosening(newTopologyWrite(nil, newDepot("yard", "s1"))))
+	scopes := map[string]*wire.Scope{"charger": {Charger: "s1"}, "fleet": fleetScope, "label": eastLabelScope}
+	for id, scope := range scopes {
+		h.requireSaved(newRuleWrite("safety", id, newRule("safety", scope)))
+		assert.Contains(t, h.readActiveDepotIDs("east", id), "south", id)
+	}
+	assert.Equal(t, []string{"charger", "fleet", "label"}, h.getDepot("south").listRuleIDs())
+	history := h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Shortfalls{Shortfalls: &wire.ShortfallFilter{}}}).Decode()
+	assert.Len(t, history.Shortfalls, 3, "the cap history has the removed depot")
+
+	require.True(t, h.writeCeilings("south", "s1", 0, 0, ""))
+
+	for id := range scopes {
+		assert.NotContains(t, h.readActiveDepotIDs("viewer", id), "south", id)
+	}
+	assert.Len(t, decodeSnapshot(t, h.state.TakeSnapshot()).CapHistory.Depots, 2)
+}
