@@ -56,7 +56,7 @@ type record struct {
 	isResponsive, isConfigured, isEstimate            bool
 	sessionEnergyWh                                   int64
 	binding                                           bindingSpan
-	isOverdrawing                                     bool
+	isOverdrawing, isStopped                          bool
 	usageAmps                                         int32
 	pausedUntilUnixMicros, pacedUntilUnixMicros       int64
 	holdMillis, stepDelayMillis                       uint32
@@ -84,6 +84,7 @@ func decodeRecord(encoded *wire.ChargerRecord) record {
 		holdMillis:            encoded.HoldMs,
 		stepDelayMillis:       encoded.StepDelayMs,
 		isOverdrawing:         encoded.IsOverdrawing,
+		isStopped:             encoded.IsStopped,
 		usageAmps:             encoded.UsageAmps,
 		pausedUntilUnixMicros: encoded.PausedUntilUnixMicros,
 		pacedUntilUnixMicros:  encoded.PacedUntilUnixMicros,
@@ -101,6 +102,7 @@ func (d *depot) encodeRecord(index int, encoded *wire.ChargerRecord) {
 	encoded.IsConfigured, encoded.HoldMs, encoded.StepCeilings = record.isConfigured, record.holdMillis, record.steps.encode()
 	encoded.StepDelayMs, encoded.IsEstimate, encoded.PacedUntilUnixMicros = record.stepDelayMillis, record.isEstimate, record.pacedUntilUnixMicros
 	encoded.IsOverdrawing, encoded.UsageAmps, encoded.PausedUntilUnixMicros = record.isOverdrawing, record.usageAmps, record.pausedUntilUnixMicros
+	encoded.IsStopped = record.isStopped
 }
 
 func (d *depot) encodeRecords() []*wire.ChargerRecord {
@@ -127,6 +129,11 @@ func (d *depot) getBinding(index int) binding {
 // isDrained reports that no grant of any epoch lets the charger draw current.
 func (r *record) isDrained() bool {
 	return r.limitCeilingAmps == 0 && r.fallbackCeilingAmps == 0
+}
+
+// exceeds reports whether r shows that the charger may draw more than previous allows.
+func (r *record) exceeds(previous *record) bool {
+	return r.limitCeilingAmps > previous.limitCeilingAmps || r.fallbackCeilingAmps > previous.fallbackCeilingAmps || r.isOverdrawing && !previous.isOverdrawing
 }
 
 func (d *depot) getWritableRecords() []record {
@@ -174,22 +181,32 @@ func (s *State) applyDepotWrite(write *wire.DepotWrite) {
 	s.applyCapReport(target, write.CapReport)
 	records := target.getWritableRecords()
 	endsDrain := false
-	var loweredIndexes []int
+	var loweredIndexes, raisedIndexes []int
 	for _, written := range write.Records {
 		stored, next := &records[written.Index], decodeRecord(written)
 		next.binding = stored.binding
-		if int(written.Index) >= target.activeCount && next.limitCeilingAmps < stored.limitCeilingAmps && !next.isDrained() {
-			loweredIndexes = append(loweredIndexes, int(written.Index))
+		if index := int(written.Index); index >= target.activeCount && !s.waitsForHomeSlot(target.loads.slots[index].isForeign) {
+			if next.exceeds(stored) && s.IsVersionAtLeast(Version4) {
+				raisedIndexes = append(raisedIndexes, index)
+			} else if next.limitCeilingAmps < stored.limitCeilingAmps && !next.isDrained() {
+				loweredIndexes = append(loweredIndexes, index)
+			}
+			endsDrain = endsDrain || next.isDrained() || next.isStopped && !stored.isStopped
 		}
 		*stored = next
 		target.writeBinding(written)
-		endsDrain = endsDrain || stored.isDrained() && int(written.Index) >= target.activeCount
 	}
 	update := target.newUpdate()
 	update.CommittedWriteNumber = write.Number
 	s.effects.addDepotUpdate(target.owner, update)
 	if len(loweredIndexes) > 0 && s.IsVersionAtLeast(Version3) {
 		s.lowerForeignRecords(target, loweredIndexes)
+	}
+	if len(raisedIndexes) > 0 {
+		s.raiseForeignRecords(target, raisedIndexes)
+		if target.summary == nil { // Its owner reports on no budget.
+			s.totals.forgetDepotReports(target.id)
+		}
 	}
 	if endsDrain {
 		s.revision++

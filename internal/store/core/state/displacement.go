@@ -125,7 +125,7 @@ func (d *displacer) displaceWithinDepot(edit *depotEdit) *wire.Refusal {
 		slot := &layout.slots[index]
 		chargerID := slot.getChargerID()
 		isInPlace := edit.keepsPath(chargerID) && layout.isConfiguredAt(edit.newChargers[chargerID], slot)
-		if isInPlace || layout.depot.records[index].isDrained() {
+		if isInPlace || layout.depot.records[index].isDrained() && !d.state.waitsForHomeSlot(slot.isForeign) {
 			continue
 		}
 		d.displaceSlot(edit, slot, d.findPossibleCircuits(edit, chargerID))

@@ -126,7 +126,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 			rebuild.staying[chargerID] = movableRecord{bound, slot.charger}
 			continue
 		}
-		if !record.isDrained() {
+		if !s.canReleaseSlot(&slot, &record) {
 			slot.isDraining = true
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
 			rebuild.drainingRecords = append(rebuild.drainingRecords, bound)
@@ -154,6 +154,15 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 	return rebuild
 }
 
+// canReleaseSlot reports whether a charger may stop counting in a slot that no longer describes it. The ceilings
+// of an uncontrolled one never reach 0 A, so it takes them to its new slot once it has stopped.
+func (s *State) canReleaseSlot(slot *slot, r *record) bool {
+	if s.waitsForHomeSlot(slot.isForeign) {
+		return false
+	}
+	return r.isDrained() || r.isStopped && !slot.isRetiring && s.chargers.getCharger(slot.charger.Id).configuredDepot != nil
+}
+
 // fillSlots gives a slot to each configured charger that is not draining anywhere.
 func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord) {
 	target := rebuild.layout
@@ -176,6 +185,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		if s.mayHoldLostGrants(charger, moved.previousConfig) {
 			moved.record.assumeLostGrants(charger)
 		}
+		moved.record.isStopped = false
 		target.addActiveSlot(charger)
 		records = append(records, moved.boundRecord)
 	}

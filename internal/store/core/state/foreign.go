@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -16,7 +15,8 @@ import (
 // with a copy of the charger's ceilings. To its owner this is a draining charger
 // that never connects: it counts at its limit ceiling for one lease, and at its
 // fallback ceiling after that. The copy is an upper bound, because a draining charger
-// is granted nothing but 0 A. The slot ends when the charger has drained at home.
+// is granted nothing but 0 A, and is made again if the home depot finds that the charger draws more.
+// The slot ends when the charger has drained at home.
 
 // foreignSeparator joins the ids of charger and home depot. No valid id has it.
 const foreignSeparator = "@"
@@ -203,36 +203,7 @@ func (f *drainFinder) addForeignSlot(edit *depotEdit, chargerID string) {
 	config.Id += foreignSeparator + home.depot.id
 	// Two depots need not number their phases alike.
 	config.Circuit, config.PhaseMask = edit.newChargers[chargerID].GetCircuit(), uint32(topology.AllPhases)
-	added := foreignAddition{slot{charger: config, isDraining: true, isForeign: true}, home.depot.records[index]}
-	added.record.targetAmps, added.record.demandMinAmps, added.record.demandMaxAmps = 0, 0, 0
-	// The home depot's owner may yet find that a clock jump has delayed the steps, and the copy would not follow.
-	if f.state.IsVersionAtLeast(Version3) {
-		added.record.stepDelayMillis = math.MaxUint32
-	}
+	added := foreignAddition{slot{charger: config, isDraining: true, isForeign: true}, f.state.newForeignRecord(home.depot.records[index])}
 	f.displaceSlot(edit, &added.slot, circuits)
 	edit.layout.foreignAdditions = append(edit.layout.foreignAdditions, added)
-}
-
-// lowerForeignRecords copies the lowered ceilings of draining chargers to the depots that count them too.
-// A copy may date from just before a cut was stored, and would stop vehicles there for a lease (P8).
-func (s *State) lowerForeignRecords(home *depot, indexes []int) {
-	slots, changed := home.decodeLayout().slots, newLayoutSet()
-	for _, index := range indexes {
-		for _, depotID := range slots[index].displacement.GetDepotIds() {
-			other := s.depots[depotID]
-			if other == nil {
-				continue
-			}
-			changed.includeDepot(other)
-			if otherIndex := changed.byDepot[other].findSlot(slots[index].charger.Id + foreignSeparator + home.id); otherIndex >= 0 {
-				copied, source := &other.getWritableRecords()[otherIndex], &home.records[index]
-				copied.limitCeilingAmps = min(copied.limitCeilingAmps, source.limitCeilingAmps)
-				copied.fallbackCeilingAmps = min(copied.fallbackCeilingAmps, source.fallbackCeilingAmps)
-			}
-		}
-	}
-	if len(changed.list) > 0 {
-		s.revision++
-		s.rebuildDepots(changed)
-	}
 }

@@ -21,6 +21,7 @@ type depotLoads struct {
 
 type slotLoad struct {
 	phaseMask             uint8
+	isForeign             bool
 	minAmps, fallbackAmps int16
 }
 
@@ -35,7 +36,7 @@ func (l *depotLayout) summarizeLoads() depotLoads {
 	}
 	for index, slot := range l.slots {
 		phaseMask := slot.charger.PhaseMask | slot.displacement.GetPhaseMask()
-		loads.slots[index] = slotLoad{uint8(phaseMask), int16(slot.charger.MinAmps), int16(slot.charger.FallbackAmps)}
+		loads.slots[index] = slotLoad{uint8(phaseMask), slot.isForeign, int16(slot.charger.MinAmps), int16(slot.charger.FallbackAmps)}
 		loads.hasForeignSlots = loads.hasForeignSlots || slot.isForeign
 	}
 	return loads
@@ -111,7 +112,7 @@ func newDepotEstimate(d *depot, isVersion3 bool) *depotEstimate {
 func (d *depotEstimate) estimateBudget(budget *wire.Budget) {
 	switch {
 	case d.summary == nil:
-		// All its chargers drain, so no ceiling rises.
+		// All its chargers drain, so the last report holds until applyDepotWrite sees a ceiling rise.
 		heldAmps := d.getCeilingAmps()
 		if budget.IsReported() && !budget.IsScheduled {
 			heldAmps = min(heldAmps, budget.HeldAmps)
