@@ -30,6 +30,7 @@ func findLoosenedAssumptions(plan *topologyPlan, removed removedElements) []topo
 		check.checkCircuits(edit)
 		check.checkChargers(edit)
 	}
+	check.addLoosenings(plan.listLostReadings())
 	check.addLoosenings(removed.findOmissions(plan))
 	return check.loosenings
 }

@@ -11,7 +11,7 @@ import (
 // checkRemovedCircuits requires a successor that is as safe for each circuit whose id has gone while its
 // chargers or its base load remain. The successor of a circuit with chargers is above all of them.
 func (c *assumptionCheck) checkRemovedCircuits(edit *depotEdit, removed []*wire.Circuit) {
-	commonAncestors, addedBaseLoadAmps := c.findCommonAncestors(edit), c.sumAddedBaseLoad(edit)
+	commonAncestors, addedBaseLoadAmps := c.plan.findCommonAncestors(edit), c.sumAddedBaseLoad(edit)
 	var vacated []*wire.Circuit
 	for _, circuit := range removed {
 		candidates, hasChargers := commonAncestors[circuit.Id]
@@ -53,10 +53,10 @@ func newRemoval(depotID string, circuit *wire.Circuit, field string, amps int32,
 
 // findCommonAncestors returns, by the id of each old circuit with a charger that stays in the
 // fleet, the new circuits that are above all such chargers.
-func (c *assumptionCheck) findCommonAncestors(edit *depotEdit) map[string][]*wire.Circuit {
+func (p *topologyPlan) findCommonAncestors(edit *depotEdit) map[string][]*wire.Circuit {
 	ancestors, isSeen := map[string][]*wire.Circuit{}, map[move]bool{}
 	for _, charger := range edit.oldConfig.Chargers {
-		destination := c.plan.findDestination(edit, charger.Id)
+		destination := p.findDestination(edit, charger.Id)
 		if destination == nil {
 			continue
 		}

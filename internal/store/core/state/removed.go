@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -18,6 +19,7 @@ type removedElements []*wire.Depot
 // appendRemovals returns r with what the plan removes.
 func (r removedElements) appendRemovals(plan *topologyPlan) removedElements {
 	var added []*wire.Depot
+	descriptions := plan.describeLostReadings()
 	for _, edit := range plan.edits {
 		if edit.oldConfig == nil {
 			continue
@@ -25,7 +27,7 @@ func (r removedElements) appendRemovals(plan *topologyPlan) removedElements {
 		entry := &wire.Depot{Id: edit.id, TimeZone: edit.oldConfig.TimeZone, Voltage: edit.oldConfig.Voltage}
 		for _, circuit := range edit.oldConfig.Circuits {
 			if edit.layout.circuitPaths[circuit.Id] == nil {
-				entry.Circuits = append(entry.Circuits, circuit)
+				entry.Circuits = append(entry.Circuits, cmp.Or(descriptions[circuit], circuit))
 			}
 		}
 		for _, charger := range edit.oldConfig.Chargers {
@@ -75,10 +77,14 @@ func (r removedElements) findOmissions(plan *topologyPlan) (loosenings []topolog
 		if edit.oldConfig == nil && !isCompared[edit] {
 			isCompared[edit], loosenings = true, append(loosenings, compareDepots(entry, edit.newConfig)...)
 			loosenings = append(loosenings, findOmittedBaseLoads(entry, edit)...)
+			loosenings = append(loosenings, findOmittedReadings(entry, edit)...)
 		}
 		for _, circuit := range entry.Circuits {
 			if added := edit.getNewView().getCircuit(circuit.Id); added != nil && edit.oldPaths[circuit.Id] == nil && !isCompared[added] {
 				isCompared[added], loosenings = true, append(loosenings, compareCircuits(edit.id, circuit, added)...)
+				if circuit.HighReadingAmps > added.MaxBaseLoadAmps {
+					loosenings = append(loosenings, newLostReading(edit.id, circuit.Id, circuit.HighReadingAmps))
+				}
 			}
 		}
 	}
@@ -103,6 +109,16 @@ func findOmittedBaseLoads(entry *wire.Depot, edit *depotEdit) (loosenings []topo
 	for _, circuit := range entry.Circuits {
 		if hasBaseLoad(circuit) && edit.getNewView().getCircuit(circuit.Id) == nil {
 			loosenings = append(loosenings, newLostBaseLoad(entry.Id, circuit))
+		}
+	}
+	return loosenings
+}
+
+// findOmittedReadings is for a depot that returns without the id of a circuit that had a high reading.
+func findOmittedReadings(entry *wire.Depot, edit *depotEdit) (loosenings []topology.Loosening) {
+	for _, circuit := range entry.Circuits {
+		if circuit.HighReadingAmps > 0 && edit.getNewView().getCircuit(circuit.Id) == nil {
+			loosenings = append(loosenings, newLostReading(entry.Id, circuit.Id, circuit.HighReadingAmps))
 		}
 	}
 	return loosenings

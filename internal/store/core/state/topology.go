@@ -31,6 +31,8 @@ type topologyPlan struct {
 	arrivals map[string]*depotEdit
 	// layouts has those of edits first.
 	layouts *layoutSet
+	// highReadings is empty before Version4.
+	highReadings []*highReading
 }
 
 func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *wire.WriteResult {
@@ -63,6 +65,7 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 		s.configureDepot(edit.layout.depot, edit.newConfig, edit.oldChargers)
 		s.recordDepotAudit(write.TokenId, edit.id, edit.oldConfig, edit.newConfig)
 	}
+	s.copyHighReadings(plan)
 	s.rebuildDepots(plan.layouts)
 	return &wire.WriteResult{Version: s.revision}
 }
@@ -132,6 +135,9 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 	}
 	if !s.IsVersionAtLeast(Version2) {
 		return plan, s.checkSafetyTargets(plan)
+	}
+	if s.IsVersionAtLeast(Version4) {
+		plan.highReadings = plan.findHighReadings()
 	}
 	if !change.AllowLoosening {
 		if refusal := s.checkLoosening(plan); refusal != nil {
