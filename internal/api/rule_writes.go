@@ -26,7 +26,7 @@ type ruleBody struct {
 
 type putRuleInput struct {
 	ID string `path:"id"`
-	WriteParameters
+	RuleWriteParameters
 	VersionParameters
 	WaitParameters
 	RawBody []byte
@@ -47,7 +47,9 @@ func (s *server) putRule(ctx context.Context, caller *wire.Token, input *putRule
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.writeRules(ctx, caller, input.WriteParameters, newRuleWrite(operation), notices)
+	write := newRuleWrite(operation)
+	write.MayDropFields = input.mayDropFields()
+	response, err := s.writeRules(ctx, caller, input.WriteParameters, write, notices)
 	if err != nil || input.DryRun || input.Wait == "" {
 		return response, err
 	}
@@ -104,17 +106,22 @@ func (s *server) deleteRule(ctx context.Context, caller *wire.Token, input *dele
 	return s.writeRules(ctx, caller, input.WriteParameters, newRuleWrite(operation), nil)
 }
 
-type ruleBatchInput struct {
+// RuleWriteParameters are the parameters of a write that may replace rules.
+type RuleWriteParameters struct {
 	WriteParameters
 	UserAgent      string `header:"User-Agent" hidden:"true"`
 	AllowLoosening bool   `query:"allow_loosening" doc:"Lets an earlier Go client remove max_watts, a total or daily.weekdays from a rule"`
-	RawBody        []byte
 }
 
 // mayDropFields reports whether the request may be from an earlier Go client. Those have
 // the User-Agent of net/http and always send a key, but no call time.
-func (input *ruleBatchInput) mayDropFields() bool {
-	return strings.HasPrefix(input.UserAgent, "Go-http-client/") && input.IdempotencyKey != "" && input.CallTime == 0 && !input.AllowLoosening
+func (p *RuleWriteParameters) mayDropFields() bool {
+	return strings.HasPrefix(p.UserAgent, "Go-http-client/") && p.IdempotencyKey != "" && p.CallTime == 0 && !p.AllowLoosening
+}
+
+type ruleBatchInput struct {
+	RuleWriteParameters
+	RawBody []byte
 }
 
 func (s *server) applyRuleBatch(ctx context.Context, caller *wire.Token, input *ruleBatchInput) (*ruleWriteOutput, error) {

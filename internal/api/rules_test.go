@@ -199,3 +199,12 @@ func TestBatchOfAnEarlierGoClientDropsNoFieldUnlessConfirmed(t *testing.T) {
 		assert.Equal(t, http.StatusOK, sendBatch("", daily+"}", "User-Agent: curl/8").status)
 	}
 }
+
+func TestPutOfAnEarlierGoClientDropsNoCapInWatts(t *testing.T) {
+	f := newFixture(t)
+	inWatts := northCap
+	inWatts.MaxWatts = new(int32(11_000))
+	headers := []string{"User-Agent: Go-http-client/1.1", "Idempotency-Key: set", "If-Match: " + formatETag(f.putRule("cut", inWatts))}
+	assert.Contains(t, f.send("safety", "PUT /v1/rules/cut", northCapJSON, headers...).decodeProblem(t).Detail, "would lose its max_watts")
+	assert.Equal(t, http.StatusOK, f.send("safety", "PUT /v1/rules/cut?allow_loosening=true", northCapJSON, headers...).status)
+}
