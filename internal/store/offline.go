@@ -71,7 +71,7 @@ func createGeneration(recovered *state.State, completeUnixMicros int64, members 
 		recovery.TokenIDs = append(recovery.TokenIDs, record.Id)
 	}
 	bearer, adminToken := token.Generate("recovery-"+strings.ToLower(recovery.ClusterID[:8]), token.RoleAdmin)
-	if err := recovered.StartGeneration(time.Now().UnixMicro(), adminToken); err != nil {
+	if err := recovered.StartGenerationAfter(completeUnixMicros, time.Now().UnixMicro(), adminToken); err != nil {
 		return Recovery{}, err
 	}
 	recovery.Revision, recovery.Token = recovered.GetRevision(), bearer

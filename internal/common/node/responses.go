@@ -12,7 +12,7 @@ import (
 
 const (
 	// responseBudgetBytes bounds the encoded responses of one server that have yet to be sent.
-	responseBudgetBytes = 128 << 20
+	responseBudgetBytes = 32 << 20
 	// minReservedBytes spares small responses the wait for large ones.
 	minReservedBytes = 64 << 10
 	// reservationTimeout ends a reservation whose buffer gRPC never returns, as when the

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -172,6 +173,10 @@ func (r *Replica) Run(ctx context.Context) error {
 	}
 	if errors.Is(err, consensus.ErrMarkDisproved) {
 		err = errors.Join(fmt.Errorf("%w; start the store again and it will rejoin", err), r.markFile.Clear())
+	}
+	// A node that has caught up no longer needs its quarantined state.
+	if errors.Is(err, syscall.ENOSPC) && r.CheckReady() == nil {
+		err = errors.Join(err, r.directory.DeleteQuarantine())
 	}
 	if errors.Is(err, ErrDiverged) {
 		path, moveErr := r.directory.Quarantine()

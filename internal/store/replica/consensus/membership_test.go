@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/store/replica/replicapb"
 )
 
 func TestDistantLearnerIsPromotedUnderSteadyWrites(t *testing.T) {
@@ -51,4 +53,15 @@ func TestRemovalNeedsAMajorityThatStoresEntries(t *testing.T) {
 	}
 	require.ErrorIs(t, probeRemoval(healthy.name), ErrInvalidChange)
 	assert.NoError(t, probeRemoval(stalled.name))
+}
+
+func TestFormerMachineOfAMemberChangesNoMembership(t *testing.T) {
+	s := newScenario(t, 3)
+	leader := s.leader.process
+	expectedIndex := leader.applier.configuration.GetIndex()
+	s.runUntil(8*electionTimeout, func() bool {
+		leader.ReceivePeerStatus(s.followers[0].name, testClusterID, &replicapb.PeerStatus{Incarnation: 1 << 62, State: replicapb.PeerStatus_STATE_RECOVERING})
+		return false
+	})
+	assert.Equal(t, expectedIndex, leader.applier.configuration.GetIndex())
 }

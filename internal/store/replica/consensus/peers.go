@@ -65,6 +65,10 @@ func (t *peerTable) getOrAdd(name string) *peer {
 func (n *Node) ReceivePeerStatus(from, clusterID string, peerStatus *replicapb.PeerStatus) {
 	p := n.peers.getOrAdd(from)
 	if p.peerStatus.GetIncarnation() != peerStatus.GetIncarnation() {
+		// The former machine of a member has its name, but gets nothing that is sent to its address.
+		if own := n.recovery.incarnation; peerStatus.GetEchoedIncarnation() != own && n.getRecentPeerStatus(from).GetEchoedIncarnation() == own {
+			return
+		}
 		n.renewChallenge()
 	} else {
 		p.timeout.ObserveSilence(n.now-p.peerStatusTime-heartbeatsPerPeerStatus*n.config.HeartbeatInterval, n.config.ElectionTimeout, n.now)
@@ -128,6 +132,7 @@ func (n *Node) tickPeers() {
 		peerStatus := n.buildPeerStatus()
 		peerStatus.IsLagging = isLagging
 		peerStatus.EchoedChallenge = n.peers.getOrAdd(name).peerStatus.GetChallenge()
+		peerStatus.EchoedIncarnation = n.peers.getOrAdd(name).peerStatus.GetIncarnation()
 		n.outbox = append(n.outbox, Message{To: name, PeerStatus: peerStatus})
 	}
 }

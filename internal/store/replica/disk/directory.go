@@ -107,7 +107,11 @@ func (d *Directory) Quarantine() (string, error) {
 	if err := os.RemoveAll(target); err != nil {
 		return "", err
 	}
-	return target, d.moveRaftState(target)
+	if err := d.moveRaftState(target); err != nil {
+		return target, err
+	}
+	_ = releasePreallocatedSpace(target) // An unreadable file must not prevent the rejoin.
+	return target, nil
 }
 
 func (d *Directory) moveRaftState(target string) error {

@@ -43,6 +43,7 @@ func (d *Directory) CommitReplacement() (archivePath string, err error) {
 	if isEmpty := os.Remove(replacedPath) == nil; !isEmpty {
 		archivePath = filepath.Join(d.path, "archive-"+time.Now().UTC().Format("20060102T150405.000"))
 		err = os.Rename(replacedPath, archivePath)
+		_ = releasePreallocatedSpace(archivePath) // The replacement is valid without it.
 	}
 	return archivePath, errors.Join(err, syncDirectory(d.path))
 }

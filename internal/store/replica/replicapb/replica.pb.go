@@ -538,8 +538,10 @@ type PeerStatus struct {
 	IsLagging bool `protobuf:"varint,14,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	// For each role of clients, how many have a stable connection to the node.
 	StableClientCounts []uint32 `protobuf:"varint,15,rep,packed,name=stable_client_counts,json=stableClientCounts,proto3" json:"stable_client_counts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The receiver's incarnation, which shows that the sender listens at its member's address.
+	EchoedIncarnation uint64 `protobuf:"varint,16,opt,name=echoed_incarnation,json=echoedIncarnation,proto3" json:"echoed_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -675,6 +677,13 @@ func (x *PeerStatus) GetStableClientCounts() []uint32 {
 		return x.StableClientCounts
 	}
 	return nil
+}
+
+func (x *PeerStatus) GetEchoedIncarnation() uint64 {
+	if x != nil {
+		return x.EchoedIncarnation
+	}
+	return 0
 }
 
 // StateChecksum covers the state machine after one proposal.
@@ -921,7 +930,7 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x06 \x01(\x04R\x04vote\x120\n" +
 	"\x04last\x18\a \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\x04last\x12>\n" +
-	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xa4\x06\n" +
+	"\vreplacement\x18\b \x01(\v2\x1c.ampgrant.replica.v1.EntryIDR\vreplacement\"\xd3\x06\n" +
 	"\n" +
 	"PeerStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12;\n" +
@@ -941,7 +950,8 @@ const file_ampgrant_replica_v1_replica_proto_rawDesc = "" +
 	"\x0estate_checksum\x18\r \x01(\v2\".ampgrant.replica.v1.StateChecksumR\rstateChecksum\x12\x1d\n" +
 	"\n" +
 	"is_lagging\x18\x0e \x01(\bR\tisLagging\x120\n" +
-	"\x14stable_client_counts\x18\x0f \x03(\rR\x12stableClientCounts\"\x95\x01\n" +
+	"\x14stable_client_counts\x18\x0f \x03(\rR\x12stableClientCounts\x12-\n" +
+	"\x12echoed_incarnation\x18\x10 \x01(\x04R\x11echoedIncarnation\"\x95\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_RECOVERING\x10\x01\x12\x11\n" +

@@ -167,6 +167,7 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.Version = m.Version
 	r.StateChecksum = m.StateChecksum.CloneVT()
 	r.IsLagging = m.IsLagging
+	r.EchoedIncarnation = m.EchoedIncarnation
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -529,6 +530,9 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.EchoedIncarnation != that.EchoedIncarnation {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1023,6 +1027,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoedIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.StableClientCounts) > 0 {
 		var pksize2 int
@@ -1540,6 +1551,9 @@ func (m *PeerStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EchoedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2952,6 +2966,25 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StableClientCounts", wireType)
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedIncarnation", wireType)
+			}
+			m.EchoedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
