@@ -1,0 +1,18 @@
+# Old stores took over a recovered cluster
+
+Cases: `suspects-old-majority-takes-over`, `suspects-old-majority-makes-two-owners`. Found by the independent test of earlier leads, run by a model.
+
+**How it showed.** After an override, two old stores were started without emptying them. All nodes moved to them: a safety cap vanished, a revoked token worked, a controller panicked, and a depot had two owners.
+
+**Cause.** Clients followed the highest term, and a recovered cluster's terms start again.
+
+**Fix.** Members state their cluster id and revision. A recovery sets the revision to the wall clock, so that pair orders generations, also those of earlier releases, with no new stored field.
+
+- A client ignores members of a generation before the latest that it has seen.
+- Clients store nothing, so they also report that generation to every member. An older member records it in `raft/superseded`, exits, and no longer starts on that data. Gateways are not trusted with this.
+- The store refuses a session whose revision exceeds its own, which was the panic's trigger.
+
+**Tests.** `TestClientNeverReturnsToAnEarlierGeneration`, `TestMemberOfAReplacedClusterStopsAndKeepsItsData`, `TestSessionFromALaterRevisionIsRefused`.
+
+**Cost and limit.** Undoing a recovery now takes an override of the old directory. A trial restore that production nodes can reach stops the production stores.
+Old stores that no informed controller or api node reaches cannot know of the recovery, and still serve nodes that have seen only them.
