@@ -146,7 +146,9 @@ func (o *ocpp) HandleStatus(now unit.Instant, route Route, status *chargerpb.Sta
 
 // startConnection takes the first Status of a connection.
 func (o *ocpp) startConnection(now unit.Instant, status *chargerpb.Status) {
-	o.prepareHandover(now)
+	o.prepareHandover()
+	// Only the connection of a boot checks whether the profiles have survived it.
+	o.needsGuard = o.needsGuard || o.uncheckedBootID != 0 && o.uncheckedBootID != status.BootId
 	o.needsGuard = o.needsGuard || o.hasLostProfiles()
 	o.energyBaseWh = o.Demand.EnergyWh - status.SessionEnergyWh
 	o.limitMismatch = nil

@@ -3,7 +3,6 @@ package delivery
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
@@ -15,8 +14,6 @@ import (
 const (
 	// guardStartSeconds is 2020-01-01 in Unix seconds. No power flows by an earlier clock (A3).
 	guardStartSeconds = 1_577_836_800
-	// maxUnobservedTime allows for a reconnect after the longest period between two readings.
-	maxUnobservedTime = 40 * time.Second
 	// After maxAbortedSetupCount, each further setup waits for abortedSetupDelay.
 	maxAbortedSetupCount = 3
 	abortedSetupDelay    = time.Minute
@@ -42,6 +39,8 @@ type ocppTrust struct {
 
 	// needsGuard is set from a doubt about the profiles until a grant that renews the guard is accepted.
 	needsGuard bool
+	// uncheckedBootID is the connection of a boot that no reading has followed, or 0.
+	uncheckedBootID uint64
 	// limitMismatch ends with its connection, which may have been dead before the latest cut.
 	limitMismatch *limitMismatch
 	// showsWrongLimit is set if a rewritten profile has not lowered the limit in this connection's readings.
@@ -66,6 +65,11 @@ func (o *ocpp) loadDeviceState(now unit.Instant) {
 	if err := o.deviceState.UnmarshalVT(o.Authority.GetDeviceState()); err != nil {
 		panic(fmt.Sprintf("charger %s: decode ocpp_device_state: %v", o.getConfig().ID, err))
 	}
+	if o.deviceState.Handover == nil || o.Authority.IsFromBackup() {
+		o.deviceState.Handover = cmp.Or(o.deviceState.Handover, &chargerpb.OcppHandover{})
+		o.deviceState.Handover.MayHaveDisabled = true
+	}
+	o.needsGuard = o.deviceState.MayLackGuard
 	o.handover, o.setupAllowedAt = o.deviceState.Handover, unit.DistantPast
 	o.admission.refusesTransactions = o.deviceState.RefusesTransactions
 	// A model that rejected the guard at the time of the backup most likely always does.
@@ -123,11 +127,8 @@ func (o *ocpp) readHandover(status *chargerpb.Status) (hasChanged bool) {
 }
 
 // prepareHandover adds what the owner knows of the time before a new connection.
-func (o *ocpp) prepareHandover(now unit.Instant) {
+func (o *ocpp) prepareHandover() {
 	config, handover := o.getConfig(), cmp.Or(o.handover.CloneVT(), &chargerpb.OcppHandover{})
-	for _, transaction := range slices.Concat(handover.Running, handover.Interrupted) {
-		transaction.MayBeReplaced = transaction.MayBeReplaced || o.status == nil || now.Sub(o.heardAt) > maxUnobservedTime
-	}
 	if o.status == nil {
 		handover.MayBePaused = min(config.FallbackAmps, o.GrantedAmps) == 0
 	} else if o.GrantedAmps == 0 && !o.hasAcceptedLatest() && o.Demand.MaxAmps > 0 && o.hasTransaction() {
@@ -173,6 +174,8 @@ func withMayHaveStopped(handover *chargerpb.OcppHandover) *chargerpb.OcppHandove
 // handleBoot takes the Status of a charger that executes no call until its boot is accepted.
 func (o *ocpp) handleBoot(now unit.Instant, route Route, status *chargerpb.Status) {
 	o.HandleDetach(o.route)
+	o.uncheckedBootID = status.BootId
+	o.storeGuardDoubt()
 	o.bootAcceptance, o.bootRoute = &chargerpb.OcppBootAcceptance{FirmwareVersion: status.Ocpp.FirmwareVersion}, route
 	o.applyDeviceState(now)
 }
@@ -199,10 +202,22 @@ func (o *ocpp) updateTrust(now unit.Instant) {
 	}
 	o.needsGuard = o.needsGuard && (!o.lease.renewsGuard || !o.hasAcceptedLatest())
 	o.checkProfiles(now)
+	if reported.HasRebooted && o.status.BootId == o.uncheckedBootID || o.needsGuard && o.status.BootId > o.uncheckedBootID {
+		o.uncheckedBootID = 0
+	}
+	o.storeGuardDoubt()
 	// No profile has begun by an unset clock, so nothing limits this vehicle (A3). Some models
 	// report Charging at 0 A, so it counts only if no reading shows the charger's state.
 	if reported.IsCharging && reported.LacksClock && o.hasUnsetClock() && !a.IsOverdrawing() {
 		a.RecordOverdraw(now, 0)
+	}
+}
+
+// storeGuardDoubt makes the next owner renew a guard that this one has not. Once the gateway has sent it, the handover follows it.
+func (o *ocpp) storeGuardDoubt() {
+	if mayLackGuard := o.needsGuard || o.uncheckedBootID != 0; mayLackGuard != o.deviceState.MayLackGuard {
+		o.deviceState.MayLackGuard = mayLackGuard
+		o.storeDeviceState()
 	}
 }
 

@@ -91,6 +91,10 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	amps, sampleClock := status.MeasuredAmps, status.Clock
 	if status.Ocpp != nil {
 		amps, sampleClock = status.Ocpp.MeasuredAmps, status.Ocpp.MeasuredAt
+		if c.vehicle != nil && lacksSamples(status) {
+			c.vehicle.ClearUsage()
+			r.observeVehicle(now, index)
+		}
 	}
 	if amps == nil || sampleClock == c.sampleClock || status.Ocpp == nil && status.BootId < c.sampleBootID || !r.authority.GetCharger(index).IsFenced() {
 		return
@@ -122,6 +126,12 @@ func (r *Reconciler) readMeasurement(now unit.Instant, index int, status *charge
 	}
 	c.vehicle.RecordUsage(m, c.progress.Demand.GetLowerAmps(r.layout.Chargers[index].MinAmps))
 	r.observeVehicle(now, index)
+}
+
+// lacksSamples reports whether no sample of an OCPP charger would soon show a higher draw. Its boot id is the time of its connection.
+func lacksSamples(status *chargerpb.Status) bool {
+	const sampleTimeout = 150 * time.Second
+	return status.Ocpp.Handover.GetHasBacklog() || status.Clock-max(status.Ocpp.MeasuredAt, int64(status.BootId)) > sampleTimeout.Microseconds()
 }
 
 func (r *Reconciler) getDemandLimit(now unit.Instant, index int) vehicle.DemandLimit {

@@ -36,6 +36,11 @@ type usageWindow struct {
 	peakAmps unit.Amps
 }
 
+// ClearUsage lifts UsageAmps, and forgets the readings so far.
+func (v *Vehicle) ClearUsage() {
+	v.UsageAmps, v.usage = 0, usageWindow{}
+}
+
 // RecordUsage sets or lifts UsageAmps. lowerAmps is the least limit at which the vehicle charges.
 func (v *Vehicle) RecordUsage(m Measurement, lowerAmps unit.Amps) {
 	if v.UsageAmps > 0 && m.Amps >= v.UsageAmps-1 {

@@ -64,7 +64,7 @@ func (v *Vehicle) RecordLimit(now unit.Instant, config *layout.Charger, demand a
 	v.isStopGranted = v.isStopGranted && isAwaiting
 	v.isWithdrawing = v.isWithdrawing && isAwaiting
 	if v.IsRunning = isPlugged && limitAmps >= max(demand.MinAmps, 1) && !v.isWithdrawing; !isPlugged {
-		v.UsageAmps, v.usage = 0, usageWindow{}
+		v.ClearUsage()
 	}
 	// A vehicle at 0 A could never show that it needs more, so this bound follows a minimum that has risen.
 	if v.UsageAmps > 0 {

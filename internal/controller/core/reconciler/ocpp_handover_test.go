@@ -1,0 +1,66 @@
+package reconciler_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/pkg/chargerpb"
+)
+
+// reportOnConnection passes the owner a Status of charger a, and returns the latest grant after it.
+func (f *fixture) reportOnConnection(connectionID uint64, clock time.Time, status *chargerpb.OcppStatus) (grant *chargerpb.Grant) {
+	d := f.devices["a"]
+	f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{BootId: connectionID, Clock: clock.UnixMicro(), Ocpp: status})
+	f.run(3 * slacklessConfig.Delivery.AcknowledgementTimeout)
+	for _, sent := range f.deliveries {
+		if sent.Frame.GetGrant() != nil {
+			grant = sent.Frame.Grant
+		}
+	}
+	return grant
+}
+
+func TestGuardIsRenewedIfAConnectionEndsDirectlyAfterABoot(t *testing.T) {
+	for _, changesOwner := range []bool{false, true} {
+		status := &chargerpb.OcppStatus{Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM}
+		f := newOCPPFixture(t, &wire.ChargerRecord{}, status)
+		f.dropsWrites = false
+		require.False(t, f.reportOnConnection(1, startTime, status).Ocpp.NeedsGuard)
+		f.reportOnConnection(2, startTime, &chargerpb.OcppStatus{AwaitsBootAcceptance: true, FirmwareVersion: "1.0"})
+		if changesOwner {
+			f.takeOver()
+		}
+		require.True(t, f.reportOnConnection(3, startTime, status).Ocpp.NeedsGuard)
+	}
+}
+
+func TestUsageLimitEndsWhenSamplesCannotArrive(t *testing.T) {
+	for _, test := range []struct {
+		hasBacklog   bool
+		sampleAge    time.Duration
+		expectedAmps int32
+	}{{false, time.Minute, 6}, {true, time.Second, 0}, {false, 3 * time.Minute, 0}} {
+		status := &chargerpb.OcppStatus{Demand: chargerpb.OcppDemand_OCPP_DEMAND_MAXIMUM}
+		f := newOCPPFixture(t, &wire.ChargerRecord{}, status)
+		f.dropsWrites = false
+		d, grant := f.devices["a"], f.reportOnConnection(1, startTime, status)
+		reportSample := func(sampledAt time.Time, age time.Duration, hasBacklog bool) {
+			sample := status.CloneVT()
+			sample.MeasuredAmps, sample.MeasuredAt, sample.ExpiresAt = new(int32(3)), sampledAt.UnixMicro(), grant.ExpiresAt
+			sample.Handover = &chargerpb.OcppHandover{HasBacklog: hasBacklog}
+			f.owner.HandleStatus(f.now, d.handle, d.route, &chargerpb.Status{
+				BootId: 1, Clock: sampledAt.Add(age).UnixMicro(), Epoch: grant.Epoch, Sequence: grant.Sequence, LimitAmps: grant.LimitAmps, Ocpp: sample,
+			})
+		}
+		for index := range 4 {
+			reportSample(startTime.Add(time.Duration(index)*21*time.Second), 0, false)
+			f.run(21 * time.Second)
+		}
+		reportSample(startTime.Add(63*time.Second), test.sampleAge, test.hasBacklog)
+		f.run(3 * time.Second)
+		require.Equal(t, test.expectedAmps, f.getRecord(0).UsageAmps, test)
+	}
+}
