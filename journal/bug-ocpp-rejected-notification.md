@@ -6,3 +6,4 @@
 - **Fix:** A notification that is repeated after an error counts as a billing message, and is deferred after 15 minutes. If the CSMS lacks the action, the second attempt gets a result. Status names both.
 - **Tests:** `TestRepeatedNotificationThatTheCSMSRejectsLeavesTheBillingQueue`.
 - **Cost:** None.
+- **Found by the independent test of the fix,** run by a model: two equal notifications passed for a repetition and held up transactions (`fixes-equal-notifications-block-billing`). Only a transaction's message now does that; see `TestEqualNotificationsHoldUpNoTransaction`.

@@ -246,3 +246,14 @@ func TestRepeatedNotificationThatTheCSMSRejectsLeavesTheBillingQueue(t *testing.
 		require.Regexp(t, "SecurityEventNotification", h.status.Ocpp.Warnings)
 	}
 }
+
+func TestEqualNotificationsHoldUpNoTransaction(t *testing.T) {
+	h := newProxyHarness(t, ocpp.Version16)
+	for range 2 {
+		h.receive(`[2,"a","FirmwareStatusNotification",{"status":"Idle"}]`)
+		h.runCSMS(5*time.Second, failOnText("Firmware", "InternalError"))
+	}
+	h.plug()
+	require.Len(t, selectCalls(h.runCSMS(2*time.Second, failOnText("Firmware", "InternalError")), "StartTransaction"), 1)
+	require.Empty(t, h.handover.BillingRisk)
+}

@@ -135,3 +135,15 @@ func TestOutageAcceptsATagOnlyIfTheChargerCannotHaveItAsBlocked(t *testing.T) {
 		}
 	})
 }
+
+func TestVehicleAtAnotherConnectorIsNotStartedForAPausedDriver(t *testing.T) {
+	h := newScriptedHarness(t, ocpp.Version201)
+	h.reportStart(1, "DRIVER-A")
+	h.sendGrant(0, 0)
+	h.reportEnd(1, "", "Other", h.now)
+	h.receive(`[2,"a","StatusNotification",{"evseId":1,"connectorId":2,"connectorStatus":"Occupied"}]`)
+	h.reportStatus("", "Available")
+	h.sendGrant(20, 6)
+	h.advance(3 * time.Second)
+	require.Zero(t, h.countSent("RequestStartTransaction"))
+}

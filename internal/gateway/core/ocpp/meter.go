@@ -14,6 +14,10 @@ import (
 const (
 	// highestVoltageFactor is the tolerance of a public supply (EN 50160).
 	highestVoltageFactor = 1.1
+	// minOutputFactor is the least output power for each volt-ampere of the inlet, at a low voltage and with losses.
+	minOutputFactor = 0.7
+	// outletSampleDelay is above the usual sample interval of a minute.
+	outletSampleDelay = 70 * time.Second
 	// maxOutletLag leaves out an outlet that has stopped sampling, which would date every sum.
 	maxOutletLag = 2 * time.Minute
 	// minReportsWithoutLoad is above the reports at the start of a transaction, which often have only the energy.
@@ -86,7 +90,7 @@ func (m *meter) recordValues(now time.Time, values *meterValues, clock *clockSta
 // read as watts, and so as no current, like the samples of a meter that is not connected.
 func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValues) {
 	m := &o.meter
-	s.discardSiteLoad(&values.load)
+	s.discardSiteLoad(now, o, &values.load)
 	previous := m.load
 	m.recordValues(now, values, &s.clock)
 	if values.load == (load{}) || s.grants.encoding == nil {
@@ -104,14 +108,22 @@ func (s *Session) recordMeterValues(now time.Time, o *outlet, values *meterValue
 	}
 }
 
-// discardSiteLoad removes a sample of only the inlet if the station has better ones, or no vehicle.
-func (s *Session) discardSiteLoad(added *load) {
+// discardSiteLoad removes a sample of only the inlet, which may be the building's, if the station has exact ones or the outlet has
+// no vehicle. That of the whole station counts only once a vehicle has charged for outletSampleDelay without a better one.
+func (s *Session) discardSiteLoad(now time.Time, sampled *outlet, added *load) {
 	st := &s.station
-	if encoding := s.grants.encoding; encoding != nil && added.output.getAmps(encoding).isKnown {
-		st.hasOutputSamples = true
+	if encoding := s.grants.encoding; encoding != nil {
+		output := added.output.getAmps(encoding)
+		st.hasOutputSamples = st.hasOutputSamples || output.isKnown
+		st.hasExactOutputSamples = st.hasExactOutputSamples || output.isKnown && !output.isLowerBound && slices.Max(output.amps[:]) >= 1
 	}
-	isVacant := len(st.outlets) > 1 && !slices.ContainsFunc(st.outlets[1:], func(o outlet) bool { return o.demand != demandNone })
-	if added.output == (locationValues{}) && (st.hasOutputSamples || isVacant) {
+	isUsable := !st.hasExactOutputSamples && sampled.demand != demandNone
+	if sampled == &st.outlets[0] {
+		isUsable = !st.hasOutputSamples && slices.ContainsFunc(st.outlets, func(o outlet) bool {
+			return o.transaction.state == transactionRunning && min(now.Sub(o.transaction.startedAt), now.Sub(s.openedAt)) > outletSampleDelay
+		})
+	}
+	if added.output == (locationValues{}) && !isUsable {
 		*added = load{}
 	}
 }
@@ -169,7 +181,7 @@ type phaseAmps struct {
 // getAmps never overstates the current, because a charger loses its trust by an overdraw.
 func (l *load) getAmps(encoding *chargerpb.OcppEncoding) phaseAmps {
 	result := l.output.getAmps(encoding)
-	if result.isKnown || l.inlet == (locationValues{}) {
+	if result.isKnown && (!result.isLowerBound || !l.isInletConsistent(encoding)) || l.inlet == (locationValues{}) {
 		return result
 	}
 	if encoding.Voltage == 0 { // Qualify knows only milliwatts_per_amp.
@@ -177,6 +189,12 @@ func (l *load) getAmps(encoding *chargerpb.OcppEncoding) phaseAmps {
 	}
 	// The inlet of a DC charger is like an AC one. milliwatts_per_amp would count its losses twice.
 	return l.inlet.getAmps(&chargerpb.OcppEncoding{PhaseCount: encoding.PhaseCount, Voltage: encoding.Voltage})
+}
+
+// isInletConsistent reports whether the inlet has phase currents that the output's power explains, so that they are not the building's.
+func (l *load) isInletConsistent(encoding *chargerpb.OcppEncoding) bool {
+	amps := l.inlet.amps.values
+	return l.inlet.amps.hasPhases && (amps[0]+amps[1]+amps[2])*float64(encoding.Voltage)*minOutputFactor <= l.output.watts.values[noPhase]
 }
 
 func (l *locationValues) getAmps(encoding *chargerpb.OcppEncoding) (result phaseAmps) {

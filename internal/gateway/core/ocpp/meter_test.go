@@ -62,3 +62,21 @@ func TestNeutralCurrentIsThatOfASinglePhaseCharger(t *testing.T) {
 	h.receiveSamples(1, `{"measurand":"Current.Import","phase":"N","value":"32"}`)
 	require.EqualValues(t, 32, h.status.Ocpp.GetMeasuredAmps())
 }
+
+func TestPhaseCurrentAtTheInletCountsIfThePowerExplainsIt(t *testing.T) {
+	for inletAmps, expectedAmps := range map[int]int32{32: 32, 90: 10} {
+		h := newChargingHarness(t)
+		h.encoding.PhaseCount = 3
+		h.receiveSamples(1, fmt.Sprintf(`{"measurand":"Current.Import","location":"Inlet","phase":"L1","value":"%d"},`, inletAmps)+formatSample("Power.Active.Import", "Outlet", 7360))
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+	}
+}
+
+func TestInletOfTheStationCountsOnlyIfNoOutletIsSampled(t *testing.T) {
+	h := newChargingHarness(t)
+	for _, expectedAmps := range []int32{0, 0, 60} {
+		h.receiveSamples(0, formatSample("Current.Import", "Inlet", 60))
+		require.Equal(t, expectedAmps, h.status.Ocpp.GetMeasuredAmps())
+		h.advance(time.Minute)
+	}
+}

@@ -191,7 +191,9 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	hasWaited := func(delay time.Duration) bool { return s.isDue(now, pending.receivedAt.Add(delay)) }
 	isRegistered := p.findUnacceptedBoot() == nil
 	// A billing message also waits behind an earlier one on which the CSMS fails.
-	hasFailed := pending.isBilling && slices.ContainsFunc(p.requests, func(r *request) bool { return r.isBilling && !r.isDeferred && !r.failedAt.IsZero() && r != p.inFlight })
+	hasFailed := pending.isBilling && slices.ContainsFunc(p.requests, func(r *request) bool {
+		return !r.failedAt.IsZero() && r != p.inFlight && (r == pending || r.blocksBilling())
+	})
 	isFailing := p.state != upstreamOpen || p.isUnresponsive || !isRegistered || hasFailed
 	switch {
 	case pending.canAnswerLocally():
@@ -204,7 +206,7 @@ func (s *Session) answerWithoutUpstream(now time.Time, pending *request) {
 	case frame.Action == "Authorize" && isFailing && isRegistered && o.allowsOfflineStart:
 		// The charger would decide the same if it knew that it is offline.
 		s.answerRequest(now, pending, NewResult("", formatPayload(`{%s}`, s.encodeAuthorization("Accepted", now.Add(authorizationLifetime)))))
-	case frame.Action != "Authorize" && isFailing && (o.keepsFailedCalls() || pending.isCalledInvalid()):
+	case frame.Action != "Authorize" && isFailing && (o.keepsFailedCalls() || pending.isCalledInvalid() || pending.errorCode != "" && !pending.isOfTransaction()):
 		s.recordFailure(now, pending)
 		s.answerRequest(now, pending, NewError("", cmp.Or(pending.errorCode, "InternalError"), "the CSMS has not accepted the message"))
 	case hasWaited(HoldTimeout):
@@ -243,7 +245,9 @@ func (s *Session) observeNextCall(added *request) {
 	if o.failedRequest.isBilling && slices.Contains(s.proxy.requests, o.failedRequest) {
 		o.failedRequest.isAnswered, o.failedRequest.isOnlyCopy = true, true
 		s.isStatusDue = true
-		o.observedRisk = fmt.Sprintf("it has not repeated a failed %s", o.failedRequest.frame.Action)
+		if o.failedRequest.isOfTransaction() {
+			o.observedRisk = fmt.Sprintf("it has not repeated a failed %s", o.failedRequest.frame.Action)
+		}
 		s.deferIfRejected(o.failedRequest)
 	}
 	o.failedRequest = nil

@@ -38,8 +38,8 @@ type station struct {
 	observedSince time.Time
 	// stateDueAt is when the outlets should have reported their states. It is zero if the charger has refused that.
 	stateDueAt time.Time
-	// hasOutputSamples is set by a usable sample of another location than the inlet.
-	hasOutputSamples bool
+	// hasOutputSamples is set by a usable sample of another location than the inlet, and hasExactOutputSamples if it is no lower bound.
+	hasOutputSamples, hasExactOutputSamples bool
 	// hasSetClock is set by a StatusNotification with a plausible timestamp.
 	hasSetClock bool
 	// startingOutletID is that of the latest StartTransaction or TransactionEvent, for its reply, or -1.
@@ -228,6 +228,10 @@ func (o *outlet) recordConnectorStatus(occurredAt time.Time, connectorID int32, 
 	}
 	wasOccupied, bit := o.occupiedMask != 0, uint32(1)<<(connectorID&31)
 	o.reportedMask |= bit
+	if o.occupiedMask&^bit != 0 && (status == "Occupied" || o.occupiedMask&bit != 0) {
+		// A remote start names no connector, so it could start the other vehicle.
+		o.transaction.driver, o.vacatedTransactionID = driver{}, o.transaction.id
+	}
 	o.occupiedMask &^= bit
 	if status == "Occupied" {
 		o.occupiedMask |= bit

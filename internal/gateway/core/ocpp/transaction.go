@@ -3,6 +3,7 @@ package ocpp
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -366,6 +367,9 @@ func (s *Session) resumeTransaction(now time.Time, outletID int) {
 	t.resumeAt = now.Add(firstResumeDelay << t.resumeCount)
 	s.isStatusDue = true
 	idToken := t.getResumeToken(s.outage.failedRequest != nil || !s.outage.backlogEndsAt.IsZero())
+	if bits.OnesCount32(s.station.outlets[outletID].occupiedMask) > 1 {
+		idToken = ""
+	}
 	if s.config.Proxy == nil {
 		idToken = cmp.Or(idToken, version.choose(`"ampgrant"`, `{"idToken":"ampgrant","type":"Central"}`))
 	}

@@ -68,7 +68,7 @@ func (s *Session) selectRequest(now time.Time) (selected *request) {
 	isBillingBlocked := s.grants.encoding == nil && !s.isDue(now, s.openedAt.Add(handoverTimeout))
 	for _, r := range p.requests {
 		isBlocked := r.isBilling && isBillingBlocked || !isRegistered && !p.mayPrecedeRegistration(r)
-		isBillingBlocked = isBillingBlocked || r.isBilling && !r.isDeferred
+		isBillingBlocked = isBillingBlocked || r.blocksBilling()
 		switch {
 		case isBlocked || !r.failedAt.IsZero() && !s.isDue(now, r.failedAt.Add(r.getRetryDelay())):
 		case r.frame.Action == bootAction:
@@ -153,7 +153,7 @@ func (s *Session) recordBillingError(now time.Time, r *request, errorCode string
 // deferIfRejected lets later billing messages pass one that the CSMS is unlikely to take soon. The gateway goes on repeating it.
 func (s *Session) deferIfRejected(r *request) {
 	duration := r.failedAt.Sub(cmp.Or(r.firstErrorAt, r.failedAt))
-	isRejected := r.isCalledInvalid() && r.isOnlyCopy || duration >= rejectionDuration && (r.isCalledInvalid() || !r.isOfTransaction())
+	isRejected := (r.isOnlyCopy || duration >= rejectionDuration) && (r.isCalledInvalid() || !r.isOfTransaction())
 	if !r.isDeferred && (isRejected || duration >= outageDuration) {
 		r.isDeferred, s.isStatusDue = true, true
 	}
@@ -174,6 +174,11 @@ func (p *proxyState) limitDeferredRequests() {
 			}
 		}
 	}
+}
+
+// blocksBilling reports whether later billing messages must wait for r.
+func (r *request) blocksBilling() bool {
+	return r.isBilling && !r.isDeferred && r.isOfTransaction()
 }
 
 func (r *request) isOfTransaction() bool {
