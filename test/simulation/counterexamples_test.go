@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/test/knownbug"
 )
 
 // readSeeds returns the number at the start of each line of a file.
@@ -32,11 +35,22 @@ func TestFixedCounterexamples(t *testing.T) {
 	}
 }
 
-// These schedules show the untraced faults of docs/known-faults.md.
+// These schedules show the untraced faults of docs/known-faults.md. Each line has a seed and its
+// violation. A seed moves to fixed_seeds.txt if its cause is fixed, and not only its timing changed.
 func TestKnownFailures(t *testing.T) {
 	t.Parallel()
-	for _, seed := range readSeeds(t, "testdata/open_seeds.txt") {
-		_, violation := Run(Options{Seed: seed})
-		assert.NotNil(t, violation, "seed %d passes; move it to fixed_seeds.txt if its cause is fixed, and not only its timing changed", seed)
+	text, err := os.ReadFile("testdata/open_seeds.txt")
+	require.NoError(t, err)
+	for line := range strings.Lines(string(text)) {
+		number, symptom, _ := strings.Cut(strings.TrimSpace(line), " ")
+		t.Run(number, func(t *testing.T) {
+			seed, err := strconv.ParseUint(number, 10, 64)
+			require.NoError(t, err)
+			var failure error
+			if _, violation := Run(Options{Seed: seed}); violation != nil {
+				failure = fmt.Errorf("%s: %s", violation.Property, violation.Message)
+			}
+			knownbug.ExpectFailure(t, "seed-"+number, symptom, failure)
+		})
 	}
 }
