@@ -21,9 +21,10 @@ func (s *State) applyRuleBatch(write *wire.Write, token *wire.Token, operations 
 	}
 	// The edit of a single write stays on the stack.
 	edits := slices.Grow(make([]ruleEdit, 0, 1), len(operations))[:len(operations)]
-	if refusal := s.findBatchRefusal(edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
+	if refusal := s.findBatchRefusal(token, edits, s.resolveOperations(token, operations, edits, 0)); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
+	edits = s.appendDisplacedRules(edits)
 	if write.DryRun {
 		return s.previewRuleBatch(edits)
 	}
@@ -43,9 +44,10 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 		workers.Go(func() { refusals[worker] = s.resolveOperations(token, operations[:end], edits, start) })
 	}
 	workers.Wait()
-	if refusal := s.findBatchRefusal(edits, cmp.Or(refusals[:]...)); refusal != nil {
+	if refusal := s.findBatchRefusal(token, edits, cmp.Or(refusals[:]...)); refusal != nil {
 		return &wire.WriteResult{Refusal: refusal}
 	}
+	edits = s.appendDisplacedRules(edits)
 	s.revision++
 	workers.Go(func() { s.recordBatchAudit(token.Id, edits) })
 	s.applyRuleEdits(edits)
@@ -58,6 +60,7 @@ func (s *State) applyLargeRuleBatch(token *wire.Token, operations []*wire.RuleOp
 func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOperation, edits []ruleEdit, firstIndex int) *wire.Refusal {
 	for index := firstIndex; index < len(operations); index++ {
 		edits[index] = s.resolveOperation(operations[index])
+		edits[index].displacesOldRule = s.mustDisplaceRule(token, &edits[index])
 		if refusal := s.checkRuleOperation(token, operations[index], &edits[index]); refusal != nil {
 			refusal.OperationIndex = uint32(index)
 			return refusal
@@ -67,14 +70,14 @@ func (s *State) resolveOperations(token *wire.Token, operations []*wire.RuleOper
 }
 
 // findBatchRefusal returns the refusal of an operation, or else of the batch as a whole.
-func (s *State) findBatchRefusal(edits []ruleEdit, operationRefusal *wire.Refusal) *wire.Refusal {
+func (s *State) findBatchRefusal(token *wire.Token, edits []ruleEdit, operationRefusal *wire.Refusal) *wire.Refusal {
 	if operationRefusal != nil {
 		return operationRefusal
 	}
-	if refusal := s.checkRuleCounts(edits); refusal != nil {
+	if refusal := s.checkRuleCounts(token, edits); refusal != nil {
 		return refusal
 	}
-	return s.checkTotalCounts(edits)
+	return s.checkTotalCounts(token, edits)
 }
 
 // recordBatchAudit changes only the audit trail and the cap history, and reads no rule but those in edits.

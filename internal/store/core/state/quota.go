@@ -57,7 +57,7 @@ func (c *tierCounts) getSum() (sum ruleCount) {
 }
 
 // checkRuleCounts never refuses a batch that does not raise a count.
-func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
+func (s *State) checkRuleCounts(caller *wire.Token, edits []ruleEdit) *wire.Refusal {
 	if !s.IsVersionAtLeast(Version2) {
 		return s.checkSharedRuleCounts(edits)
 	}
@@ -73,7 +73,8 @@ func (s *State) checkRuleCounts(edits []ruleEdit) *wire.Refusal {
 	for index, tier := range tiers {
 		saved, ended := s.rules.counts[index], s.timers.endedCounts[index]
 		current := ruleCount{saved.all - ended.all, saved.wide - ended.wide}
-		if refusal := checkRuleCount(current, added[index], tier == rules.TierSafety, string(tier)+" rules"); refusal != nil {
+		refusal := checkRuleCount(current, added[index], tier == rules.TierSafety, string(tier)+" rules")
+		if refusal != nil && !s.newTokenReserve(caller, string(tier)).fitsRules(edits) {
 			return refusal
 		}
 	}

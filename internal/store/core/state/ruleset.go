@@ -1,6 +1,9 @@
 package state
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/tidwall/btree"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/rules"
@@ -15,12 +18,17 @@ type ruleTarget string
 func getChargerTarget(chargerID string) ruleTarget { return ruleTarget("c" + chargerID + "/") }
 func getDepotTarget(depotID string) ruleTarget     { return ruleTarget("d" + depotID + "/") }
 
+// getRuleTarget needs a rule that is not wide.
+func getRuleTarget(rule *wire.Rule) ruleTarget {
+	if rule.Scope.Charger != "" {
+		return getChargerTarget(rule.Scope.Charger)
+	}
+	return getDepotTarget(rule.Scope.Depot)
+}
+
 // getTargetKey returns the key in ruleSet.byTarget of a rule that is not wide.
 func getTargetKey(rule *wire.Rule) string {
-	if rule.Scope.Charger != "" {
-		return string(getChargerTarget(rule.Scope.Charger)) + rule.Id
-	}
-	return string(getDepotTarget(rule.Scope.Depot)) + rule.Id
+	return string(getRuleTarget(rule)) + rule.Id
 }
 
 // ruleClass is a bit of a rule's value in ruleSet.byTarget. With it, a change of a
@@ -67,15 +75,20 @@ func (r *ruleSet) getRule(id string) *wire.Rule {
 
 // appendTargetRules appends the rules of a class whose scope names target, in id order.
 func (r *ruleSet) appendTargetRules(list []*wire.Rule, target ruleTarget, class ruleClass) []*wire.Rule {
-	for key, classes := range r.byTarget.Ascend(string(target)) {
-		if len(key) < len(target) || ruleTarget(key[:len(target)]) != target {
-			break
-		}
-		if ruleClass(classes[0])&class != 0 {
-			list = append(list, r.getRule(string(key[len(target):])))
+	return slices.AppendSeq(list, r.iterateTargetRules(target, class))
+}
+
+func (r *ruleSet) iterateTargetRules(target ruleTarget, class ruleClass) iter.Seq[*wire.Rule] {
+	return func(yield func(*wire.Rule) bool) {
+		for key, classes := range r.byTarget.Ascend(string(target)) {
+			if len(key) < len(target) || ruleTarget(key[:len(target)]) != target {
+				return
+			}
+			if ruleClass(classes[0])&class != 0 && !yield(r.getRule(string(key[len(target):]))) {
+				return
+			}
 		}
 	}
-	return list
 }
 
 // addRule needs an unused id.

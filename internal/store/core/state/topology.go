@@ -137,6 +137,9 @@ func (s *State) planTopologyChange(change *wire.TopologyChange) (*topologyPlan, 
 		return plan, s.checkSafetyTargets(plan)
 	}
 	if s.IsVersionAtLeast(Version4) {
+		if refusal := s.checkDepotTotalCounts(plan.edits); refusal != nil {
+			return nil, refusal
+		}
 		plan.highReadings = plan.findHighReadings()
 	}
 	if !change.AllowLoosening {

@@ -6,55 +6,6 @@ import (
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
-// MaxTotalsPerDepot limits the totals of one tier that cover a depot and have not ended.
-// Each division takes time in proportion to the pairs of total and depot.
-const MaxTotalsPerDepot = 16
-
-// checkTotalCounts never refuses a batch that saves no total.
-func (s *State) checkTotalCounts(edits []ruleEdit) *wire.Refusal {
-	var totals []*wire.Rule
-	var isTierEdited [len(tiers)]bool
-	for index := range edits {
-		if rule := edits[index].newRule.rule; rule.IsTotal() {
-			totals, isTierEdited[getTierIndex(rule)] = append(totals, rule), true
-		}
-	}
-	if len(totals) == 0 {
-		return nil
-	}
-	isEdited := listEditedIDs(edits)
-	s.rules.wide.Scan(func(id string, rule *wire.Rule) bool {
-		if rule.IsTotal() && !isEdited[id] && isTierEdited[getTierIndex(rule)] {
-			totals = append(totals, rule)
-		}
-		return true
-	})
-	counts := make([][len(tiers)]int, len(s.sortedDepots))
-	for _, rule := range slices.DeleteFunc(totals, s.clock.hasRuleEnded) {
-		for index, depot := range s.sortedDepots {
-			count := &counts[index][getTierIndex(rule)]
-			if depot.summary.isInScope(rule.Scope) {
-				*count++
-			}
-			if *count > MaxTotalsPerDepot {
-				return refuse(wire.Refusal_CODE_LIMIT_EXCEEDED, "rules", *count,
-					"exceeds the limit of %d %s totals that cover depot %s", MaxTotalsPerDepot, rule.Tier, depot.id)
-			}
-		}
-	}
-	return nil
-}
-
-func listEditedIDs(edits []ruleEdit) map[string]bool {
-	isEdited := map[string]bool{}
-	for index := range edits {
-		if rule := edits[index].oldRule.rule; rule.IsWide() {
-			isEdited[rule.Id] = true
-		}
-	}
-	return isEdited
-}
-
 // cloneForRead copies the totals that a query reads.
 func (t *totalTable) cloneForRead(read *wire.Read) (clone totalTable) {
 	for _, total := range t.list {

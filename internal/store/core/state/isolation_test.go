@@ -1,0 +1,90 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+	"github.com/veltra-depots/ampgrant/internal/store/core/state"
+)
+
+func newSiteScope(depotID string) *wire.Scope {
+	return &wire.Scope{Labels: map[string]string{"site": depotID}}
+}
+
+func newSiteTotal(depotID string, amps int32) *wire.Rule {
+	return &wire.Rule{Tier: "utility", Scope: newSiteScope(depotID), TotalMaxAmps: &amps}
+}
+
+// newSharedTierHarness has the utility tokens "north" and "south", each limited to that depot's label.
+func newSharedTierHarness(t *testing.T) *harness {
+	h := newFleetHarness(t)
+	h.controllers["a"].isConnected = false
+	for _, depotID := range []string{"north", "south"} {
+		limited := newToken(depotID, "utility")
+		limited.Labels = newSiteScope(depotID).Labels
+		h.requireSaved(newTokenWrite(limited))
+	}
+	return h
+}
+
+func TestHigherTierTakesARuleIDAndTheLowerTierKeepsItsCap(t *testing.T) {
+	for _, id := range []string{"stop", strings.Repeat("x", topology.MaxIDLength)} {
+		h := newFleetHarness(t)
+		h.requireSaved(newRuleWrite("operator", id, newRule("operator", southScope)))
+		h.requireRefused(newRuleWrite("safety", id, nil), wire.Refusal_CODE_FORBIDDEN, "tier")
+
+		h.requireSaved(newBatch("safety", &wire.RuleOperation{Id: id, Rule: newRule("safety", northScope), IfVersion: new(uint64(0))}))
+
+		assert.Equal(t, []string{id}, h.getDepot("north").listRuleIDs())
+		displacedIDs := h.getDepot("south").listRuleIDs()
+		require.Len(t, displacedIDs, 1)
+		assert.Contains(t, displacedIDs[0], ".displaced-")
+		assert.Equal(t, displacedIDs[0], readAudit(h.state, "viewer", &wire.AuditFilter{Tier: "operator"}).AuditEntries[0].SubjectId)
+		h.requireSaved(newRuleWrite("operator", displacedIDs[0], nil))
+	}
+}
+
+func TestLimitedTokenCannotUseUpTheWideRulesOfOthers(t *testing.T) {
+	h := newSharedTierHarness(t)
+	h.requireSaved(newNumberedBatch("north", "tariff", state.MaxWideRuleCount, newRule("utility", newSiteScope("north"))))
+	h.requireRefused(newRuleWrite("north", "extra", newRule("utility", newSiteScope("north"))), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+
+	for tokenID, scope := range map[string]*wire.Scope{"south": newSiteScope("south"), "utility": fleetScope} {
+		h.requireSaved(newNumberedBatch(tokenID, tokenID, state.TokenRuleReserve, newRule("utility", scope)))
+		h.requireRefused(newRuleWrite(tokenID, "extra", newRule("utility", scope)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+	}
+}
+
+func TestLimitedTokenCannotUseUpTheTotalsOfOthers(t *testing.T) {
+	h := newSharedTierHarness(t)
+	h.requireSaved(newNumberedBatch("north", "day", state.MaxTotalsPerDepot, newSiteTotal("north", 80)))
+	h.requireRefused(newRuleWrite("north", "extra", newSiteTotal("north", 80)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+
+	h.requireSaved(newNumberedBatch("utility", "fleet", state.TokenTotalReserve, newTotal(50)))
+	h.requireRefused(newRuleWrite("utility", "extra", newTotal(50)), wire.Refusal_CODE_LIMIT_EXCEEDED, "rules")
+
+	// North is now above the limit, and these do not raise its count.
+	h.requireSaved(newRuleWrite("south", "south", newSiteTotal("south", 10)))
+	h.requireSaved(newRuleWrite("north", "day-000000", newSiteTotal("north", 10)))
+}
+
+func TestLabelsCannotRaiseTheTotalsOfADepotAboveTheLimit(t *testing.T) {
+	h := newFleetHarness(t)
+	south := newDepot("south", "s1")
+	south.Labels["feeder"] = "f7"
+	h.putDepots(south)
+	feederTotal := newTotal(80)
+	feederTotal.Scope = &wire.Scope{Labels: map[string]string{"feeder": "f7"}}
+	h.requireSaved(newNumberedBatch("utility", "feeder", 9, feederTotal))
+	h.requireSaved(newNumberedBatch("utility", "site", 8, newSiteTotal("north", 80)))
+
+	for _, depot := range []*wire.Depot{newDepot("north", "n1", "n2"), newDepot("added")} {
+		depot.Labels = map[string]string{"site": "north", "feeder": "f7"}
+		h.requireRefused(newTopologyWrite(nil, depot), wire.Refusal_CODE_LIMIT_EXCEEDED, "labels")
+	}
+}

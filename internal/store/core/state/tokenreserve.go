@@ -1,0 +1,127 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// A token that is limited to some depots may use up the limits of its tier. Each other
+// token may then exceed them, as long as it has no more than these.
+const (
+	// TokenRuleReserve counts the token's wide rules, and separately the tier's rules of each depot or charger.
+	TokenRuleReserve = 16
+	// TokenTotalReserve counts the token's totals that cover one depot.
+	TokenTotalReserve = 2
+)
+
+// tokenReserve is what a caller may save past the limits of one tier. It is nil if no limited token shares them.
+type tokenReserve struct {
+	state  *State
+	caller *wire.Token
+	tier   string
+	// tokenLabels has the labels of the tier's limited tokens.
+	tokenLabels labelSelectors
+}
+
+func (s *State) newTokenReserve(caller *wire.Token, tier string) *tokenReserve {
+	reserve, isShared := &tokenReserve{s, caller, tier, labelSelectors{}}, false
+	for _, other := range s.tokens {
+		if other.Role != tier || !other.IsLimited() {
+			continue
+		}
+		if isShared = true; len(other.Labels) > 0 {
+			reserve.tokenLabels.addSelector(other.Labels)
+		}
+	}
+	if !isShared || !s.IsVersionAtLeast(Version4) {
+		return nil
+	}
+	return reserve
+}
+
+// listOwnRules returns the wide rules that count as the caller's. A rule has no owner, so those are the
+// ones within the caller's limits, or for a caller without limits, the ones that no limited token may write.
+func (r *tokenReserve) listOwnRules(wideRules []*wire.Rule) []*wire.Rule {
+	return slices.DeleteFunc(slices.Clone(wideRules), func(rule *wire.Rule) bool {
+		switch {
+		case r == nil || rule.Tier != r.tier:
+			return true
+		case r.caller.IsLimited():
+			return !r.state.coversScope(r.caller, rule.Scope)
+		}
+		return r.tokenLabels.countMatches(rule.Scope.Labels) > 0
+	})
+}
+
+// fitsRules reports whether the rules that the batch saves in the tier are within TokenRuleReserve.
+func (r *tokenReserve) fitsRules(edits []ruleEdit) bool {
+	if r == nil || len(edits) > TokenRuleReserve {
+		return false
+	}
+	s := r.state
+	return !slices.ContainsFunc(edits, func(edit ruleEdit) bool {
+		rule := edit.newRule.rule
+		switch {
+		case rule.GetTier() != r.tier:
+			return false
+		case rule.IsWide():
+			return len(r.listOwnRules(s.listWideRulesAfter(edits))) > TokenRuleReserve
+		}
+		count := len(edits)
+		for saved := range s.rules.iterateTargetRules(getRuleTarget(rule), max(getRuleClasses(rule)&classGuarded, classAny)) {
+			if saved.Tier == r.tier && !s.clock.hasRuleEnded(saved) {
+				count++
+			}
+			if count > TokenRuleReserve {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// listWideRulesAfter returns the wide rules that have not ended, as they would be after edits.
+func (s *State) listWideRulesAfter(edits []ruleEdit) (list []*wire.Rule) {
+	isEdited := map[string]bool{}
+	for index := range edits {
+		if rule := edits[index].oldRule.rule; rule.IsWide() {
+			isEdited[rule.Id] = true
+		}
+		if rule := edits[index].newRule.rule; rule.IsWide() {
+			list = append(list, rule)
+		}
+	}
+	s.rules.wide.Scan(func(id string, rule *wire.Rule) bool {
+		if !isEdited[id] {
+			list = append(list, rule)
+		}
+		return true
+	})
+	return slices.DeleteFunc(list, s.clock.hasRuleEnded)
+}
+
+// labelSelectors indexes sets of required labels by their first label. An empty set matches all labels.
+type labelSelectors map[[2]string][]map[string]string
+
+func (l labelSelectors) addSelector(required map[string]string) {
+	var label [2]string
+	if len(required) > 0 {
+		key := slices.Min(slices.Collect(maps.Keys(required)))
+		label = [2]string{key, required[key]}
+	}
+	l[label] = append(l[label], required)
+}
+
+func (l labelSelectors) countMatches(labels map[string]string) int {
+	count := len(l[[2]string{}])
+	for key, value := range labels {
+		for _, required := range l[[2]string{key, value}] {
+			if hasLabels(labels, required) {
+				count++
+			}
+		}
+	}
+	return count
+}
