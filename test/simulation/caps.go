@@ -265,6 +265,10 @@ func (o *oracle) pollEnforcement(owner *controller, depot *ownedDepot) {
 
 // canReport is false if the owner's report may be on another value, circuit or window of the cap.
 func (o *oracle) canReport(c *capacity, depot *ownedDepot) bool {
+	// A removed depot keeps its last circuits, and no topology has the present rating.
+	if c.rule == nil && o.site.isDeleted[c.depotIndex] && !o.HasMeters {
+		return false
+	}
 	depotID := c.depotID
 	if c.slot != nil {
 		depotID = c.slot.depotID
