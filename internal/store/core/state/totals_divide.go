@@ -47,7 +47,8 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 	activeClaims, estimates := map[string]*division.Claim{}, map[string]*depotEstimate{}
 	for _, total := range totals {
 		firstLimit, schedule := len(plan.limits), total.rule.GetSchedule()
-		plan.limits = appendLimits(plan.limits, total.rule)
+		limits := s.newTotalLimits(total)
+		plan.limits = limits.appendLimits(plan.limits)
 		for _, budget := range total.budgets {
 			depot := estimates[budget.DepotId]
 			if depot == nil {
@@ -71,7 +72,7 @@ func (s *State) planBudgets(totals []*total) *budgetPlan {
 				claims, claim.AlwaysTakesFixed, claim.CannotRise = append(claims, claim), isVersion3, isVersion3 && s.recovery != nil
 				claim.IsFromBackup = claim.CannotRise && budget.ReportedVersion == 0
 			}
-			weights := depot.listWeights(total.rule, firstLimit)
+			weights := limits.listWeights(depot.depot, firstLimit)
 			claim.Weights, claim.PreviousAmps = append(claim.Weights, weights...), min(claim.PreviousAmps, budget.Amps)
 			isJoining := budget.RaisedVersion == 0 && !depot.loads.hasForeignSlots
 			plan.entries = append(plan.entries, budgetEntry{total: total, budget: budget, weights: weights, claim: claim, isJoining: isJoining, isVersion3: isVersion3})

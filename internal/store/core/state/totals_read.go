@@ -36,7 +36,8 @@ func (s *State) readTotal(caller *wire.Token, ruleID string) *wire.TotalStatus {
 
 // isTotalHeld reports whether the selected budgets are reported and together fit the total.
 func (s *State) isTotalHeld(total *total, isSelected func(*wire.Budget) bool) bool {
-	free := appendLimits(nil, total.rule)
+	limits := s.newTotalLimits(total)
+	free := limits.appendLimits(nil)
 	for _, budget := range total.budgets {
 		if !isSelected(budget) {
 			continue
@@ -44,7 +45,7 @@ func (s *State) isTotalHeld(total *total, isSelected func(*wire.Budget) bool) bo
 		if !budget.HasCurrentReport() {
 			return false
 		}
-		free.Take(s.depots[budget.DepotId].listWeights(total.rule, 0), budget.HeldAmps)
+		free.Take(limits.listWeights(s.depots[budget.DepotId], 0), budget.HeldAmps)
 	}
 	return slices.Min(free) >= 0
 }

@@ -270,3 +270,23 @@ func TestDepotWithDelayedStepsMayHoldMoreThanWasCounted(t *testing.T) {
 	h.reportUsage("north", 0, &wire.BudgetUsage{Version: h.getBudget("north").Version, HeldAmps: 38, FixedAmps: 38})
 	require.False(t, h.readTotal().IsEnforced)
 }
+
+func TestDailyTotalIsSharedOnlyByOverlappingWindows(t *testing.T) {
+	// North's window is open. South's local time is 5.5 h earlier, so its window starts at 22:30 in north.
+	for end, expectedAmps := range map[string]int32{"18:10": 100, "22:00": 0, "23:00": 0} {
+		h := newFleetHarness(t)
+		north, south := newDepot("north", "n1", "n2"), newDepot("south", "s1")
+		north.TimeZone, north.Circuits[0].MaxBaseLoadAmps, south.Circuits[0].MaxBaseLoadAmps = "Asia/Kolkata", 60, 60
+		h.putDepots(north, south)
+		rule := newTotal(100)
+		rule.Daily = &wire.DailyWindow{Start: "17:00", End: end}
+		h.requireSaved(newRuleWrite("utility", "feeder", rule))
+
+		for range 3 {
+			budget := h.getBudget("north")
+			h.reportUsage("north", 64, &wire.BudgetUsage{Version: budget.Version, HeldAmps: max(*budget.MaxAmps, 60), FixedAmps: 60, MaxBaseLoadAmps: 60})
+		}
+
+		require.Equal(t, expectedAmps, *h.getBudget("north").MaxAmps, "window until %s", end)
+	}
+}
