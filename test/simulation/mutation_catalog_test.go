@@ -38,7 +38,7 @@ const (
 	displacementFile  = "internal/store/core/state/displacement.go"
 	foreignFile       = "internal/store/core/state/foreign.go"
 	effectsFile       = "internal/store/core/state/effects.go"
-	recoveryFile      = "internal/store/core/state/recovery.go"
+	lostGrantsFile    = "internal/store/core/state/lostgrants.go"
 	totalsFile        = "internal/store/core/state/totals.go"
 	totalsDivideFile  = "internal/store/core/state/totals_divide.go"
 	totalsReadFile    = "internal/store/core/state/totals_read.go"
@@ -132,7 +132,7 @@ var mutations = []mutation{
 		{depotFile, " || write.Number <= d.writeNumber", ""},
 	}},
 	{"S7 restore trusts the ceilings of the backup", []edit{
-		{recoveryFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
+		{lostGrantsFile, "max(r.limitCeilingAmps, config.MaxAmps)", "r.limitCeilingAmps"},
 	}},
 	{"S7 lease outlasts the stored hold", []edit{
 		{grantFile, "return heldUntil <=", "return true || heldUntil <="},
@@ -194,7 +194,7 @@ var mutations = []mutation{
 		{bindingFile, "case len(b.deviceID) > 0 && !isSameDevice(b.deviceID):", "case false:"},
 	}},
 	{"S13 charger moves without a drain", []edit{
-		{drainFile, "if !record.isDrained() {", "if false {"},
+		{drainFile, "if !s.canReleaseSlot(&slot, &record) {", "if false {"},
 	}},
 	{"S13 draining charger counts only on ids that still exist", []edit{
 		{displacementFile, "edit.layout.addAncestors(circuits, open.unidentifiedCircuitIDs...)", ""},

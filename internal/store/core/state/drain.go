@@ -46,6 +46,8 @@ type depotRebuild struct {
 type movableRecord struct {
 	boundRecord
 	previousConfig *wire.Charger
+	// mayRepeatLostDrain is that of the slot, unless the device that takes the next one has drained itself.
+	mayRepeatLostDrain bool
 }
 
 // rebuildDepots brings the slots of changed in line with their configs as far as
@@ -123,9 +125,10 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		bound := boundRecord{record, source.depot.getBinding(index)}
 		stays := !slot.isRetiring && source.isConfiguredAt(configured[chargerID], &slot)
 		if stays {
-			rebuild.staying[chargerID] = movableRecord{bound, slot.charger}
+			rebuild.staying[chargerID] = movableRecord{boundRecord: bound, previousConfig: slot.charger}
 			continue
 		}
+		slot.mayRepeatLostDrain = slot.mayRepeatLostDrain || s.recovery != nil && s.IsVersionAtLeast(Version4)
 		if !s.canReleaseSlot(&slot, &record) {
 			slot.isDraining = true
 			rebuild.drainingSlots = append(rebuild.drainingSlots, slot)
@@ -138,7 +141,7 @@ func (s *State) releaseSlots(source *depotLayout, movable map[string]movableReco
 		if slot.isRetiring {
 			bound = boundRecord{binding: bound.binding.retireDevice()}
 		}
-		movable[chargerID] = movableRecord{bound, slot.charger}
+		movable[chargerID] = movableRecord{bound, slot.charger, slot.mayRepeatLostDrain && (slot.isRetiring || slot.isIsolated)}
 		s.chargers.removeCounting(chargerID)
 		if destination := s.chargers.getCharger(chargerID).configuredDepot; destination != nil {
 			changed.includeDepot(destination)
@@ -182,7 +185,7 @@ func (s *State) fillSlots(rebuild depotRebuild, movable map[string]movableRecord
 		} else {
 			moved.record.followOCPPModel(charger, moved.previousConfig)
 		}
-		if s.mayHoldLostGrants(charger, moved.previousConfig) {
+		if s.mayHoldLostGrants(charger, &moved) {
 			moved.record.assumeLostGrants(charger)
 		}
 		moved.record.isStopped = false
@@ -249,6 +252,7 @@ func (s *State) isolateCharger(write *wire.Write, chargerID string) *wire.WriteR
 	s.revision++
 	record := &target.depot.getWritableRecords()[index]
 	record.targetAmps, record.limitCeilingAmps, record.fallbackCeilingAmps, record.isOverdrawing = 0, 0, 0, false
+	target.slots[index].isIsolated = true
 	s.rebuildDepots(newLayoutSet(target))
 	s.recordAudit(write.TokenId, actionIsolateCharger, chargerID)
 	return &wire.WriteResult{Version: s.revision}

@@ -51,11 +51,8 @@ func (s *State) updateForeignRecords(home *depot, indexes []int, update func(cop
 			}
 			changed.includeDepot(other)
 			layout := changed.byDepot[other]
-			if layout.raisedChargerIDs == nil {
-				layout.raisedChargerIDs = map[string]bool{}
-			}
-			if otherIndex := layout.findSlot(foreignID); otherIndex >= 0 {
-				layout.raisedChargerIDs[foreignID] = update(&other.getWritableRecords()[otherIndex], &home.records[index])
+			if otherIndex := layout.findSlot(foreignID); otherIndex >= 0 && update(&other.getWritableRecords()[otherIndex], &home.records[index]) {
+				layout.markRaised(foreignID)
 			}
 		}
 	}

@@ -26,7 +26,7 @@ const (
 //   - The audit number jumps likewise, so an export that resumes after a lost entry skips no later one.
 //   - All controllers are unregistered and all epochs end.
 //   - Every charger's limit ceiling rises to its max_amps, and its fallback
-//     ceiling to its configured fallback.
+//     ceiling to its configured fallback. A draining charger has two configs, and both count.
 //   - The state is unconfirmed until adminToken, which must be new, confirms it.
 func (s *State) StartGeneration(unixMicros int64, adminToken *wire.Token) error {
 	return s.StartGenerationAfter(s.clock.unixMicros, unixMicros, adminToken)
@@ -50,13 +50,9 @@ func (s *State) StartGenerationAfter(completeUnixMicros, unixMicros int64, admin
 	s.revision = uint64(unixMicros)
 	s.audit.latestNumber = max(s.audit.latestNumber, s.revision)
 	clear(s.controllers)
+	s.assumeLostGeneration()
 	for _, depot := range s.sortedDepots {
-		records, layout := depot.getWritableRecords(), depot.decodeLayout()
-		for index, slot := range layout.slots {
-			records[index].assumeLostGrants(slot.charger)
-		}
 		depot.areSumCeilingsOutdated = true
-		depot.assumeLostReadings(layout.config, s.revision)
 		s.startEpoch(depot, nil)
 	}
 	s.recordAudit("", actionRestore, "")

@@ -37,6 +37,10 @@ type slot struct {
 	isDraining  bool
 	// isRetiring unbinds the device at the end of the drain.
 	isRetiring bool
+	// mayRepeatLostDrain is as in a wire.DrainingCharger.
+	mayRepeatLostDrain bool
+	// isIsolated is set by the write that attests it, which also releases the slot.
+	isIsolated bool
 	// isForeign marks a charger that drains in another depot; see foreign.go.
 	isForeign bool
 	// displacement is nil if circuitPath and the charger's phases still describe its wire.
@@ -66,12 +70,13 @@ func newLayout(depot *depot, stored *wire.StoredDepot) *depotLayout {
 	isRetiring := newSet(stored.RetiringChargerIds)
 	for _, draining := range stored.Draining {
 		layout.slots = append(layout.slots, slot{
-			charger:      draining.Charger,
-			circuitPath:  draining.CircuitIds,
-			isDraining:   true,
-			isRetiring:   isRetiring[draining.Charger.Id],
-			isForeign:    draining.IsForeign,
-			displacement: draining.Displacement,
+			charger:            draining.Charger,
+			circuitPath:        draining.CircuitIds,
+			isDraining:         true,
+			isRetiring:         isRetiring[draining.Charger.Id],
+			isForeign:          draining.IsForeign,
+			displacement:       draining.Displacement,
+			mayRepeatLostDrain: draining.MayRepeatLostDrain,
 		})
 	}
 	return layout
@@ -101,6 +106,13 @@ func (l *depotLayout) addActiveSlot(charger *wire.Charger) {
 	l.slots = append(l.slots, slot{charger: charger, circuitPath: l.circuitPaths[charger.Circuit]})
 }
 
+func (l *depotLayout) markRaised(chargerID string) {
+	if l.raisedChargerIDs == nil {
+		l.raisedChargerIDs = map[string]bool{}
+	}
+	l.raisedChargerIDs[chargerID] = true
+}
+
 func (l *depotLayout) findSlot(chargerID string) int {
 	return slices.IndexFunc(l.slots, func(slot slot) bool { return slot.charger.Id == chargerID })
 }
@@ -116,6 +128,7 @@ func (l *depotLayout) saveLayout() {
 		if slot.isDraining {
 			stored.Draining = append(stored.Draining, &wire.DrainingCharger{
 				Charger: slot.charger, CircuitIds: slot.circuitPath, IsForeign: slot.isForeign, Displacement: slot.displacement,
+				MayRepeatLostDrain: slot.mayRepeatLostDrain,
 			})
 			continue
 		}

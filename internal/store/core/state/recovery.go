@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
 )
 
@@ -98,22 +97,4 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	}
 	s.recordAudit(write.TokenId, actionConfirmRecovery, "")
 	return &wire.WriteResult{Version: s.revision}
-}
-
-// assumeLostGrants raises the ceilings of a charger that may hold grants of which
-// the state knows nothing.
-func (r *record) assumeLostGrants(config *wire.Charger) {
-	r.limitCeilingAmps = max(r.limitCeilingAmps, config.MaxAmps)
-	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.FallbackAmps)
-	// No lease of such a charger is trusted to end, so its limit is also its fallback.
-	if config.Ocpp != nil && topology.Trust(config.Ocpp.Trust) != topology.TrustLeased {
-		r.fallbackCeilingAmps = r.limitCeilingAmps
-	}
-	r.holdMillis, r.steps, r.isEstimate = 0, stepCeilings{}, true
-}
-
-// mayHoldLostGrants reports whether an edit may repeat a lost one that added the
-// charger or raised its bounds. previous is nil for an added charger.
-func (s *State) mayHoldLostGrants(config, previous *wire.Charger) bool {
-	return s.recovery != nil && (config.MaxAmps > previous.GetMaxAmps() || config.FallbackAmps > previous.GetFallbackAmps())
 }

@@ -50,6 +50,7 @@ func (s *State) changeTopology(write *wire.Write, change *wire.TopologyChange) *
 	}
 	if s.IsVersionAtLeast(Version4) {
 		s.raiseEditedRecords(plan)
+		s.assumeRepeatedEdits(plan)
 	}
 	for _, edit := range plan.edits {
 		for _, charger := range edit.oldConfig.GetChargers() {

@@ -1,0 +1,111 @@
+package state
+
+import (
+	"maps"
+
+	"github.com/veltra-depots/ampgrant/internal/common/core/topology"
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// assumeLostGrants raises the ceilings of a charger that may hold grants of which
+// the state knows nothing.
+func (r *record) assumeLostGrants(config *wire.Charger) {
+	r.limitCeilingAmps = max(r.limitCeilingAmps, config.MaxAmps)
+	r.fallbackCeilingAmps = max(r.fallbackCeilingAmps, config.FallbackAmps)
+	// No lease of such a charger is trusted to end, so its limit is also its fallback.
+	if config.Ocpp != nil && topology.Trust(config.Ocpp.Trust) != topology.TrustLeased {
+		r.fallbackCeilingAmps = r.limitCeilingAmps
+	}
+	r.holdMillis, r.steps, r.isEstimate, r.isStopped = 0, stepCeilings{}, true, false
+}
+
+// assumeLostDrain raises the record of a draining charger, which may have taken its
+// next slot in the lost generation. Its owner knows only slotConfig.
+func (r *record) assumeLostDrain(slotConfig, nextConfig *wire.Charger) {
+	r.assumeLostGrants(nextConfig)
+	if nextConfig.Ocpp != nil && (slotConfig.Ocpp == nil || slotConfig.HasShorterLeaseThan(nextConfig)) {
+		r.fallbackCeilingAmps = r.limitCeilingAmps
+	}
+}
+
+// mayHoldLostGrants reports whether a charger that takes or keeps a slot may hold lost grants of
+// config, because the change may repeat a lost one. moved is the zero value for an added charger.
+func (s *State) mayHoldLostGrants(config *wire.Charger, moved *movableRecord) bool {
+	previous := moved.previousConfig
+	switch {
+	case moved.mayRepeatLostDrain:
+		return true
+	case s.recovery == nil:
+		return false
+	case config.MaxAmps > previous.GetMaxAmps() || config.FallbackAmps > previous.GetFallbackAmps():
+		return true
+	}
+	// The ceilings of a silent charger have fallen by the lease, trust and settle time of previous.
+	isSilent := !moved.record.isResponsive || moved.record.isEstimate
+	return isSilent && !config.EqualVT(previous) && s.IsVersionAtLeast(Version4)
+}
+
+// assumeLostDrains raises each draining record, foreign copies included, whose charger
+// has an entry in nextConfigs. It adds the depots with such copies to layouts.
+func (s *State) assumeLostDrains(layouts *layoutSet, nextConfigs map[string]*wire.Charger) {
+	for position := 0; position < len(layouts.list); position++ { // The list grows meanwhile.
+		layout := layouts.list[position]
+		for index, slot := range layout.slots {
+			next := nextConfigs[slot.getChargerID()]
+			if next == nil || !slot.isDraining {
+				continue
+			}
+			layout.depot.getWritableRecords()[index].assumeLostDrain(slot.charger, next)
+			layout.markRaised(slot.charger.Id)
+			for _, depotID := range slot.displacement.GetDepotIds() {
+				if other := s.depots[depotID]; other != nil {
+					layouts.includeDepot(other)
+				}
+			}
+		}
+		for index, addition := range layout.foreignAdditions {
+			if next := nextConfigs[addition.slot.getChargerID()]; next != nil {
+				layout.foreignAdditions[index].record.assumeLostDrain(addition.slot.charger, next)
+			}
+		}
+	}
+}
+
+// assumeRepeatedEdits is assumeLostDrains for the chargers that plan edits before a restore is confirmed.
+func (s *State) assumeRepeatedEdits(plan *topologyPlan) {
+	if s.recovery == nil {
+		return
+	}
+	nextConfigs := map[string]*wire.Charger{}
+	for _, edit := range plan.edits {
+		for _, charger := range edit.newConfig.GetChargers() {
+			if home := s.chargers.getCharger(charger.Id).countingDepot; home != nil && !charger.EqualVT(edit.oldChargers[charger.Id]) {
+				nextConfigs[charger.Id] = charger
+				plan.layouts.includeDepot(home)
+			}
+		}
+	}
+	s.assumeLostDrains(plan.layouts, nextConfigs)
+}
+
+// assumeLostGeneration raises every record of a restored state.
+func (s *State) assumeLostGeneration() {
+	draining, nextConfigs := newLayoutSet(), map[string]*wire.Charger{}
+	for _, depot := range s.sortedDepots {
+		records, layout := depot.getWritableRecords(), depot.decodeLayout()
+		waiting := indexChargers(layout.config)
+		for index, slot := range layout.slots {
+			records[index].assumeLostGrants(slot.charger)
+			if layout.slots[index].mayRepeatLostDrain = slot.isDraining; !slot.isDraining {
+				delete(waiting, slot.charger.Id)
+			}
+		}
+		maps.Copy(nextConfigs, waiting)
+		depot.assumeLostReadings(layout.getLastConfig(), s.revision)
+		if len(records) > depot.activeCount {
+			layout.saveLayout()
+			draining.addLayout(layout)
+		}
+	}
+	s.assumeLostDrains(draining, nextConfigs)
+}

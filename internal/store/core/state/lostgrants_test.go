@@ -1,0 +1,63 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/veltra-depots/ampgrant/internal/common/wire"
+)
+
+// newRaisingMove moves n1 to south, and raises its maximum to 63 A and its fallback to 16 A.
+func newRaisingMove() *wire.Write {
+	south := newDepot("south", "n1", "s1")
+	south.Chargers[0].MaxAmps, south.Chargers[0].FallbackAmps = 63, 16
+	return newTopologyWrite(nil, newDepot("north", "n2"), south)
+}
+
+func TestRestoreCountsADrainingChargerByItsNextConfigToo(t *testing.T) {
+	h := newFleetHarness(t)
+	h.writeCeilings("north", "n1", 32, 6, "")
+	h.requireSaved(newRaisingMove())
+
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.connectController("a", 2)
+
+	assert.Equal(t, [2]int32{63, 16}, h.getCeilings("north", "n1"))
+	assert.Equal(t, [2]int32{63, 16}, h.getCeilings("south", "n1@north"))
+}
+
+func TestRepeatedMoveCountsADrainingChargerByItsNextConfigToo(t *testing.T) {
+	h := newRestoredHarness(t)
+
+	h.requireSaved(withToken("recovery", newRaisingMove()))
+
+	assert.Equal(t, [2]int32{63, 16}, h.getCeilings("north", "n1"))
+	assert.Equal(t, [2]int32{63, 16}, h.getCeilings("south", "n1@north"))
+}
+
+func TestRepeatedReplacementAssumesTheGrantsOfTheNewDevice(t *testing.T) {
+	h := newRestoredHarness(t)
+	h.writeCeilings("north", "n1", 32, 6, "old")
+	h.requireSaved(withToken("recovery", newRetireWrite("n1")))
+	h.requireSaved(newConfirmWrite("recovery"))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	h.requireSaved(newIsolateWrite("n1"))
+
+	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
+}
+
+func TestRepeatedEditUndoesTheExpiryOfASilentCharger(t *testing.T) {
+	h := newRestoredHarness(t)
+	h.writeCeilings("north", "n1", 6, 6, "")
+	h.writeRecord("north", "n2", &wire.ChargerRecord{LimitCeilingAmps: 6, FallbackCeilingAmps: 6, Responsive: true})
+	north := newDepot("north", "n1", "n2")
+	north.Chargers[0].SettleSeconds, north.Chargers[1].SettleSeconds = 20, 20
+
+	h.requireSaved(withToken("recovery", newTopologyWrite(nil, north)))
+
+	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
+	assert.Equal(t, [2]int32{6, 6}, h.getCeilings("north", "n2"))
+}
