@@ -43,6 +43,8 @@ type capHistory struct {
 	openPeriods packed.Map
 	// depots has values that are replaced, never modified.
 	depots map[string]*wire.StoredDepotHistory
+	// removedDepots keeps the nights of depots that are gone. Only their spans have an end.
+	removedDepots map[string]*wire.StoredDepotHistory
 	// logs is by class, and then 1 for the safety tier and 0 for all else.
 	logs [len(retainedCapBytes)][2]auditLog
 	// topologyRevision is the one that the spans of depots were last compared with.
@@ -50,7 +52,7 @@ type capHistory struct {
 }
 
 func newCapHistory() capHistory {
-	history := capHistory{depots: map[string]*wire.StoredDepotHistory{}}
+	history := capHistory{depots: map[string]*wire.StoredDepotHistory{}, removedDepots: map[string]*wire.StoredDepotHistory{}}
 	readUnixMicros := func(entry []byte) int64 { return decodeMessage(entry, &wire.CapRecord{}).AppendedAt }
 	for class, sizeBytes := range retainedCapBytes {
 		log := auditLog{retainedCount: math.MaxInt, retainedBytes: sizeBytes, readUnixMicros: readUnixMicros}
@@ -63,6 +65,7 @@ func newCapHistory() capHistory {
 func (h *capHistory) clone() capHistory {
 	copied := *h
 	copied.openPeriods, copied.depots = h.openPeriods.Clone(), maps.Clone(h.depots)
+	copied.removedDepots = maps.Clone(h.removedDepots)
 	return copied
 }
 
@@ -129,7 +132,7 @@ func (e *snapshotEncoder) writeCapHistory(h *capHistory) {
 		return
 	}
 	e.writePart(&wire.Snapshot{CapHistory: &wire.StoredCapHistory{StartedAt: h.startedAt, Displaced: h.listDisplaced()}})
-	for _, depot := range getSortedValues(h.depots) {
+	for _, depot := range append(getSortedValues(h.depots), getSortedValues(h.removedDepots)...) {
 		e.writePart(&wire.Snapshot{CapHistory: &wire.StoredCapHistory{Depots: []*wire.StoredDepotHistory{depot}}})
 	}
 	for _, period := range h.openPeriods.Ascend("") {
@@ -147,7 +150,11 @@ func (e *snapshotEncoder) writeCapHistory(h *capHistory) {
 func (h *capHistory) restore(snapshot *wire.Snapshot) {
 	h.isStarted, h.startedAt = snapshot.CapHistory != nil, snapshot.CapHistory.GetStartedAt()
 	for _, depot := range snapshot.CapHistory.GetDepots() {
-		h.depots[depot.DepotId] = depot
+		if depot.Span.End == 0 {
+			h.depots[depot.DepotId] = depot
+		} else {
+			h.removedDepots[depot.DepotId] = depot
+		}
 	}
 	for _, period := range snapshot.OpenCapPeriods {
 		h.saveOpenPeriod(period)

@@ -220,13 +220,15 @@ func (q *capQuery) addSharedGaps() (exists bool) {
 }
 
 func (s *State) readShortfalls(caller *wire.Token, filter *wire.ShortfallFilter) *wire.ReadResult {
-	if filter.DepotId != "" {
+	isRemoved := s.capHistory.removedDepots[filter.DepotId] != nil && s.canAccessDepot(caller, filter.DepotId)
+	if filter.DepotId != "" && !isRemoved {
 		if refusal := s.checkDepotAccess(caller, filter.DepotId); refusal != nil {
 			return &wire.ReadResult{Refusal: refusal}
 		}
 	}
 	result := &wire.ReadResult{}
-	for _, stored := range getSortedValues(s.capHistory.depots) {
+	removed := slices.DeleteFunc(getSortedValues(s.capHistory.removedDepots), s.haveNightsExpired)
+	for _, stored := range append(getSortedValues(s.capHistory.depots), removed...) {
 		if (filter.DepotId == "" || filter.DepotId == stored.DepotId) && s.canAccessDepot(caller, stored.DepotId) {
 			result.Shortfalls = append(result.Shortfalls, &wire.DepotShortfalls{DepotId: stored.DepotId, TimeZone: stored.Span.TimeZone, Nights: stored.Report.Nights})
 		}

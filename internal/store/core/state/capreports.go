@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/veltra-depots/ampgrant/internal/common/core/caphistory"
 	"github.com/veltra-depots/ampgrant/internal/common/wire"
@@ -91,11 +92,15 @@ func (s *State) updateDepotSpans() {
 			removedIDs = append(removedIDs, id)
 		}
 	}
+	if len(removedIDs) > 0 {
+		maps.DeleteFunc(h.removedDepots, func(_ string, removed *wire.StoredDepotHistory) bool { return s.haveNightsExpired(removed) })
+	}
 	slices.Sort(removedIDs)
 	for _, id := range removedIDs {
 		s.endOpenExcesses(h.depots[id])
 		s.recordGap(h.depots[id], now, wire.CapGap_CAUSE_NO_OWNER)
 		s.endDepotSpan(h.depots[id])
+		s.keepNights(h.depots[id])
 		delete(h.depots, id)
 	}
 	for _, depot := range s.sortedDepots {
@@ -111,7 +116,7 @@ func (s *State) updateDepotSpans() {
 		}
 		h.depots[depot.id] = &wire.StoredDepotHistory{
 			DepotId: depot.id, Span: &wire.DepotSpan{Start: now, TimeZone: summary.timeZone, Labels: summary.labels},
-			Epoch: stored.GetEpoch(), Report: cmp.Or(stored.GetReport(), &wire.CapReport{ObservedUntil: now}),
+			Epoch: stored.GetEpoch(), Report: cmp.Or(stored.GetReport(), &wire.CapReport{ObservedUntil: now, Nights: h.takeNights(depot.id)}),
 		}
 	}
 }
@@ -120,4 +125,23 @@ func (s *State) endDepotSpan(stored *wire.StoredDepotHistory) {
 	ended := stored.Span.CloneVT()
 	ended.End = s.clock.unixMicros
 	s.appendCapRecord(&wire.CapRecord{DepotId: stored.DepotId, Class: spanClass, Span: ended})
+}
+
+// keepNights keeps the shortfalls of a depot that is gone, as after a rename.
+func (s *State) keepNights(stored *wire.StoredDepotHistory) {
+	if nights := stored.Report.Nights; len(nights) > 0 && s.IsVersionAtLeast(Version4) {
+		span := &wire.DepotSpan{TimeZone: stored.Span.TimeZone, End: s.clock.unixMicros}
+		s.capHistory.removedDepots[stored.DepotId] = &wire.StoredDepotHistory{DepotId: stored.DepotId, Span: span, Report: &wire.CapReport{Nights: nights}}
+	}
+}
+
+// takeNights returns the nights that an added depot starts from.
+func (h *capHistory) takeNights(depotID string) []*wire.NightTotals {
+	removed := h.removedDepots[depotID]
+	delete(h.removedDepots, depotID)
+	return removed.GetReport().GetNights()
+}
+
+func (s *State) haveNightsExpired(removed *wire.StoredDepotHistory) bool {
+	return s.clock.unixMicros-removed.Span.End > (caphistory.RetainedNightCount * 24 * time.Hour).Microseconds()
 }

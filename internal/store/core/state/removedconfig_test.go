@@ -80,3 +80,27 @@ func TestRulesApplyToARemovedDepotUntilItHasDrained(t *testing.T) {
 	}
 	assert.Len(t, decodeSnapshot(t, h.state.TakeSnapshot()).CapHistory.Depots, 2)
 }
+
+func TestShortfallsOutlastTheRenameOfTheirDepot(t *testing.T) {
+	h := newFleetHarness(t)
+	south := h.getDepot("south")
+	h.applyEntry(&wire.Entry{DepotWrites: []*wire.DepotWrite{{
+		DepotId: "south", Epoch: south.epoch, LayoutRevision: south.getLayoutRevision(), Number: 1,
+		CapReport: &wire.CapReport{Nights: []*wire.NightTotals{{Date: "2027-01-06"}}},
+	}}})
+	listNights := func() (nights []string) {
+		for _, depot := range h.state.Read(&wire.Read{TokenId: "viewer", Query: &wire.Read_Shortfalls{Shortfalls: &wire.ShortfallFilter{}}}).Decode().Shortfalls {
+			for _, night := range depot.Nights {
+				nights = append(nights, depot.DepotId+" "+night.Date)
+			}
+		}
+		return nights
+	}
+
+	h.requireSaved(newTopologyWrite([]string{"south"}, newDepot("yard", "s1")))
+	h.state = restoreCopy(t, h.state.TakeSnapshot())
+
+	assert.Equal(t, []string{"south 2027-01-06"}, listNights())
+	h.setTime("2027-01-12T12:00:00Z")
+	assert.Empty(t, listNights())
+}
