@@ -91,10 +91,41 @@ func (s *State) confirmRecovery(write *wire.Write, caller *wire.Token) *wire.Wri
 	if len(s.totals.list) > 0 && s.IsVersionAtLeast(Version3) {
 		s.totals.scheduleDivision() // Budgets follow demand again.
 	}
+	if s.IsVersionAtLeast(Version4) {
+		s.withdrawUnusedBudgets()
+	}
 	s.effects.DirectoryChanged = true
 	for _, depot := range s.sortedDepots {
 		s.startEpoch(depot, depot.owner)
 	}
 	s.recordAudit(write.TokenId, actionConfirmRecovery, "")
 	return &wire.WriteResult{Version: s.revision}
+}
+
+// withdrawUnusedBudgets lowers the active budgets of each exceeded total to what their depots are known to use. A budget from
+// the backup may have gone to another depot since, so any increase must wait for that depot's cut (S16).
+func (s *State) withdrawUnusedBudgets() {
+	for _, total := range s.totals.list {
+		if s.isTotalHeld(total, func(budget *wire.Budget) bool { return !budget.IsScheduled }) {
+			continue
+		}
+		for _, budget := range total.budgets {
+			depot := s.depots[budget.DepotId]
+			usedAmps := max(depot.loads.baseLoadAmps, budget.MaxBaseLoadAmps) + depot.sumRecords(getUsedAmps)
+			if !budget.IsScheduled && usedAmps < budget.Amps {
+				budget.Amps, budget.Version = usedAmps, s.revision
+			}
+		}
+	}
+}
+
+// getUsedAmps returns the part of a budget from which no increase can follow, because the charger counts at it already.
+func getUsedAmps(r *record, slot slotLoad) int32 {
+	switch {
+	case r.isEstimate:
+		return r.fallbackCeilingAmps
+	case r.isResponsive:
+		return r.targetAmps
+	}
+	return getCeilingAmps(r, slot)
 }

@@ -132,3 +132,22 @@ func TestRestoreOfAnUnconfirmedStateKeepsTheStartOfTheLoss(t *testing.T) {
 	assert.Equal(t, first.RecoveredRevision, second.RecoveredRevision)
 	assert.Equal(t, first.RecoveredUnixMicros, second.RecoveredUnixMicros)
 }
+
+func TestConfirmationWithdrawsABudgetThatAnotherDepotHolds(t *testing.T) {
+	h := newTotalHarness(t)
+	require.NoError(t, h.state.StartGeneration(h.now.UnixMicro(), newToken("recovery", "admin")))
+	h.connectController("a", 2)
+	for _, chargerID := range []string{"n1", "n2"} {
+		h.writeRecord("north", chargerID, &wire.ChargerRecord{Responsive: true})
+	}
+	h.writeRecord("south", "s1", &wire.ChargerRecord{Responsive: true, TargetAmps: 30, LimitCeilingAmps: 30})
+	h.reportEnforced("north", 64)
+	h.reportUsage("south", 32, &wire.BudgetUsage{Version: h.getBudget("south").Version, HeldAmps: 30})
+	require.Positive(t, *h.getBudget("north").MaxAmps)
+
+	h.requireSaved(newConfirmWrite("recovery"))
+
+	assert.Zero(t, *h.getBudget("north").MaxAmps)
+	h.settleBudgets(64, 32)
+	h.requireBudgets(20, 10)
+}
