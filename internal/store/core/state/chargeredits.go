@@ -96,8 +96,7 @@ func (s *State) raiseEditedRecords(plan *topologyPlan) {
 	if len(edits) == 0 {
 		return
 	}
-	for position := 0; position < len(plan.layouts.list); position++ { // The list grows meanwhile.
-		layout := plan.layouts.list[position]
+	for layout := range plan.layouts.iterateLayouts {
 		layout.raisedChargerIDs = map[string]bool{}
 		for index, slot := range layout.slots {
 			edit, exists := edits[slot.getChargerID()]

@@ -33,6 +33,13 @@ func (l *layoutSet) includeDepot(depot *depot) {
 	}
 }
 
+// iterateLayouts also yields the layouts that are added meanwhile.
+func (l *layoutSet) iterateLayouts(yield func(*depotLayout) bool) {
+	for index := 0; index < len(l.list) && yield(l.list[index]); {
+		index++
+	}
+}
+
 // depotRebuild is a depot between the two passes of rebuildDepots.
 type depotRebuild struct {
 	layout *depotLayout

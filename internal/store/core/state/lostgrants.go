@@ -48,8 +48,7 @@ func (s *State) mayHoldLostGrants(config *wire.Charger, moved *movableRecord) bo
 // assumeLostDrains raises each draining record, foreign copies included, whose charger
 // has an entry in nextConfigs. It adds the depots with such copies to layouts.
 func (s *State) assumeLostDrains(layouts *layoutSet, nextConfigs map[string]*wire.Charger) {
-	for position := 0; position < len(layouts.list); position++ { // The list grows meanwhile.
-		layout := layouts.list[position]
+	for layout := range layouts.iterateLayouts {
 		for index, slot := range layout.slots {
 			next := nextConfigs[slot.getChargerID()]
 			if next == nil || !slot.isDraining {

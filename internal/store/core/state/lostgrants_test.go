@@ -31,7 +31,7 @@ func TestRestoreCountsADrainingChargerByItsNextConfigToo(t *testing.T) {
 func TestRepeatedMoveCountsADrainingChargerByItsNextConfigToo(t *testing.T) {
 	h := newRestoredHarness(t)
 
-	h.requireSaved(withToken("recovery", newRaisingMove()))
+	h.requireSaved(withRecoveryToken(newRaisingMove()))
 
 	assert.Equal(t, [2]int32{63, 16}, h.getCeilings("north", "n1"))
 	assert.Equal(t, [2]int32{63, 16}, h.getCeilings("south", "n1@north"))
@@ -40,7 +40,7 @@ func TestRepeatedMoveCountsADrainingChargerByItsNextConfigToo(t *testing.T) {
 func TestRepeatedReplacementAssumesTheGrantsOfTheNewDevice(t *testing.T) {
 	h := newRestoredHarness(t)
 	h.writeCeilings("north", "n1", 32, 6, "old")
-	h.requireSaved(withToken("recovery", newRetireWrite("n1")))
+	h.requireSaved(withRecoveryToken(newRetireWrite("n1")))
 	h.requireSaved(newConfirmWrite("recovery"))
 	h.state = restoreCopy(t, h.state.TakeSnapshot())
 
@@ -56,7 +56,7 @@ func TestRepeatedEditUndoesTheExpiryOfASilentCharger(t *testing.T) {
 	north := newDepot("north", "n1", "n2")
 	north.Chargers[0].SettleSeconds, north.Chargers[1].SettleSeconds = 20, 20
 
-	h.requireSaved(withToken("recovery", newTopologyWrite(nil, north)))
+	h.requireSaved(withRecoveryToken(newTopologyWrite(nil, north)))
 
 	assert.Equal(t, [2]int32{32, 6}, h.getCeilings("north", "n1"))
 	assert.Equal(t, [2]int32{6, 6}, h.getCeilings("north", "n2"))

@@ -19,8 +19,8 @@ func newRestoredHarness(t *testing.T) *harness {
 	return h
 }
 
-func withToken(tokenID string, write *wire.Write) *wire.Write {
-	write.TokenId = tokenID
+func withRecoveryToken(write *wire.Write) *wire.Write {
+	write.TokenId = "recovery"
 	return write
 }
 
@@ -73,7 +73,7 @@ func TestRestoredTokensCanOnlyTightenSafetyRules(t *testing.T) {
 
 func TestOnlyTheTokenOfTheRestoreConfirmsIt(t *testing.T) {
 	h := newRestoredHarness(t)
-	h.requireSaved(withToken("recovery", newTokenWrite(newToken("later", "admin"))))
+	h.requireSaved(withRecoveryToken(newTokenWrite(newToken("later", "admin"))))
 	h.requireSaved(newRuleWrite("later", "cap", nil))
 	h.requireRefused(newConfirmWrite("later"), wire.Refusal_CODE_FORBIDDEN, "token")
 	h.requireRefused(newRevokeWrite("later", "recovery"), wire.Refusal_CODE_CONFLICT, "id")
@@ -94,7 +94,7 @@ func TestReappliedTopologyAssumesTheGrantsThatTheRestoreLost(t *testing.T) {
 	north := newDepot("north", "n1", "n2", "added")
 	north.Chargers[0].MaxAmps, north.Chargers[0].FallbackAmps = 63, 16
 
-	h.requireSaved(withToken("recovery", newTopologyWrite(nil, north)))
+	h.requireSaved(withRecoveryToken(newTopologyWrite(nil, north)))
 
 	for chargerID, expected := range map[string][]int32{"n1": {63, 16}, "n2": {32, 6}, "added": {32, 6}} {
 		record := h.getDepot("north").getRecord(chargerID)
