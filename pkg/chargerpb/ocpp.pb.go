@@ -1094,8 +1094,6 @@ type OcppTransaction struct {
 	IdToken       string `protobuf:"bytes,3,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	// The gateway has asked for its end.
 	IsStopping bool `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// Nobody has watched its outlet for long enough that another vehicle may be there.
-	MayBeReplaced bool `protobuf:"varint,5,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	// The CSMS has refused or ended it.
 	IsVetoed      bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1156,13 +1154,6 @@ func (x *OcppTransaction) GetIdToken() string {
 func (x *OcppTransaction) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
-	}
-	return false
-}
-
-func (x *OcppTransaction) GetMayBeReplaced() bool {
-	if x != nil {
-		return x.MayBeReplaced
 	}
 	return false
 }
@@ -1473,15 +1464,14 @@ const file_ampgrant_charger_v1_ocpp_proto_rawDesc = "" +
 	"\x14OcppTransactionAlias\x12\x19\n" +
 	"\blocal_id\x18\x01 \x01(\tR\alocalId\x12\x1f\n" +
 	"\vupstream_id\x18\x02 \x01(\tR\n" +
-	"upstreamId\"\xd6\x01\n" +
+	"upstreamId\"\xb4\x01\n" +
 	"\x0fOcppTransaction\x12\x1b\n" +
 	"\toutlet_id\x18\x01 \x01(\x05R\boutletId\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x19\n" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\x12\x1f\n" +
 	"\vis_stopping\x18\x04 \x01(\bR\n" +
-	"isStopping\x12&\n" +
-	"\x0fmay_be_replaced\x18\x05 \x01(\bR\rmayBeReplaced\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"\x91\x04\n" +
+	"isStopping\x12\x1b\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoedJ\x04\b\x05\x10\x06\"\x91\x04\n" +
 	"\x0fOcppDeviceState\x12)\n" +
 	"\x10firmware_version\x18\x01 \x01(\tR\x0ffirmwareVersion\x12G\n" +
 	" untrusted_firmware_connection_id\x18\x02 \x01(\x04R\x1duntrustedFirmwareConnectionId\x12'\n" +

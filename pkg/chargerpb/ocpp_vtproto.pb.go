@@ -302,7 +302,6 @@ func (m *OcppTransaction) CloneVT() *OcppTransaction {
 	r.TransactionId = m.TransactionId
 	r.IdToken = m.IdToken
 	r.IsStopping = m.IsStopping
-	r.MayBeReplaced = m.MayBeReplaced
 	r.IsVetoed = m.IsVetoed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -833,9 +832,6 @@ func (this *OcppTransaction) EqualVT(that *OcppTransaction) bool {
 		return false
 	}
 	if this.IsStopping != that.IsStopping {
-		return false
-	}
-	if this.MayBeReplaced != that.MayBeReplaced {
 		return false
 	}
 	if this.IsVetoed != that.IsVetoed {
@@ -1884,16 +1880,6 @@ func (m *OcppTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.MayBeReplaced {
-		i--
-		if m.MayBeReplaced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.IsStopping {
 		i--
 		if m.IsStopping {
@@ -2471,9 +2457,6 @@ func (m *OcppTransaction) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsStopping {
-		n += 2
-	}
-	if m.MayBeReplaced {
 		n += 2
 	}
 	if m.IsVetoed {
@@ -4996,26 +4979,6 @@ func (m *OcppTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayBeReplaced = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsVetoed", wireType)

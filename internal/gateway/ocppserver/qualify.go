@@ -105,7 +105,7 @@ func (l *Link) Send(message []byte) {
 
 // RequestPowerCycle implements ocpp.Link.
 func (l *Link) RequestPowerCycle() {
-	fmt.Fprintln(l.config.Prompts, "Now switch the charger's supply off and on, and leave the vehicle plugged in. Start it again if it has not resumed after three minutes.")
+	fmt.Fprintln(l.config.Prompts, "Now switch the charger's supply off and on, and leave the vehicle plugged in. Start it again if it has not resumed one minute after the boot. The charger gets no reply for about six minutes.")
 }
 
 // Disconnect implements ocpp.Link.

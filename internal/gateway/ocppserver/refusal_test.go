@@ -1,0 +1,31 @@
+package ocppserver
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyALastingFailureOfTheHandshakeIsARefusal(t *testing.T) {
+	for _, test := range []struct {
+		startServer func(http.Handler) *httptest.Server
+		statusCode  int
+		isRefusal   bool
+	}{
+		{httptest.NewServer, http.StatusUnauthorized, true},
+		{httptest.NewServer, http.StatusServiceUnavailable, false},
+		{httptest.NewTLSServer, http.StatusServiceUnavailable, true}, // Its certificate is not trusted.
+	} {
+		csms := test.startServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(test.statusCode) }))
+		t.Cleanup(csms.Close)
+		upstream, err := NewUpstream(strings.Replace(csms.URL, "http", "ws", 1), nil)
+		require.NoError(t, err)
+		_, err = upstream.dial(t.Context(), "a", subprotocols)
+		require.Error(t, err)
+		require.Equal(t, test.isRefusal, errors.As(err, &refusalError{}), err)
+	}
+}
